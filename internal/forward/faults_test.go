@@ -123,10 +123,7 @@ func TestMQTTHasEachReadingOnceOrInDoubt(t *testing.T) {
 			noteDoubt("a frozen broker's death too")
 			old := forwarder
 			forwarder = c.forward("mqtt", broker.url(), unsubscribed)
-			await.Until(t, "the old forwarder to be fenced", func() bool { return !old.Running() })
-			if end := old.Crash(); end == nil || !strings.Contains(end.Error(), "exit status 4") {
-				t.Errorf("the old forwarder ended with %v", end)
-			}
+			awaitFenced(t, old)
 		})
 	sent := stop()
 	await.Until(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })

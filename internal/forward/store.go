@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	commitReadings     = 16384
-	uncommittedBatches = 256
+	// A transaction takes between these numbers of readings: more after a quick one, and fewer after a slow one.
+	leastCommit, mostCommit = 256, 16384
+	quickCommit, slowCommit = 3 * time.Second, 8 * time.Second
+	uncommittedBatches      = 256
 	// commitEvery spares the store a transaction for each small batch.
 	commitEvery        = 20 * time.Millisecond
 	confirmStoredEvery = time.Second
@@ -77,6 +79,8 @@ type StoreConn interface {
 	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
 	// Skip moves a shard's cursor to the end of a span of lost readings, unless it is past that.
 	Skip(ctx context.Context, lost *api.Span) error
+	// Reopened reports whether Open found readings whose cursors had been deleted, and gave them new ones.
+	Reopened() bool
 	Close(ctx context.Context)
 }
 
@@ -87,7 +91,7 @@ var ErrWrongStore = errors.New("these readings do not belong there")
 // Each would confirm readings that the other lacks, and the cluster would delete them.
 func (s Source) CheckUnused(initial Initial) error {
 	for _, offset := range initial.Lacking(nil) {
-		if offset > 0 && !s.Named {
+		if offset > 0 && !s.Named && !s.unused {
 			return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
 				"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
 		}
@@ -100,9 +104,11 @@ type storeError struct{ error }
 
 type storer struct {
 	Source
-	store Store
-	first []uint32  // the shards that the cluster began with
-	lost  *api.Span // or nil
+	store          Store
+	first          []uint32  // the shards that the cluster began with
+	lost           *api.Span // or nil
+	gapAcceptedAt  time.Time
+	commitReadings int
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the store
@@ -111,8 +117,9 @@ type storer struct {
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
 // for a failed store without end. If the store waits at a span of lost readings, which may be nil, it is moved past them.
 func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) error {
-	f := &storer{Source: from, store: store, lost: lost, unconfirmed: client.Cursors{}}
+	f := &storer{Source: from, store: store, lost: lost, commitReadings: 8 * leastCommit, unconfirmed: client.Cursors{}}
 	if err := f.CheckNew(ctx, func() error {
+		f.unused = true
 		conn, _, err := f.open(ctx, nil)
 		if err == nil {
 			conn.Close(ctx)
@@ -128,6 +135,11 @@ func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) err
 	for retrier := NewRetrier(f.Source); ; {
 		err = f.session(ctx, initial)
 		if !errors.As(err, new(storeError)) || !retrier.Pause(ctx, err) {
+			break
+		}
+		// The store may have lost its tables or cursors meanwhile, and must not begin again from an old place.
+		f.unused = false
+		if initial, err = f.register(ctx, f.Client.GetConsumerPartly); err != nil {
 			break
 		}
 	}
@@ -151,6 +163,7 @@ func (f *storer) register(ctx context.Context, call func(context.Context, string
 	if err != nil {
 		return nil, err
 	}
+	f.unused = f.unused || consumer.Unused
 	shards := shardmap.Of(topology)
 	f.first = client.Share{}.Of(shards.First())
 	return initialOf(consumer, shards), nil
@@ -168,7 +181,11 @@ func cursorsOf(consumer *api.Consumer) client.Cursors {
 func (f *storer) open(ctx context.Context, initial Initial) (StoreConn, client.Cursors, error) {
 	ctx, cancel := context.WithTimeout(ctx, StorePatience)
 	defer cancel()
-	return f.store.Open(ctx, f.Source, initial)
+	conn, cursors, err := f.store.Open(ctx, f.Source, initial)
+	if err == nil && conn.Reopened() {
+		f.gapAcceptedAt = time.Now()
+	}
+	return conn, cursors, err
 }
 
 // session follows the feed from the store's cursors, over one connection.
@@ -193,6 +210,11 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	defer conn.Close(ctx)
 	if err := f.skipLost(ctx, conn, cursors); err != nil {
 		return err
+	}
+	if f.acceptsGap() {
+		if err := f.skipGap(ctx, conn, cursors, initial.Lacking(nil)); err != nil {
+			return err
+		}
 	}
 	clear(f.unconfirmed) // the first batches bring them again
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
@@ -230,14 +252,7 @@ func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cu
 	if cursorsOf(consumer)[lost.Shard] < lost.To {
 		return fmt.Errorf("the cluster still owes %s those readings: give the same span to `reweave consumers skip` first", f.Name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, StorePatience)
-	defer cancel()
-	if err := conn.Skip(ctx, lost); err != nil {
-		return storeError{err}
-	}
-	f.Log.Warn("skipped lost readings", "shard", lost.Shard, "from", cursors[lost.Shard], "to", lost.To)
-	cursors[lost.Shard] = lost.To
-	return nil
+	return f.skip(ctx, conn, cursors, lost)
 }
 
 func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
@@ -253,7 +268,7 @@ func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *
 	switch {
 	case status.Code(err) != codes.OutOfRange:
 		return err
-	case time.Since(began) > StorePatience:
+	case time.Since(began) > StorePatience, f.acceptsGap():
 		// A second forwarder may have stored and confirmed what this one had yet to read.
 		return storeError{err}
 	}
@@ -265,13 +280,15 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		var group []*api.ReadingBatch
 		select {
 		case first := <-received:
-			group = Gather(first, received, commitReadings)
+			group = Gather(first, received, f.commitReadings)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		storing, cancel := context.WithTimeout(ctx, StorePatience)
+		began := time.Now()
 		count, err := conn.Commit(storing, read, group)
 		cancel()
+		f.commitReadings = nextCommit(f.commitReadings, group, time.Since(began))
 		if err != nil {
 			return storeError{err}
 		}
@@ -281,10 +298,25 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 			f.unconfirmed[b.Shard] = b.NextOffset
 		}
 		f.mu.Unlock()
-		if len(received) < uncommittedBatches/2 && count < commitReadings/2 {
+		if len(received) < uncommittedBatches/2 && count < f.commitReadings/2 {
 			<-pace
 		}
 	}
+}
+
+// nextCommit returns the limit on a transaction's readings. With a fixed one, a slow store would time out on each transaction of a backlog.
+func nextCommit(limit int, last []*api.ReadingBatch, took time.Duration) int {
+	readings := 0
+	for _, b := range last {
+		readings += len(b.Readings)
+	}
+	switch {
+	case took > slowCommit:
+		return max(leastCommit, min(limit, int(time.Duration(readings)*quickCommit/took)))
+	case took < quickCommit && readings >= limit:
+		return min(2*limit, mostCommit)
+	}
+	return limit
 }
 
 // confirm lets the cluster delete what the store has.

@@ -1,13 +1,12 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,11 +17,11 @@ import (
 
 const (
 	groupReadings = 16384
-	// A stopping forwarder finishes the readings in hand, unless it gets nowhere
+	// A stopping forwarder waits for the target's answers, unless it gets nowhere
 	// for stopGrace.
 	stopGrace = 5 * time.Second
-	// One that keeps to a Pace goes on for only pacedGrace, and gives back the rest.
-	pacedGrace = 2 * time.Second
+	// A forwarder hears within fencedWithin that another has taken over.
+	fencedWithin = 1500 * time.Millisecond
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
 )
@@ -36,6 +35,8 @@ type Source struct {
 	Share   client.Share
 	Log     *slog.Logger
 	Counts  *Counts
+
+	unused bool // the name has confirmed nothing, though it may begin where others have got to
 }
 
 // CheckNew must come before the name is registered. A new name has to reach its
@@ -65,11 +66,10 @@ func (s Source) owed(ctx context.Context, get func(context.Context, string) (*ap
 // Subscriber gives a Target each reading of a named subscription once, or
 // leaves it on the subscription's in-doubt list.
 //
-// A confirmation covers all before it, and the cluster lists a reading as in
-// doubt when the subscription is taken anew before the reading is confirmed. So
-// to get past a reading that is unsure or set aside, the subscriber ends its
-// subscription, finishes the readings in hand, subscribes again, and settles
-// those that it knows to have arrived. When it stops, it gives back the unsent.
+// A confirmation covers all before it. So to get past a reading that is unsure or set aside, the
+// subscriber ends its round: it gives back the unsent readings, has the rest listed as in doubt, and
+// settles those that it knows to have arrived. It does the same when the target fails, and so holds
+// nothing while it waits. It never sends a reading that is listed, which a replay would double.
 type Subscriber struct {
 	Source
 	Target Target
@@ -78,13 +78,14 @@ type Subscriber struct {
 	// target has been given.
 	Behind func(shard uint32, readings uint64)
 
-	overdue   atomic.Bool        // pacedGrace has passed since the stop
-	abandon   context.CancelFunc // ends the work on the readings in hand
-	conn      Conn
-	retrier   *Retrier
-	settler   *settler
-	unlisted  map[uint32][]*Item // left unconfirmed, until the shard is taken again
-	doubtNote rate.Sometimes
+	subscription         *client.Subscription
+	waitedForPredecessor bool
+	abandon              context.CancelFunc // ends the work on the readings in hand
+	conn                 Conn
+	retrier              *Retrier
+	settler              *settler
+	unlisted             map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
+	doubtNote            rate.Sometimes
 }
 
 // Run forwards until ctx ends, another forwarder takes the name, or the cluster
@@ -93,6 +94,11 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
+		return err
+	}
+	// Now, and only once, so that a forwarder whose target comes back does not end one that began later.
+	s.subscription = s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true})
+	if err := s.subscription.Register(ctx); err != nil {
 		return err
 	}
 	topology, err := s.Client.Topology(ctx)
@@ -110,7 +116,6 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		abandon()
 	})()
 	s.abandon = abandon
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(pacedGrace, func() { s.overdue.Store(true) }) })()
 	s.settler = &settler{Source: s.Source}
 	var background sync.WaitGroup
 	background.Go(func() { s.settler.run(work) })
@@ -124,9 +129,6 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.disconnect()
 	abandon()
 	background.Wait()
-	for _, items := range s.unlisted { // which the subscription has listed as it ended, if it could
-		s.settler.add(items)
-	}
 	s.settler.settle(context.WithoutCancel(ctx))
 	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
 	return err
@@ -150,114 +152,149 @@ func (s *Subscriber) disconnect() {
 	}
 }
 
-// hold runs one subscription until ctx ends or the target fails, and then works
-// on what it has received until that is done or work ends.
+// hold runs one round, until ctx ends, the target fails, or a reading blocks the confirmations. It sends nothing once work has ended.
 func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
-	ctx, unsubscribe := context.WithCancel(ctx)
+	subscribed, unsubscribe := context.WithCancel(ctx)
 	defer unsubscribe()
-	subscription := s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true, Finish: true})
-	// A subscription has little time to finish, so there is room here for all
-	// that the cluster may send ahead, also once every shard has had two children.
+	// The subscription must never wait, or it would not hear of a takeover. So there is room
+	// here for all that the cluster may send ahead, also once every shard has had two children.
 	received := make(chan *api.ReadingBatch, 3*shards*(api.SubscriptionAhead+1))
 	var ended error
 	go func() {
 		defer close(received)
-		err := subscription.Run(ctx, func(b *api.ReadingBatch) error {
+		err := s.subscription.Run(subscribed, func(b *api.ReadingBatch) error {
 			received <- b
 			return nil
 		})
-		if ctx.Err() == nil || errors.Is(err, client.ErrFenced) {
-			ended = err
+		if errors.Is(err, client.ErrFenced) {
+			s.abandon() // all in hand is in doubt now, and older than what the other forwarder sends
+		} else if subscribed.Err() != nil {
+			return
 		}
+		ended = err
 	}()
-	book := newTracker(subscription.Confirm, &s.Counts.forwarded)
+	book := newTracker(s.subscription.Confirm, &s.Counts.forwarded)
+	failure := s.relay(ctx, work, book, received)
+	unsubscribe()
+	for failure == nil && work.Err() == nil && book.underWay() {
+		time.Sleep(pollEvery)
+		book.confirmDelivered()
+	}
+	if failure != nil || work.Err() != nil {
+		s.disconnect() // so that no fate changes
+	}
+	for b := range received {
+		s.review(b)
+		book.add(b, time.Now())
+	}
+	unsentFrom := book.dropUnsent()
+	failure = s.resend(ctx, work, book, unsentFrom, failure)
+	s.end(work, book, unsentFrom)
+	if ended == nil && failure != nil {
+		s.retrier.Pause(ctx, failure)
+	}
+	return ended
+}
+
+// relay gives the target what arrives. After an error, readings may be left in the book that it was never given.
+func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-chan *api.ReadingBatch) error {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
-	for arriving := received; work.Err() == nil && (arriving != nil || book.underWay()); {
-		alive := context.Background()
-		if s.conn != nil {
-			alive = s.conn.Alive()
-		}
+	for ctx.Err() == nil && work.Err() == nil {
 		select {
-		case <-alive.Done():
-			unsubscribe()
-			s.fail(work, context.Cause(alive))
-		case first, open := <-arriving:
-			if open {
-				s.forward(work, book, Gather(first, received, groupReadings), unsubscribe)
-			} else {
-				arriving = nil
+		case <-s.conn.Alive().Done():
+			return context.Cause(s.conn.Alive())
+		case first, open := <-received:
+			if !open {
+				return nil
+			}
+			if err := s.forward(ctx, work, book, Gather(first, received, groupReadings)); err != nil {
+				return err
 			}
 		case now := <-ticker.C:
 			book.confirmDelivered()
 			if book.isBlocked(now) {
-				unsubscribe()
+				return nil
 			}
 		}
 	}
-	if work.Err() != nil {
-		s.disconnect() // so that no fate changes
-	}
-	for b := range received {
-		book.add(b, time.Now())
-	}
-	s.end(work, subscription, book)
-	return ended
+	return nil
 }
 
 // forward gives the target a group of batches.
-func (s *Subscriber) forward(ctx context.Context, book *tracker, group []*api.ReadingBatch, failed func()) {
+func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*api.ReadingBatch) error {
 	var unsent []*Item
 	for _, b := range group {
 		s.review(b)
+		s.waitForPredecessor(b)
 		unsent = append(unsent, book.add(b, time.Now())...)
 	}
-	for len(unsent) > 0 && ctx.Err() == nil && s.connect(ctx) {
-		if s.Pace != nil && s.overdue.Load() {
-			s.abandon() // between two sends, where none is in flight
-			break
-		}
-		due := s.Pace.portion(unsent)
-		err := s.conn.Send(ctx, due)
-		if err == nil {
-			unsent = unsent[len(due):]
-			book.confirmDelivered()
-			continue
-		}
-		failed()
-		book.confirmDelivered()
-		s.fail(ctx, err)
-		unsent = slices.DeleteFunc(unsent, func(p *Item) bool { return p.Fate() != Unsent })
+	if err := s.send(ctx, work, book, unsent); err != nil {
+		return err
 	}
-	book.confirmDelivered() // of empty batches
 	for _, b := range group {
 		if s.Behind != nil {
 			s.Behind(b.Shard, b.EndOffset-min(b.EndOffset, b.NextOffset))
 		}
 	}
+	return nil
 }
 
-func (s *Subscriber) fail(ctx context.Context, cause error) {
-	s.disconnect()
-	s.retrier.Pause(ctx, cause)
+// waitForPredecessor keeps a meter's readings in order at a takeover. A forwarder that keeps
+// to a Pace may be sending for some seconds yet what a shard's first batch lists as in doubt.
+func (s *Subscriber) waitForPredecessor(b *api.ReadingBatch) {
+	if last := len(b.InDoubt) - 1; s.Pace != nil && !s.waitedForPredecessor && last >= 0 && b.InDoubt[last].To == b.NextOffset {
+		s.waitedForPredecessor = true
+		time.Sleep(fencedWithin)
+	}
 }
 
-// end tells the cluster what became of an ended subscription's readings.
-func (s *Subscriber) end(ctx context.Context, subscription *client.Subscription, book *tracker) {
+// send heeds ctx only between two portions, where none is in flight.
+func (s *Subscriber) send(ctx, work context.Context, book *tracker, items []*Item) (err error) {
+	for len(items) > 0 && err == nil {
+		due := s.Pace.portion(items)
+		err, items = s.conn.Send(work, due), items[len(due):]
+		if book.confirmDelivered(); len(items) > 0 {
+			err = cmp.Or(err, ctx.Err())
+		}
+	}
+	book.confirmDelivered() // of empty batches
+	return err
+}
+
+// resend keeps trying the readings that the target refused while it took later ones, which cannot be given back. It returns the last failure.
+func (s *Subscriber) resend(ctx, work context.Context, book *tracker, unsentFrom client.Cursors, failure error) error {
+	stillHeld := func() bool {
+		ctx, cancel := context.WithTimeout(work, stopGrace)
+		defer cancel()
+		return !errors.Is(s.subscription.Release(ctx, unsentFrom), client.ErrFenced) && work.Err() == nil
+	}
+	for failure != nil && len(book.unsent()) > 0 && stillHeld() && s.retrier.Pause(ctx, failure) && s.connect(ctx) && stillHeld() {
+		if failure = s.send(ctx, work, book, book.unsent()); failure != nil {
+			s.disconnect()
+		}
+	}
+	return failure
+}
+
+// end tells the cluster what became of a round's readings. What it cannot tell now, the next round does.
+func (s *Subscriber) end(ctx context.Context, book *tracker, unsentFrom client.Cursors) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
-	left, unsentFrom := book.close()
+	left := book.close()
+	err := s.subscription.Release(ctx, unsentFrom)
+	if err == nil {
+		err = s.subscription.Abandon(ctx)
+	}
 	for shard, items := range left {
-		s.unlisted[shard] = append(s.unlisted[shard], items...)
+		if s.settler.add(items); err != nil {
+			s.unlisted[shard] = append(s.unlisted[shard], items...)
+		}
 	}
-	if err := subscription.Flush(ctx); err != nil {
-		s.Log.Warn("the last readings could not be confirmed, and will be listed as in doubt", "error", err)
-	}
-	if len(unsentFrom) == 0 {
-		return
-	}
-	if err := subscription.Release(ctx, unsentFrom); err != nil {
-		s.Log.Warn("unsent readings could not be given back, and will be listed as in doubt", "error", err)
+	if err == nil {
+		s.settler.settle(ctx)
+	} else if !errors.Is(err, client.ErrFenced) {
+		s.Log.Warn("the cluster could not be told what became of the readings in hand; if this forwarder stops first, they will be listed as in doubt", "error", err)
 	}
 }
 

@@ -63,9 +63,10 @@ func itemsOf(b *api.ReadingBatch, replay bool) []*Item {
 
 // Gather returns first and the batches that wait behind it, up to about limit
 // readings. Groups thus grow with the load, and add no delay when it is light.
+// A group ends with a shard's last batch, since a target may take a group's shards side by side, and a child must follow its parent.
 func Gather(first *api.ReadingBatch, more <-chan *api.ReadingBatch, limit int) []*api.ReadingBatch {
 	group := []*api.ReadingBatch{first}
-	for n := len(first.Readings); n < limit && len(more) > 0; {
+	for n := len(first.Readings); n < limit && len(more) > 0 && len(group[len(group)-1].Children) == 0; {
 		b := <-more
 		group, n = append(group, b), n+len(b.Readings)
 	}

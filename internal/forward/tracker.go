@@ -94,25 +94,53 @@ func (l *tracker) underWay() bool {
 	return false
 }
 
-// close returns, by shard, where the unsent readings at the end begin, and the
-// unconfirmed items before them.
-func (l *tracker) close() (left map[uint32][]*Item, unsentFrom client.Cursors) {
-	l.confirmDelivered()
-	left, unsentFrom = map[uint32][]*Item{}, client.Cursors{}
+// dropUnsent forgets the unsent readings at the end of each shard, and returns where those begin, or would.
+// No confirmation may cover them afterwards, so their batches are cut short.
+func (l *tracker) dropUnsent() (from client.Cursors) {
+	from = client.Cursors{}
 	for shard, a := range l.shards {
-		var items []*Item
+		for len(a.batches) > 0 {
+			last := &a.batches[len(a.batches)-1]
+			kept := len(last.items)
+			for kept > last.done && (last.items[kept-1].Fate() == Unsent || last.items[kept-1].Reading.Erased) {
+				kept--
+			}
+			from[shard] = last.batch.NextOffset - uint64(len(last.items)-kept)
+			a.readings -= len(last.items) - kept
+			if kept > 0 {
+				last.items, last.batch = last.items[:kept], &api.ReadingBatch{Shard: shard, Readings: last.batch.Readings[:kept], NextOffset: from[shard]}
+				break
+			}
+			a.batches = a.batches[:len(a.batches)-1]
+		}
+	}
+	l.confirmDelivered()
+	return from
+}
+
+// unsent returns each shard's unsent items, in their order.
+func (l *tracker) unsent() (items []*Item) {
+	for _, a := range l.shards {
 		for _, b := range a.batches {
-			items = append(items, b.items...)
+			items = append(items, b.items[b.done:]...)
+		}
+	}
+	return slices.DeleteFunc(items, func(p *Item) bool { return p.Fate() != Unsent })
+}
+
+// close returns the unconfirmed items, by shard.
+func (l *tracker) close() (left map[uint32][]*Item) {
+	l.confirmDelivered()
+	left = map[uint32][]*Item{}
+	for shard, a := range l.shards {
+		for _, b := range a.batches {
+			left[shard] = append(left[shard], b.items...)
 			for _, p := range b.items[b.done:] {
 				if p.Fate() == Delivered {
 					l.delivered.Add(1)
 				}
 			}
 		}
-		for last := len(items) - 1; last >= 0 && items[last].Fate() == Unsent; last-- {
-			unsentFrom[shard], items = items[last].Reading.Offset, items[:last]
-		}
-		left[shard] = items
 	}
-	return left, unsentFrom
+	return left
 }

@@ -105,6 +105,9 @@ func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.I
 // Close leaves any open transaction for the next connection to abort.
 func (c *connection) Close(context.Context) { c.producer.Close() }
 
+// Reopened implements forward.StoreConn. A topic with no cursors counts as new.
+func (*connection) Reopened() bool { return false }
+
 // transact writes records, all or none.
 func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error {
 	// A record that is in flight ignores its context, and would wait for a lost broker without end.

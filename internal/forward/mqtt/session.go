@@ -141,16 +141,17 @@ func (s *session) ping() error {
 }
 
 // publish sends items in order, with a window of them in flight. After a
-// refusal it sends no more, but hears the answers to those in flight.
+// refusal it sends no more, but hears the answers to those in flight. A meter has
+// only one in flight, or its next reading would overtake one that is refused.
 func (s *session) publish(ctx context.Context, config *Config, items []*forward.Item) (refused error) {
-	inFlight := map[uint16]*forward.Item{}
+	inFlight, meters := map[uint16]*forward.Item{}, map[uint64]bool{}
 	var out bytes.Buffer
 	silence := time.NewTimer(timeout)
 	defer silence.Stop()
 	for len(items)+len(inFlight) > 0 {
 		// Answers that have come are taken first, so that one write refills the window.
-		if len(s.acks) == 0 && len(items) > 0 && len(inFlight) < s.window {
-			due, err := config.Pace.Take(ctx, min(len(items), s.window-len(inFlight)))
+		if len(s.acks) == 0 && len(items) > 0 && len(inFlight) < s.window && !meters[items[0].Reading.DevEui] {
+			due, err := config.Pace.Take(ctx, ofOtherMeters(items[:min(len(items), s.window-len(inFlight))], meters))
 			if err != nil {
 				return err
 			}
@@ -166,7 +167,7 @@ func (s *session) publish(ctx context.Context, config *Config, items []*forward.
 					items, refused = nil, fmt.Errorf("a message has %d bytes, and the broker takes at most %d", size, s.maxBytes)
 					break
 				}
-				inFlight[s.lastID] = items[0]
+				inFlight[s.lastID], meters[items[0].Reading.DevEui] = items[0], true
 				items[0].SetFate(forward.Unsure)
 			}
 			if err := s.write(out.Bytes()); err != nil {
@@ -185,6 +186,7 @@ func (s *session) publish(ctx context.Context, config *Config, items []*forward.
 				return errors.New("the broker acknowledges a message that it was not sent")
 			}
 			delete(inFlight, ack.PacketID)
+			delete(meters, p.Reading.DevEui)
 			switch {
 			case ack.ReasonCode >= packets.PubackUnspecifiedError:
 				p.SetFate(forward.Unsent)
@@ -202,6 +204,18 @@ func (s *session) publish(ctx context.Context, config *Config, items []*forward.
 		}
 	}
 	return refused
+}
+
+// ofOtherMeters counts the first items that are each of a different meter, and of none of those that are busy.
+func ofOtherMeters(items []*forward.Item, busy map[uint64]bool) int {
+	seen := make(map[uint64]bool, len(items))
+	for n, p := range items {
+		if busy[p.Reading.DevEui] || seen[p.Reading.DevEui] {
+			return n
+		}
+		seen[p.Reading.DevEui] = true
+	}
+	return len(items)
 }
 
 func (s *session) close() {

@@ -42,3 +42,29 @@ func TestAMessageOverTheBrokersLimitIsNotSent(t *testing.T) {
 		t.Errorf("fates %v and %v: %v", small.Fate(), large.Fate(), err)
 	}
 }
+
+func TestAMetersNextReadingDoesNotOvertakeARefusedOne(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() {
+		code := byte(packets.PubackQuotaExceeded)
+		for packet, err := packets.ReadPacket(far); err == nil; packet, err = packets.ReadPacket(far) {
+			switch p := packet.Content.(type) {
+			case *packets.Connect:
+				_, _ = (&packets.Connack{Properties: &packets.Properties{}}).WriteTo(far)
+			case *packets.Publish:
+				_, _ = (&packets.Puback{PacketID: p.PacketID, ReasonCode: code, Properties: &packets.Properties{}}).WriteTo(far)
+				code = packets.PubackSuccess
+			}
+		}
+	}()
+	s, err := openSession(near, &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	items := []*forward.Item{{Reading: &api.Reading{DevEui: 1}}, {Reading: &api.Reading{DevEui: 2}}, {Reading: &api.Reading{DevEui: 1}}}
+	err = s.publish(t.Context(), &Config{Application: "a"}, items)
+	if err == nil || items[0].Fate() != forward.Unsent || items[1].Fate() != forward.Delivered || items[2].Fate() != forward.Unsent {
+		t.Errorf("fates %v, %v and %v: %v", items[0].Fate(), items[1].Fate(), items[2].Fate(), err)
+	}
+}

@@ -90,6 +90,7 @@ type connection struct {
 	filled    []column
 	migrateAt time.Time // zero if the table lacks no column
 	complaint rate.Sometimes
+	reopened  bool
 }
 
 // Open implements forward.Store.
@@ -99,7 +100,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 		return nil, nil, err
 	}
 	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}}
-	cursors, err := t.prepare(ctx, conn, from, initial)
+	cursors, err := c.prepare(ctx, from, initial)
 	if err == nil {
 		err = c.migrate(ctx)
 	}
@@ -112,14 +113,17 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 
 func (c *connection) Close(ctx context.Context) { c.conn.Close(ctx) }
 
+// Reopened implements forward.StoreConn.
+func (c *connection) Reopened() bool { return c.reopened }
+
 // prepare makes the tables if they are missing, adds the cursors
 // that they lack of initial, and returns them all.
-func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source, initial forward.Initial) (stored client.Cursors, err error) {
-	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
-		if err := t.lockSchema(ctx, tx); err != nil {
+func (c *connection) prepare(ctx context.Context, from forward.Source, initial forward.Initial) (stored client.Cursors, err error) {
+	err = c.transact(ctx, func(tx pgx.Tx) error {
+		if err := c.lockSchema(ctx, tx); err != nil {
 			return err
 		}
-		missing, err := isMissing(ctx, tx, t.cursors)
+		missing, err := isMissing(ctx, tx, c.cursors)
 		if err != nil {
 			return err
 		}
@@ -127,17 +131,21 @@ func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source
 			if err := from.CheckUnused(initial); err != nil {
 				return err
 			}
-			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, t.readings.Sanitize(), t.cursors.Sanitize(), pgx.Identifier{t.readings[len(t.readings)-1] + "_meter"}.Sanitize(), definitions())); err != nil {
+			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, c.readings.Sanitize(), c.cursors.Sanitize(), pgx.Identifier{c.readings[len(c.readings)-1] + "_meter"}.Sanitize(), definitions())); err != nil {
 				return err
 			}
 		}
-		if stored, err = t.lockCursors(ctx, tx); err != nil {
+		if stored, err = c.lockCursors(ctx, tx); err != nil {
 			return err
 		}
-		if err := t.addCursors(ctx, tx, from.Cluster, initial.Lacking(stored)); err != nil {
+		lacking := initial.Lacking(stored)
+		if err := c.afterLastRows(ctx, tx, lacking); err != nil {
 			return err
 		}
-		stored, err = t.lockCursors(ctx, tx)
+		if err := c.addCursors(ctx, tx, from.Cluster, lacking); err != nil {
+			return err
+		}
+		stored, err = c.lockCursors(ctx, tx)
 		return err
 	})
 	return stored, err
@@ -155,21 +163,23 @@ func isMissing(ctx context.Context, tx pgx.Tx, table pgx.Identifier) (missing bo
 	return missing, err
 }
 
-// lockCursors reads them in a statement of its own. One that has waited for
-// a lock does not see the rows that the lock's holder added, such as a child's.
-func (t *Table) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors, error) {
-	if _, err := tx.Exec(ctx, "SELECT FROM "+t.cursors.Sanitize()+" ORDER BY shard FOR UPDATE"); err != nil {
-		return nil, err
+// afterLastRows lowers new cursors to just after the rows that the table has. If it has
+// any, its cursors were deleted, and it may lack readings that its forwarder's name has confirmed.
+func (c *connection) afterLastRows(ctx context.Context, tx pgx.Tx, cursors client.Cursors) (err error) {
+	if len(cursors) > 0 {
+		err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+c.readings.Sanitize()+")").Scan(&c.reopened)
 	}
-	rows, _ := tx.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()) // ForEachRow has the error
-	stored := client.Cursors{}
-	var shard uint32
-	var offset uint64
-	_, err := pgx.ForEachRow(rows, []any{&shard, &offset}, func() error {
-		stored[shard] = offset
-		return nil
-	})
-	return stored, err
+	if !c.reopened || err != nil {
+		return err
+	}
+	for shard, confirmed := range cursors {
+		var next uint64
+		if err := tx.QueryRow(ctx, "SELECT coalesce(max(feed_offset) + 1, 0) FROM "+c.readings.Sanitize()+" WHERE shard = $1", shard).Scan(&next); err != nil {
+			return err
+		}
+		cursors[shard] = min(confirmed, next)
+	}
+	return nil
 }
 
 func (t *Table) addCursors(ctx context.Context, tx pgx.Tx, cluster string, initial client.Cursors) error {
@@ -222,7 +232,7 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 	}
 	var rows []row
 	passed, moved := maps.Clone(read), client.Cursors{}
-	err := pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
+	err := c.transact(ctx, func(tx pgx.Tx) error {
 		stored, err := c.lockCursors(ctx, tx)
 		if err != nil {
 			return err

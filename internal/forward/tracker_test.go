@@ -1,0 +1,70 @@
+package forward
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+)
+
+func TestARoundConfirmsOnlyTheDeliveredAndGivesBackOnlyTheUnsent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var confirmed, next uint64
+		var all []*Item
+		book := newTracker(func(b *api.ReadingBatch) { confirmed = max(confirmed, b.NextOffset) }, new(atomic.Uint64))
+		for _, fates := range rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom([]Fate{Unsent, Delivered, Unsure}), 0, 3), 1, 4).Draw(t, "batches") {
+			b := &api.ReadingBatch{NextOffset: next + uint64(len(fates))}
+			for ; next < b.NextOffset; next++ {
+				b.Readings = append(b.Readings, &api.Reading{Offset: next})
+			}
+			for i, p := range book.add(b, time.Time{}) {
+				p.SetFate(fates[i])
+				all = append(all, p)
+			}
+			book.confirmDelivered()
+		}
+		wantFrom, wantConfirmed := len(all), 0
+		for wantFrom > 0 && all[wantFrom-1].Fate() == Unsent {
+			wantFrom--
+		}
+		from, given := book.dropUnsent()[0]
+		for _, p := range book.unsent() {
+			p.SetFate(Delivered)
+		}
+		book.close()
+		for wantConfirmed < len(all) && all[wantConfirmed].Fate() == Delivered {
+			wantConfirmed++
+		}
+		if !given {
+			from = next
+		}
+		if from != uint64(wantFrom) || confirmed > uint64(wantConfirmed) || wantConfirmed == wantFrom && confirmed != from {
+			t.Fatalf("it gave back from %d and confirmed to %d, not %d and %d", from, confirmed, wantFrom, wantConfirmed)
+		}
+	})
+}
+
+func TestAGroupNeverHasAParentAndItsChild(t *testing.T) {
+	more := make(chan *api.ReadingBatch, 2)
+	more <- &api.ReadingBatch{Children: []uint32{2, 3}}
+	more <- &api.ReadingBatch{Shard: 2}
+	if group := Gather(new(api.ReadingBatch), more, 10); len(group) != 2 {
+		t.Errorf("got %v", group)
+	}
+}
+
+func TestTransactionsFitTheStoresSpeed(t *testing.T) {
+	for perSecond, least := range map[int]int{50: leastCommit, 450: 1000, 90_000: mostCommit} {
+		limit, took := 4096, time.Duration(0)
+		for range 5 { // of an endless backlog
+			took = min(StorePatience, time.Duration(limit)*time.Second/time.Duration(perSecond))
+			limit = nextCommit(limit, []*api.ReadingBatch{{Readings: make([]*api.Reading, limit)}}, took)
+		}
+		if took > slowCommit+time.Second || limit < least {
+			t.Errorf("at %d a second, a transaction has %d readings and takes %v", perSecond, limit, took)
+		}
+	}
+}
