@@ -1046,8 +1046,10 @@ type Candidates struct {
 	// Where they were built with a meter's history: its session, and the reading that was expected.
 	ExpectedSession uint64 `protobuf:"fixed64,5,opt,name=expected_session,json=expectedSession,proto3" json:"expected_session,omitempty"`
 	Expected        []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No longer sent or read: several meters may have one address.
+	ExpectedFrom  uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Candidates) Reset() {
@@ -1106,6 +1108,13 @@ func (x *Candidates) GetExpected() []byte {
 		return x.Expected
 	}
 	return nil
+}
+
+func (x *Candidates) GetExpectedFrom() uint32 {
+	if x != nil {
+		return x.ExpectedFrom
+	}
+	return 0
 }
 
 type Candidate struct {
@@ -1531,7 +1540,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\xb2\x01\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xd1\x01\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
@@ -1539,7 +1548,8 @@ const file_peer_proto_rawDesc = "" +
 	"candidates\x12\x18\n" +
 	"\areports\x18\x02 \x01(\fR\areports\x12)\n" +
 	"\x10expected_session\x18\x05 \x01(\x06R\x0fexpectedSession\x12\x1a\n" +
-	"\bexpected\x18\x04 \x01(\fR\bexpectedJ\x04\b\x03\x10\x04\"9\n" +
+	"\bexpected\x18\x04 \x01(\fR\bexpected\x12#\n" +
+	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\"9\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\"T\n" +

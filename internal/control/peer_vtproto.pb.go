@@ -962,6 +962,12 @@ func (m *Candidates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
+	if m.ExpectedFrom != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ExpectedFrom))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if len(m.Reports) > 0 {
 		i -= len(m.Reports)
 		copy(dAtA[i:], m.Reports)
@@ -1694,6 +1700,9 @@ func (m *Candidates) SizeVT() (n int) {
 	l = len(m.Reports)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectedFrom != 0 {
+		n += 5
 	}
 	l = len(m.Expected)
 	if l > 0 {
@@ -3952,6 +3961,16 @@ func (m *Candidates) UnmarshalVT(dAtA []byte) error {
 				m.Reports = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedFrom", wireType)
+			}
+			m.ExpectedFrom = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedFrom = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expected", wireType)

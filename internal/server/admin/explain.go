@@ -160,5 +160,8 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report 
 	case len(found.Readings) == 0:
 		return mayBeBetween(found.Neighbours, r.Fcnt, unixMs)
 	}
-	return repair.CopyOf(l, data, found.Readings[0].RebuiltFrame)
+	// It is only shown beside the reading, so it has the benefit of every doubt that its bytes leave.
+	reading := found.Readings[0]
+	sent := repair.Original{Frame: reading.RebuiltFrame, Profile: frame.Profile(reading.Profile - api.Profile_PROFILE_PLAIN), PayloadLen: len(reading.Payload)}
+	return sent.HasCopy(data, repair.Circumstances{OwnKeyStream: func() bool { return true }, Together: true})
 }
