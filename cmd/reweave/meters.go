@@ -35,12 +35,12 @@ type metersCmd struct {
 // profileFlags say how meters build their frames.
 type profileFlags struct {
 	Profile   string `enum:"plain,full,lean,spread,strong," default:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong. Without it a known meter keeps its own, and a new one is plain."`
-	Fport     *uint8 `placeholder:"1" help:"The port that frames of a repaired profile stand for."`
-	Confirmed bool   `help:"They stand for confirmed uplinks."`
-	ADR       bool   `help:"They stand for uplinks with the ADR bit."`
+	Fport     *uint8 `placeholder:"1" help:"The port that frames of a repaired profile stand for. Without it a known meter keeps its own."`
+	Confirmed *bool  `help:"They stand for confirmed uplinks. A known meter keeps its own unless you give this, or --confirmed=false."`
+	ADR       *bool  `help:"They stand for uplinks with the ADR bit. Likewise."`
 
 	ReadingBytes *uint32  `placeholder:"N" help:"Length of the usual reading. Without it a known meter keeps its own, and a new one has the cluster's."`
-	OtherFormats string   `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed'."`
+	OtherFormats string   `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed', or none. Without it a known meter keeps its own."`
 	Type         *string  `placeholder:"NAME" help:"A name shared by meters whose readings have one layout. Without it a known meter keeps its own."`
 	Interval     interval `placeholder:"TIME" help:"How often it sends, such as 15m, or none. Reports count the readings that are missing by this. Without it a known meter keeps its own."`
 }
@@ -63,7 +63,8 @@ func (f *profileFlags) Validate() error {
 }
 
 func (f *profileFlags) defaults() meterlist.Defaults {
-	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed, ADR: f.ADR, Type: f.Type, OtherFormats: f.OtherFormats, IntervalS: f.Interval.seconds}
+	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed != nil && *f.Confirmed, ADR: f.ADR != nil && *f.ADR, Type: f.Type, OtherFormats: f.OtherFormats, IntervalS: f.Interval.seconds}
+	d.KeepFPort, d.KeepConfirmed, d.KeepADR = f.Fport == nil, f.Confirmed == nil, f.ADR == nil
 	d.Profile, _ = meterlist.ParseProfile(f.Profile) // none gives "unspecified"
 	if f.Fport != nil {
 		d.FPort = *f.Fport
@@ -109,7 +110,7 @@ type metersPutCmd struct {
 func (c *metersPutCmd) Run(ctx context.Context) error { return c.put(ctx, false) }
 
 func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
-	if c.Profile == "" && (c.Fport != nil || c.Confirmed || c.ADR || c.OtherFormats != "") {
+	if c.Profile == "" && (c.Fport != nil || c.Confirmed != nil || c.ADR != nil || c.OtherFormats != "") {
 		return errors.New("--fport, --confirmed, --adr and --other-formats go with --profile")
 	}
 	// Keys have no flags, since every user of a machine can read a command line.

@@ -154,6 +154,9 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 	for _, eui := range list.Restarting {
 		fmt.Fprintf(os.Stderr, "meter %s: %v\n", eui, meterlist.RestartsCounter)
 	}
+	if list.Kerlink {
+		fmt.Println("The column clusterId shows this to be an export of Kerlink's, whose fcntUp is the last counter used.")
+	}
 	fmt.Printf("Found %s.\n", english.Plural(list.Good, "meter", ""))
 	for _, part := range []struct {
 		count int
@@ -180,7 +183,7 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		}
 	}
 	if slices.Max(list.ByProfile[api.Profile_PROFILE_LEAN:]) > 0 {
-		fmt.Printf("Where no row or rule says, their frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
+		fmt.Printf("Where no row or rule says, new meters' frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
 	}
 	if len(list.Lengths) > 0 {
 		fmt.Printf("The list names readings of %s bytes.\n", explain.Lengths(list.Lengths))

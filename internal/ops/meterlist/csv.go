@@ -18,6 +18,7 @@ type table struct {
 	text      *bufio.Reader
 	line      int // the header's
 	separator rune
+	key       column // by which it was found
 }
 
 const maxTitleLines = 100
@@ -45,7 +46,7 @@ func findHeader(r *bufio.Reader, key column) (*table, error) {
 				if err != nil {
 					return nil, fmt.Errorf("line %d: %w", line, err)
 				}
-				return &table{h, r, line, separator}, nil
+				return &table{h, r, line, separator, key}, nil
 			}
 		}
 		if errors.Is(err, io.EOF) {
@@ -79,10 +80,31 @@ func (t *table) rows(visit func(line int, cells []string) bool) error {
 		if slices.ContainsFunc(cells, swallowsRows) {
 			return fmt.Errorf("line %d: a quote is not closed, and takes in the rows after it", line)
 		}
+		if t.isHeader(cells) {
+			if t.repeatedBy(cells) {
+				continue
+			}
+			return fmt.Errorf("line %d is a second header, and differs from the one on line %d: give each list a file of its own", line, t.line)
+		}
 		if !visit(line, cells) {
 			return nil
 		}
 	}
+}
+
+// isHeader reports whether a row names the key column and one that goes with it, in any places.
+func (t *table) isHeader(cells []string) bool {
+	var eui [8]byte
+	if decodeHex(eui[:], t.cell(cells, devEUI)) == nil { // nearly every row, for which looking names up would be dear
+		return false
+	}
+	return slices.ContainsFunc(cells, t.key.isNamed) && (slices.ContainsFunc(cells, devAddr.isNamed) || slices.ContainsFunc(cells, profile.isNamed))
+}
+
+// repeatedBy reports whether a later header gives every column the meaning that it has.
+func (t *table) repeatedBy(names []string) bool {
+	later, err := newHeader(slices.Clone(names))
+	return err == nil && later.at == t.at && later.kerlink == t.kerlink
 }
 
 var keyOnALaterLine = regexp.MustCompile(`(?s)\n.*([[:xdigit:]]{2}[:\- ]?){16}`)

@@ -157,12 +157,13 @@ func TestRoundedEUIsAreFoundBesideOthers(t *testing.T) {
 		"too many":                        {append(counting(5566778899001122, 1, 8), counting(1122334455667780, 10, 4)...), 4},
 		"a sheet in a long list":          {append(counting(5566778899001120, 1, 1000), counting(1122334455667780, 10, 15)...), 15},
 		"one in a fleet that counts":      {append(counting(5566778899001120, 1, 1000), "1122334455667780"), 1},
-		"a few of another maker":          {slices.Concat(counting(5566778899001121, 997, 500), counting(1122334455667780, 7770, 2), counting(5566778999001121, 997, 500), []string{"1122339455667780"}), 3},
+		"a few of another maker":          {slices.Concat(counting(5566778899001121, 997, 500), counting(1122334455667780, 7770, 2), counting(5566778999001121, 997, 500), []string{"1122339455667780"}), 103},
 		"a short sheet of the same maker": {slices.Concat(counting(5566778899001121, 100, 200), counting(5566778999001120, 100, 6)), 6},
-		"a scattered fleet":               {counting(5566778899001121, 997, 5000), 0},
-		"a batch that ends on a hundred":  {counting(1122334455667701, 1, 100), 0},
-		"a fleet that counts":             {counting(1122334455667781, 1, 1000), 0},
-		"a fleet that counts in sevens":   {counting(1122334455667780, 7, 1000), 0},
+		"one among scattered ones":        {append(counting(5566778899001121, 9970, 500), "5566778811223340"), 1},
+		"a scattered fleet":               {counting(5566778899001121, 997, 5000), 500},
+		"a batch that ends on a hundred":  {counting(1122334455667701, 1, 100), 1},
+		"a fleet that counts":             {counting(1122334455667781, 1, 1001), 0},
+		"a fleet that counts in sevens":   {counting(1122334455667780, 7, 1000), 100},
 	} {
 		text := head
 		for i, eui := range c.euis {

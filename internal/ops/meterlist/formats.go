@@ -48,13 +48,20 @@ func parseLength(text string) (uint32, error) {
 
 var (
 	// A spreadsheet would make a time of 96:3, and a date of 12/3.
-	otherFormat = regexp.MustCompile(`^(\d+)@(\d+)(?:\+(confirmed|unconfirmed))?(?:\+(adr|no-adr))?$`)
-	errFormats  = errors.New("is not a list of BYTES@PORT, such as 96@3 or 96@3+confirmed+no-adr 12@4")
+	otherFormat     = regexp.MustCompile(`^(\d+)@(\d+)(?:\+(confirmed|unconfirmed))?(?:\+(adr|no-adr))?$`)
+	errFormats      = errors.New("is not a list of BYTES@PORT, such as 96@3 or 96@3+confirmed+no-adr 12@4")
+	errNeedsProfile = errors.New("needs a profile, in its column or from --profile")
 )
 
 // parseOtherFormats reads m's other formats. Each has the usual header's flags,
 // unless it says otherwise.
 func parseOtherFormats(text string, m *api.Meter) (formats []*api.UplinkFormat, err error) {
+	if strings.EqualFold(text, "none") {
+		if m.Profile == api.Profile_PROFILE_UNSPECIFIED {
+			return nil, errNeedsProfile
+		}
+		return nil, nil
+	}
 	lengths := []uint32{m.ReadingBytes}
 	for item := range strings.FieldsFuncSeq(strings.ToLower(text), func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' }) {
 		parts := otherFormat.FindStringSubmatch(item)
@@ -62,6 +69,7 @@ func parseOtherFormats(text string, m *api.Meter) (formats []*api.UplinkFormat, 
 			return nil, errFormats
 		}
 		f := &api.UplinkFormat{Confirmed: parts[3] == "confirmed" || parts[3] == "" && m.Confirmed, Adr: parts[4] == "adr" || parts[4] == "" && m.Adr}
+		f.UsualConfirmed, f.UsualAdr = parts[3] == "" && m.KeepConfirmed, parts[4] == "" && m.KeepAdr
 		f.ReadingBytes, err = parseLength(parts[1])
 		if err != nil {
 			return nil, fmt.Errorf("has a length that is not from 1 to %d", frame.MaxReadingLen)
@@ -79,7 +87,7 @@ func parseOtherFormats(text string, m *api.Meter) (formats []*api.UplinkFormat, 
 	case len(formats) > maxOtherFormats:
 		return nil, fmt.Errorf("has more than %d formats", maxOtherFormats)
 	case len(formats) > 0 && m.Profile == api.Profile_PROFILE_UNSPECIFIED:
-		return nil, errors.New("needs a profile, in its column or from --profile")
+		return nil, errNeedsProfile
 	}
 	return formats, nil
 }

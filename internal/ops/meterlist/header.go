@@ -95,7 +95,7 @@ func newHeader(names []string) (*header, error) {
 	has := func(wanted string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return bare(name) == wanted })
 	}
-	h.kerlink = has("macversion") && has("nwkskey") && (has("activation") || has("clusterid"))
+	h.kerlink = has("macversion") && has("nwkskey") && has("clusterid") // no other list has the last
 	for i, name := range names {
 		names[i] = strings.TrimSpace(name)
 		meaning, known := meanings[bare(name)]

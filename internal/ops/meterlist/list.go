@@ -45,6 +45,8 @@ type List struct {
 	ByProfile [api.Profile_PROFILE_FULL + 1]int
 	// Lengths are the reading lengths that the rows name, in order.
 	Lengths []uint32
+	// Kerlink says that the list was read as an export of Kerlink's Wanesy.
+	Kerlink bool
 	// Repeats are rows that say the same as an earlier one.
 	Repeats int
 	// NoSession counts devices with no address and no keys, which have not joined.
@@ -101,6 +103,7 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	if err := t.needSession(); err != nil {
 		return fmt.Errorf("line %d: %w", t.line, err)
 	}
+	l.Kerlink = t.kerlink
 	return t.rows(func(line int, cells []string) bool {
 		return visit(row{dev, line, t.cell(cells, devEUI), t.parse(cells, &l.defaults, dev)})
 	})
@@ -167,8 +170,10 @@ func fingerprint(m *api.Meter) uint64 {
 		deviceType string
 		intervalS  uint32
 		formats    [1 + maxOtherFormats]format
+		kept       [4]bool
 	}
-	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetIntervalS(), [1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}}}
+	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetIntervalS(), [1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}},
+		[4]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats}}
 	for i, f := range m.OtherFormats {
 		c.formats[1+i] = format{f.ReadingBytes, f.Fport, f.Confirmed, f.Adr}
 	}

@@ -14,15 +14,17 @@ import (
 
 // Defaults stands in for absent columns and empty cells. With no profile, a
 // known meter keeps its own, with its usual header, and a new one is plain.
-// Likewise it keeps its type, its length and its interval.
+// Likewise it keeps its type, its length, its other formats and its interval.
 type Defaults struct {
 	Profile        api.Profile
 	FPort          uint8
 	Confirmed, ADR bool
-	Type           *string
-	ReadingBytes   uint32
-	OtherFormats   string // as in a cell
-	IntervalS      *uint32
+	// These say that nobody gave those three, which are then only for new meters.
+	KeepFPort, KeepConfirmed, KeepADR bool
+	Type                              *string
+	ReadingBytes                      uint32
+	OtherFormats                      string // as in a cell
+	IntervalS                         *uint32
 	// NewMeters says that a meter with no counter has sent nothing yet. Otherwise its counter is unknown.
 	NewMeters bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
@@ -30,7 +32,7 @@ type Defaults struct {
 }
 
 var (
-	errBlank = errors.New("the row is blank, or repeats the header")
+	errBlank = errors.New("the row is blank")
 	// ErrNoSession is for a device with no address and no keys.
 	ErrNoSession = errors.New("the device has not joined")
 )
@@ -53,7 +55,7 @@ func newDevice() *device {
 func (h *header) parse(row []string, d *Defaults, dev *device) (err error) {
 	var eui [8]byte
 	if err := decodeHex(eui[:], h.cell(row, devEUI)); err != nil {
-		if blank(row) || devEUI.isNamed(h.cell(row, devEUI)) {
+		if blank(row) {
 			return errBlank
 		}
 		return cmp.Or(h.multicast(row), h.blame(devEUI, err))
@@ -193,6 +195,8 @@ func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err err
 		d, formatsFrom = rule, "its rule's other_formats"
 	}
 	m.Profile, m.Fport, m.Confirmed, m.Adr = d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
+	m.KeepFport, m.KeepConfirmed, m.KeepAdr = d.KeepFPort, d.KeepConfirmed, d.KeepADR
+	m.KeepOtherFormats = d.OtherFormats == "" && h.cell(row, otherFormats) == ""
 	m.ReadingBytes, m.OtherFormats, m.IntervalS = d.ReadingBytes, nil, d.IntervalS
 	for c := profile; c < columns; c++ {
 		if text := h.cell(row, c); text != "" {
@@ -221,10 +225,13 @@ func (h *header) parseSetting(c column, text string, m *api.Meter) (err error) {
 		}
 	case fPort:
 		m.Fport, err = parseCount(text, math.MaxUint8)
+		m.KeepFport = false
 	case confirmed:
 		m.Confirmed, err = parseYesNo(text)
+		m.KeepConfirmed = false
 	case adr:
 		m.Adr, err = parseYesNo(text)
+		m.KeepAdr = false
 	case readingBytes:
 		m.ReadingBytes, err = parseLength(text)
 	case interval:

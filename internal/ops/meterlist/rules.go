@@ -42,7 +42,7 @@ func ReadRules(r io.Reader, d Defaults) (Rules, error) {
 	rules := Rules{}
 	var fault error
 	err = t.rows(func(line int, cells []string) bool {
-		if blank(cells) || slices.Equal(cells, t.names) {
+		if blank(cells) {
 			return true
 		}
 		m := new(api.Meter)
@@ -51,6 +51,7 @@ func ReadRules(r io.Reader, d Defaults) (Rules, error) {
 			return false
 		}
 		rules[strings.ToLower(m.GetType())] = &Defaults{Profile: m.Profile, FPort: uint8(m.Fport), Confirmed: m.Confirmed, ADR: m.Adr,
+			KeepFPort: m.KeepFport, KeepConfirmed: m.KeepConfirmed, KeepADR: m.KeepAdr,
 			ReadingBytes: m.ReadingBytes, IntervalS: m.IntervalS, OtherFormats: cmp.Or(t.cell(cells, otherFormats), d.OtherFormats)}
 		return true
 	})
