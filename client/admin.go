@@ -83,14 +83,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			mu.Lock()
 			defer mu.Unlock()
 			conflict = cmp.Or(conflict, err)
-			total.Conflicts = append(total.Conflicts, r.Conflicts...)
-			total.MixedKeys = append(total.MixedKeys, r.MixedKeys...)
-			total.AppKeysChanged += r.AppKeysChanged
-			total.Added += r.Added
-			total.Rekeyed += r.Rekeyed
-			total.Known += r.Known
-			total.Superseded += r.Superseded
-			total.Pending += r.Pending
+			total.Add(r)
 			stored += count
 			if progress != nil {
 				progress(stored)
@@ -156,18 +149,23 @@ func detailOf[Response any](err error) *Response {
 
 // RemoveMeters ends every session of some meters, and returns how many had one.
 func (c *Client) RemoveMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
-	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs)
+	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, false)
+}
+
+// DisableMeters is RemoveMeters for meters that may come back. A later put with InUse finds their settings.
+func (c *Client) DisableMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
+	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, true)
 }
 
 // EraseMeters is RemoveMeters, and once it returns the cluster gives nobody those meters' readings or reports so far.
 func (c *Client) EraseMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
-	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs)
+	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs, false)
 }
 
-func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64) (removed int, err error) {
+func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64, keepSettings bool) (removed int, err error) {
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
 		r, aborted, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), method, func(ticket []byte) api.Message {
-			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
+			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket, KeepSettings: keepSettings}
 		})
 		if err != nil {
 			return removed, err

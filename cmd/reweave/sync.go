@@ -31,7 +31,7 @@ type syncCmd struct {
 
 type syncFlags struct {
 	connection
-	URL          string   `arg:"" help:"https://host[:port] of the server's API, or http:// without TLS."`
+	URL          string   `arg:"" help:"https://host[:port] of the server's API. One on this machine may have http://."`
 	Applications []string `arg:"" name:"application" help:"Ids of the applications that hold the meters."`
 	ruleFlags
 	Once        bool          `help:"Go round the devices once, and exit."`
@@ -39,6 +39,7 @@ type syncFlags struct {
 	Rate        int           `default:"1000" help:"The most devices a second to ask about in a round."`
 	Every       time.Duration `default:"1h" help:"Time from the start of one round to the next."`
 	State       string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Default: reweave-sync-ID.json, with an id for these arguments."`
+	Cleartext   bool          `help:"Allow http:// to another machine. The API key and every session key then cross the network unencrypted."`
 	cli.Probe
 	tlsFlags
 }
@@ -68,6 +69,11 @@ func (f *syncFlags) defaultState() string {
 
 // secure gives the TLS settings for the API and one other server, which may be "".
 func (f *syncFlags) secure(other string) (*tls.Config, error) {
+	for _, address := range []string{f.URL, other} {
+		if metersync.ExposesKeys(address) && !f.Cleartext {
+			return nil, errors.New("with http:// to another machine, anyone on the network could read the keys: use https://, or add --cleartext if that network is yours alone")
+		}
+	}
 	config, err := f.tls()
 	if config != nil && !strings.HasPrefix(f.URL, "https:") && !strings.HasPrefix(other, "https:") && !strings.HasPrefix(other, "mqtts:") {
 		return nil, errors.New("certificates need a URL that starts with https://, and this one would send keys in the clear")

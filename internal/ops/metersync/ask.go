@@ -21,13 +21,14 @@ type answer struct {
 }
 
 // call repeats a call to the server while it is limited, or its errors may pass.
-func (s *Syncer) call(ctx context.Context, by cause, mayPass func(err error, failures int) bool, call func() error) error {
+func (s *Syncer) call(ctx context.Context, by cause, q question, mayPass func(err error, failures int) bool, call func() error) error {
 	return s.insist(ctx, serverPart, mayPass, func() error {
 		for refusals := 0; ; refusals++ {
 			if by == byRound {
 				s.pace.wait(ctx)
 			}
 			err := call()
+			s.noteAnswer(q, err)
 			limit, limited := errors.AsType[Limited](err)
 			if !limited || ctx.Err() != nil {
 				if by == byRound {
@@ -62,7 +63,7 @@ func (s *Syncer) ask(ctx context.Context, devices []Device, by cause) []answer {
 func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
 	const retries = 2 // of what may be one device's fault, which must not stop the rest
 	var found meterlist.Device
-	err := s.call(ctx, by, func(err error, failures int) bool {
+	err := s.call(ctx, by, question{application: device.Application}, func(err error, failures int) bool {
 		return errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrRefused) && !errors.Is(err, ErrElsewhere) && failures < retries
 	}, func() (err error) {
 		found, err = s.Server.Get(ctx, device)
@@ -91,7 +92,7 @@ func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
 		}
 	}
 	for _, m := range a.sessions {
-		a.eui, m.KeysChangeTogether = m.DevEui, by != byOperator
+		a.eui, m.KeysChangeTogether, m.InUse = m.DevEui, by != byOperator, true
 	}
 	return a
 }

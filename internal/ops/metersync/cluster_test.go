@@ -277,7 +277,7 @@ func TestWhatCannotBeStoredIsNamed(t *testing.T) {
 			put(ahead.eui(), ahead.session(2))
 			put(0xABCD, twin.session(2))
 			out, ok := once(apiKey)
-			if ok || !regexp.MustCompile(`a later session .* example=(m-00000033|70b3d57e00000021)`).MatchString(out) || !strings.Contains(strings.ToLower(out), "000000000000abcd has the same address") {
+			if ok || !regexp.MustCompile(`dev_eui=70b3d57e00000021 outcome=superseded`).MatchString(out) || !strings.Contains(strings.ToLower(out), "000000000000abcd has the same address") {
 				t.Errorf("%s", out)
 			}
 		})

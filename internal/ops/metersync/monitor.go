@@ -1,9 +1,12 @@
 package metersync
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,14 +28,17 @@ const (
 	bad    // the server's answer cannot be used
 	failed // it gave none
 	disabled
-	mixedKeys // only one of its keys has changed
-	elsewhere // another cluster of the server has it
+	mixedKeys  // only one of its keys has changed
+	elsewhere  // another cluster of the server has it
+	superseded // the registry has a later session
 )
 
-var outcomeNames = [...]string{"stored", "no_session", "unsupported", "bad", "failed", "disabled", "mixed_keys", "elsewhere"}
+var outcomeNames = [...]string{"stored", "no_session", "unsupported", "bad", "failed", "disabled", "mixed_keys", "elsewhere", "superseded"}
 
 // isFault reports whether the registry lacks a session that it should have.
-func (o outcome) isFault() bool { return o == bad || o == failed || o == mixedKeys || o == elsewhere }
+func (o outcome) isFault() bool {
+	return o == bad || o == failed || o == mixedKeys || o == elsewhere || o == superseded
+}
 
 // cause is why the server was asked.
 type cause string
@@ -87,6 +93,7 @@ type monitor struct {
 
 	mu       sync.Mutex
 	problems [len(partNames)]error
+	refusals map[question]error // which outlast the answers to other questions
 	unruled  map[string]bool
 }
 
@@ -95,13 +102,13 @@ const namedAnHour = 1000
 var errUntried = errors.New("not yet reached")
 
 func newMonitor(log *slog.Logger, waiting func() int) *monitor {
-	m := &monitor{log: log, warnings: rate.NewLimiter(rate.Every(5*time.Second), 20), registry: prometheus.NewRegistry(), unruled: map[string]bool{}}
+	m := &monitor{log: log, warnings: rate.NewLimiter(rate.Every(5*time.Second), 20), registry: prometheus.NewRegistry(), refusals: map[question]error{}, unruled: map[string]bool{}}
 	metric := promauto.With(m.registry)
 	m.devices = metric.NewCounterVec(prometheus.CounterOpts{Name: "reweave_sync_devices_total", Help: "Devices that the server was asked about."}, []string{"by", "outcome"})
 	m.sessions = metric.NewCounterVec(prometheus.CounterOpts{Name: "reweave_sync_sessions_total", Help: "Sessions that the registry did not have as the server has them."}, []string{"by", "change"})
 	m.up = metric.NewGaugeVec(prometheus.GaugeOpts{Name: "reweave_sync_up", Help: "1 if the last use of the server, its events or the cluster succeeded."}, []string{"part"})
 	m.roundEnd = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_end_timestamp_seconds", Help: "When the last round ended, or 0."})
-	m.faults = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_faults", Help: "Devices that were bad, failed, elsewhere or had mixed keys, and refused applications, in the last round."})
+	m.faults = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_faults", Help: "Devices that had a fault, and refused applications, in the last round."})
 	metric.NewGaugeFunc(prometheus.GaugeOpts{Name: "reweave_sync_events_waiting", Help: "Events that are yet to be looked up."}, func() float64 { return float64(waiting()) })
 	m.limited = metric.NewCounter(prometheus.CounterOpts{Name: "reweave_sync_limited_requests_total", Help: "Requests that the server's rate limit refused."})
 	m.removed = metric.NewCounter(prometheus.CounterOpts{Name: "reweave_sync_removed_meters_total", Help: "Meters that were removed because the server has disabled them."})
@@ -143,10 +150,30 @@ func (m *monitor) countRemoved(meters int) {
 	}
 }
 
+// question is a kind of request that a server may refuse, while it answers others.
+type question struct {
+	application string
+	listing     bool
+}
+
+// noteAnswer must come before the report on a request to the server.
+func (m *monitor) noteAnswer(q question, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if errors.Is(err, ErrRefused) {
+		m.refusals[q] = err
+	} else if err == nil {
+		delete(m.refusals, q)
+	}
+}
+
 // report notes the result of the last use of a part.
 func (m *monitor) report(of part, problem error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if problem == nil && of == serverPart && len(m.refusals) > 0 {
+		problem = m.refusals[slices.MinFunc(slices.Collect(maps.Keys(m.refusals)), func(a, b question) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })]
+	}
 	was, name := m.problems[of], partNames[of]
 	m.problems[of] = problem
 	switch {

@@ -53,9 +53,9 @@ func (s *Syncer) round(ctx context.Context) (*tally, error) {
 
 // walk stores an application's devices from a position, up to an offset unless that is negative.
 func (s *Syncer) walk(ctx context.Context, at position, end int, found *tally) error {
+	var handled trail
 	for end < 0 || at.Offset < end {
-		s.mark(at)
-		page, err := s.list(ctx, at)
+		page, err := s.listAfter(ctx, &at, &handled)
 		if errors.Is(err, ErrRefused) { // the other applications go on
 			s.Log.Error("an application was left out of this round", "error", err)
 			found.applicationsLeftOut++
@@ -67,14 +67,54 @@ func (s *Syncer) walk(ctx context.Context, at position, end int, found *tally) e
 		if end >= 0 {
 			page = page[:min(len(page), end-at.Offset)]
 		}
-		for devices := range s.inTurns(page) {
+		at.Offset += len(page)
+		for devices := range s.inTurns(slices.DeleteFunc(page, handled.has)) {
 			if err := s.storeListed(ctx, devices, found); err != nil {
 				return err
 			}
+			handled.add(devices)
 		}
-		at.Offset += len(page)
 	}
 	return nil
+}
+
+// listAfter returns a page before which every device has been handled. When devices are
+// deleted, later ones move to lower offsets. So it steps back until it meets the trail.
+func (s *Syncer) listAfter(ctx context.Context, at *position, handled *trail) ([]Device, error) {
+	for ; ; at.Offset = max(0, at.Offset-stepBack) {
+		s.mark(*at)
+		page, err := s.list(ctx, *at)
+		if err != nil || at.Offset == 0 || len(handled.order) == 0 {
+			return page, err
+		}
+		// This is a second request, since the pages of The Things Stack cannot overlap. It must be the later one.
+		before, err := s.list(ctx, position{at.Application, at.Offset - 1})
+		if err != nil || len(before) > 0 && handled.has(before[0]) {
+			return page, err
+		}
+	}
+}
+
+const stepBack, trailLength = 500, 20_000 // devices
+
+// trail has the devices that a walk handled last.
+type trail struct {
+	order []string
+	ids   map[string]bool
+}
+
+func (t *trail) has(d Device) bool { return t.ids[d.ID] }
+
+func (t *trail) add(devices []Device) {
+	if t.ids == nil {
+		t.ids = map[string]bool{}
+	}
+	for _, d := range devices {
+		t.order, t.ids[d.ID] = append(t.order, d.ID), true
+	}
+	for ; len(t.order) > trailLength; t.order = t.order[1:] {
+		delete(t.ids, t.order[0])
+	}
 }
 
 // inTurns cuts a page into parts that take about a second each.
@@ -97,7 +137,7 @@ func (s *Syncer) mark(at position) {
 }
 
 func (s *Syncer) list(ctx context.Context, at position) (page []Device, err error) {
-	err = s.call(ctx, byRound, func(err error, _ int) bool { return !errors.Is(err, ErrRefused) }, func() (err error) {
+	err = s.call(ctx, byRound, question{at.Application, true}, func(err error, _ int) bool { return !errors.Is(err, ErrRefused) }, func() (err error) {
 		page, err = s.Server.List(ctx, at.Application, at.Offset)
 		return err
 	})

@@ -3,6 +3,7 @@ package metersync
 import (
 	"context"
 	"errors"
+	"net"
 	"net/url"
 	"time"
 
@@ -63,6 +64,12 @@ func ParseURL(text string) (*url.URL, error) {
 		return nil, errors.New("a server's URL must have the form https://host[:port] or http://host[:port]")
 	}
 	return u, nil
+}
+
+// ExposesKeys reports whether a server's URL would have keys leave this machine unencrypted.
+func ExposesKeys(text string) bool {
+	u, err := ParseURL(text)
+	return err == nil && u.Scheme == "http" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()
 }
 
 // TypeLabel is the tag or attribute that gives a device another type than its model.

@@ -2,6 +2,7 @@ package metersync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,7 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	leaveOutTwins(answers)
+	leaveOutNamesakes(answers)
 	if err := s.removeDisabled(ctx, answers); err != nil {
 		return err
 	}
@@ -34,10 +35,6 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 		}
 	}
 	s.count(found, by, answers, response)
-	if response.Superseded > 0 {
-		s.warn("the registry has a later session than the server; if the server is right, remove the meter, and it will be added again",
-			"sessions", response.Superseded, "example", s.findSuperseded(ctx, answers).ID)
-	}
 	return nil
 }
 
@@ -45,7 +42,11 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 func noteRefusals(answers []answer, response *api.PutMetersResponse) {
 	twins, changed := map[uint64]uint64{}, map[uint64]string{}
 	for _, conflict := range response.Conflicts {
-		twins[conflict.DevEui] = conflict.OtherDevEui
+		twins[conflict.DevEui], twins[conflict.OtherDevEui] = conflict.OtherDevEui, conflict.DevEui
+	}
+	replaced := map[uint64]bool{}
+	for _, eui := range response.SupersededDevEuis {
+		replaced[eui] = true
 	}
 	for _, mixed := range response.MixedKeys {
 		changed[mixed.DevEui] = map[bool]string{true: "AppSKey", false: "NwkSKey"}[mixed.NewAppSKey]
@@ -56,11 +57,13 @@ func noteRefusals(answers []answer, response *api.PutMetersResponse) {
 		} else if key, has := changed[a.eui]; has {
 			answers[i].outcome, answers[i].err = mixedKeys, fmt.Errorf(
 				"only its %s has changed, so its frames wait for the other key; if that change is all that was meant, run sync with --confirm-keys %s", key, a.device)
+		} else if replaced[a.eui] && len(a.sessions) > 0 {
+			answers[i].outcome, answers[i].err = superseded, errSuperseded
 		}
 	}
 }
 
-// removeDisabled ends the sessions of disabled devices. Their used counters stay closed.
+// removeDisabled ends the sessions of disabled devices. Their used counters stay closed, and their settings stay.
 func (s *Syncer) removeDisabled(ctx context.Context, answers []answer) error {
 	var euis []uint64
 	for _, a := range answers {
@@ -72,41 +75,63 @@ func (s *Syncer) removeDisabled(ctx context.Context, answers []answer) error {
 		return nil
 	}
 	return s.insist(ctx, clusterPart, clusterMayYetAccept, func() error {
-		removed, err := s.Registry.RemoveMeters(ctx, euis...)
+		removed, err := s.Registry.DisableMeters(ctx, euis...)
 		s.countRemoved(removed)
 		return err
 	})
 }
 
 func clusterMayYetAccept(err error, _ int) bool {
-	return !slices.Contains([]codes.Code{codes.AlreadyExists, codes.InvalidArgument, codes.PermissionDenied}, status.Code(err))
+	return !refusesContent(err) && status.Code(err) != codes.AlreadyExists && status.Code(err) != codes.PermissionDenied
 }
 
 func twinOf(eui uint64) error {
-	return fmt.Errorf("meter %s has the same address and network key", frame.EUI64(eui))
+	return fmt.Errorf("meter %s has the same address and network key, so their frames cannot be told apart", frame.EUI64(eui))
 }
 
-// leaveOutTwins keeps the first meter with each address and network key. The registry
-// would refuse a whole call that had two.
-func leaveOutTwins(answers []answer) {
-	type sender struct {
-		addr uint32
-		key  frame.Key
-	}
-	meters := make(map[sender]uint64, len(answers))
+var errSuperseded = errors.New("the cluster has a later session of this EUI: if another device at a server has the EUI too, delete the one that is not in use; then remove the meter, and it will be added again")
+
+// leaveOutNamesakes leaves out the devices that have one EUI, since each would displace the other.
+func leaveOutNamesakes(answers []answer) {
+	first := make(map[uint64]int, len(answers))
 	for i, a := range answers {
-		for _, m := range a.sessions {
-			from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
-			if other, seen := meters[from]; seen && other != m.DevEui {
-				answers[i] = answer{a.device, a.eui, bad, nil, twinOf(other)}
-				break
-			}
-			meters[from] = m.DevEui
+		if len(a.sessions) == 0 {
+			continue
+		}
+		if at, seen := first[a.eui]; !seen {
+			first[a.eui] = i
+		} else if other := answers[at].device; other.String() != a.device.String() {
+			const both = "device %s has the same EUI: delete the one that is not in use"
+			answers[i] = answer{a.device, a.eui, bad, nil, fmt.Errorf(both, other)}
+			answers[at] = answer{other, a.eui, bad, nil, fmt.Errorf(both, a.device)}
 		}
 	}
 }
 
-func (s *Syncer) put(ctx context.Context, answers []answer) (response *api.PutMetersResponse, err error) {
+// put stores all that the cluster takes. If it refuses a call for what is in it, halving finds the devices at fault.
+func (s *Syncer) put(ctx context.Context, answers []answer) (*api.PutMetersResponse, error) {
+	response, err := s.putTogether(ctx, answers)
+	switch {
+	case !refusesContent(err):
+		return response, err
+	case len(answers) == 1:
+		answers[0].outcome, answers[0].sessions, answers[0].err = bad, nil, errors.New(status.Convert(err).Message())
+		return new(api.PutMetersResponse), nil
+	}
+	first, err := s.put(ctx, answers[:len(answers)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := s.put(ctx, answers[len(answers)/2:])
+	first.Add(second)
+	return first, err
+}
+
+func refusesContent(err error) bool {
+	return slices.Contains([]codes.Code{codes.InvalidArgument, codes.FailedPrecondition, codes.ResourceExhausted}, status.Code(err))
+}
+
+func (s *Syncer) putTogether(ctx context.Context, answers []answer) (response *api.PutMetersResponse, err error) {
 	var meters []*api.Meter
 	for _, a := range answers {
 		for _, m := range a.sessions {
@@ -128,16 +153,4 @@ func (s *Syncer) put(ctx context.Context, answers []answer) (response *api.PutMe
 		return response, nil
 	}
 	return response, err
-}
-
-// findSuperseded halves answers that have just been put, to name one that changed nothing.
-func (s *Syncer) findSuperseded(ctx context.Context, answers []answer) Device {
-	for len(answers) > 1 {
-		half := answers[:len(answers)/2]
-		if response, _ := s.put(ctx, half); response.GetSuperseded() == 0 {
-			half = answers[len(half):]
-		}
-		answers = half
-	}
-	return answers[0].device
 }

@@ -92,7 +92,9 @@ func (d *direct) PutMeters(_ context.Context, meters ...*api.Meter) (*api.PutMet
 	return new(api.PutMetersResponse), nil
 }
 
-func (*direct) RemoveMeters(context.Context, ...uint64) (int, error) { return 0, errors.ErrUnsupported }
+func (*direct) DisableMeters(context.Context, ...uint64) (int, error) {
+	return 0, errors.ErrUnsupported
+}
 
 func (d *direct) has(number, join int) bool {
 	d.mu.Lock()

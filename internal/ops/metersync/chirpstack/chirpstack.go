@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -52,9 +53,11 @@ const (
 	pageSize      = 10_000
 	mostPageBytes = 64 << 20
 	profileLasts  = time.Minute
-	keyDigits     = 32
-	byEUI         = 1
-	lorawan11     = 5
+	// pingAfter ends a connection that has gone silent under a call, as one through a load balancer may.
+	pingAfter = 15 * time.Second
+	keyDigits = 32
+	byEUI     = 1
+	lorawan11 = 5
 )
 
 // New checks a configuration, and does not yet connect. The caller closes the Server.
@@ -70,6 +73,7 @@ func New(config Config) (*Server, error) {
 	redial := backoff.DefaultConfig
 	redial.MaxDelay = 5 * time.Second
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), grpc.WithTransportCredentials(security),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingAfter}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 20 * time.Second}), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(mostPageBytes)))
 	return &Server{config: config, conn: conn}, err
 }
@@ -121,8 +125,14 @@ func (s *Server) profile(ctx context.Context, id string) (*ProfileResponse_Profi
 // Get implements metersync.Server.
 func (s *Server) Get(ctx context.Context, d metersync.Device) (meterlist.Device, error) {
 	device, err := s.get(ctx, d)
-	if status.Code(err) == codes.NotFound {
+	switch status.Code(err) {
+	case codes.NotFound:
 		return meterlist.Device{}, nil
+	case codes.Unauthenticated, codes.PermissionDenied:
+		// That is its answer for a deleted device too. A key that may list an application may read all its devices.
+		if device.EUI == "" {
+			return device, s.call(ctx, "DeviceService/List", &ListRequest{Limit: 1, ApplicationId: d.Application}, new(ListResponse))
+		}
 	}
 	return device, err
 }

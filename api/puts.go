@@ -1,0 +1,17 @@
+package api
+
+// Add adds the counts and lists of another call's response, which may be nil.
+func (r *PutMetersResponse) Add(more *PutMetersResponse) {
+	if more == nil {
+		return
+	}
+	r.Added += more.Added
+	r.Rekeyed += more.Rekeyed
+	r.Known += more.Known
+	r.Superseded += more.Superseded
+	r.Pending += more.Pending
+	r.AppKeysChanged += more.AppKeysChanged
+	r.Conflicts = append(r.Conflicts, more.Conflicts...)
+	r.MixedKeys = append(r.MixedKeys, more.MixedKeys...)
+	r.SupersededDevEuis = append(r.SupersededDevEuis, more.SupersededDevEuis...)
+}
