@@ -32,23 +32,16 @@ func (g Registry) check(meters []*api.Meter) error {
 	if err := checkCount(len(meters)); err != nil {
 		return err
 	}
-	type sender struct {
-		addr uint32
-		key  frame.Key
-	}
-	senders := make(map[sender]uint64, len(meters))
 	for _, m := range meters {
 		if err := checkMeter(m); err != nil {
-			return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
+			return invalid(m, err)
 		}
-		from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
-		if other, seen := senders[from]; seen && other != m.DevEui {
-			return status.Errorf(codes.InvalidArgument, "meters %s and %s have the same address and network key, so their frames could not be told apart",
-				frame.EUI64(other), frame.EUI64(m.DevEui))
-		}
-		senders[from] = m.DevEui
 	}
 	return nil
+}
+
+func invalid(m *api.Meter, err error) error {
+	return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
 }
 
 // checkLevel refuses the settings that the cluster's level of formats cannot store.
@@ -74,7 +67,14 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err := g.checkLevel(ctx, r.Meters); err != nil {
 		return nil, err
 	}
-	meters, mixed, err := g.leaveOutMixed(ctx, r.Meters)
+	meters, twins, err := g.leaveOutTwins(ctx, r.Meters)
+	if err == nil {
+		err = g.fillOmitted(ctx, meters)
+	}
+	if err != nil {
+		return nil, err
+	}
+	meters, mixed, err := g.leaveOutMixed(ctx, meters)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		stored, err = g.store(ctx, meters, listed)
 	}
 	response := listed.count(stored)
-	response.MixedKeys = mixed
+	response.MixedKeys, response.Conflicts = mixed, append(response.Conflicts, twins...)
 	if g.OnAppKeyChange != nil {
 		for _, change := range stored.appKeys {
 			g.OnAppKeyChange(change)
@@ -222,22 +222,25 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 		changed[nameOf(c.Ref)] = true
 	}
 	var counts [control.Standing_STANDING_PENDING + 1]uint32
+	var superseded []uint64
 	for i, ref := range e.refs {
 		if outdated, refused := s.refused[nameOf(ref)]; outdated {
-			counts[control.Standing_STANDING_SUPERSEDED]++
+			superseded = append(superseded, ref.DevEui)
 		} else if !refused {
 			standing := e.standings[i]
 			if s.mended[nameOf(ref)] {
 				standing = control.Standing_STANDING_KNOWN
 			}
-			if standing != control.Standing_STANDING_KNOWN || !changed[nameOf(ref)] {
+			if standing == control.Standing_STANDING_SUPERSEDED {
+				superseded = append(superseded, ref.DevEui)
+			} else if standing != control.Standing_STANDING_KNOWN || !changed[nameOf(ref)] {
 				counts[standing]++
 			}
 		}
 	}
 	return &api.PutMetersResponse{
 		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
-		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED],
+		Known: counts[control.Standing_STANDING_KNOWN], Superseded: uint32(len(superseded)), SupersededDevEuis: superseded,
 		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts, AppKeysChanged: uint32(len(s.appKeys)),
 	}
 }

@@ -132,6 +132,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	}
 	if err == nil {
 		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
+			refs.KeepSettings = r.KeepSettings
 			return &control.Command{Op: &control.Command_End{End: refs}}
 		})
 	}

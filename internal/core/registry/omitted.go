@@ -1,0 +1,117 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// A shard keeps or replaces a meter's header as a whole, and sees only its own sessions. So where a
+// caller gives a part of the settings that depend on one another, the rest are looked up first.
+
+// fillOmitted completes such meters, and refuses one whose formats would then clash. It changes nothing in the cluster.
+func (g Registry) fillOmitted(ctx context.Context, meters []*api.Meter) error {
+	var euis []uint64
+	for _, m := range meters {
+		if isPartial(m) {
+			euis = append(euis, m.DevEui)
+		}
+	}
+	slices.Sort(euis)
+	listed, err := g.listings(ctx, slices.Compact(euis))
+	if err != nil {
+		return err
+	}
+	known := map[uint64][]*api.SessionInfo{}
+	if _, err := g.describe(ctx, listed, func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) }); err != nil {
+		return err
+	}
+	for _, m := range meters {
+		if all := known[m.DevEui]; len(all) > 0 && isPartial(m) {
+			if err := fill(m, all); err != nil {
+				return invalid(m, err)
+			}
+		}
+		m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats = false, false, false, false
+		for _, f := range m.OtherFormats {
+			f.UsualConfirmed, f.UsualAdr = false, false
+		}
+	}
+	return nil
+}
+
+func hasProfile(m *api.Meter) bool { return m.Profile != api.Profile_PROFILE_UNSPECIFIED }
+
+// isPartial counts any meter that is in use, since it may have been disabled.
+func isPartial(m *api.Meter) bool {
+	if !hasProfile(m) {
+		return m.InUse || m.ReadingBytes > 0
+	}
+	return m.InUse || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats || len(m.OtherFormats) > 0 && m.ReadingBytes == 0
+}
+
+// modelFor returns the session whose settings a meter goes on with, of all that it has, oldest first. It may return nil.
+func modelFor(m *api.Meter, all []*api.SessionInfo) (model *api.SessionInfo) {
+	best, own := 0, record.SessionID(m)
+	for _, s := range all {
+		rank := 0
+		switch {
+		case isLive(s) && s.Session == own:
+			return s
+		case s.State == api.SessionState_SESSION_STATE_CURRENT:
+			rank = 3
+		case isLive(s):
+			rank = 2
+		case m.InUse:
+			rank = 1
+		}
+		if rank > 0 && rank >= best {
+			model, best = s, rank
+		}
+	}
+	return model
+}
+
+func fill(m *api.Meter, all []*api.SessionInfo) error {
+	was := modelFor(m, all)
+	if was == nil {
+		return nil
+	}
+	if hasProfile(m) {
+		fillHeader(m, was)
+	}
+	if !isLive(was) { // no later step looks at the sessions of a meter that was removed
+		complete(m, was)
+	}
+	formats := &api.Meter{Profile: was.Profile, ReadingBytes: cmp.Or(m.ReadingBytes, was.ReadingBytes), OtherFormats: was.OtherFormats}
+	if hasProfile(m) {
+		formats.OtherFormats = m.OtherFormats
+	}
+	return checkOtherFormats(formats)
+}
+
+func fillHeader(m *api.Meter, was *api.SessionInfo) {
+	if m.KeepFport && was.Fport != 0 { // a plain meter may never have been given one
+		m.Fport = was.Fport
+	}
+	if m.KeepConfirmed {
+		m.Confirmed = was.Confirmed
+	}
+	if m.KeepAdr {
+		m.Adr = was.Adr
+	}
+	if m.KeepOtherFormats {
+		m.OtherFormats = was.OtherFormats
+	}
+	for _, f := range m.OtherFormats {
+		if f.UsualConfirmed {
+			f.Confirmed = m.Confirmed
+		}
+		if f.UsualAdr {
+			f.Adr = m.Adr
+		}
+	}
+}

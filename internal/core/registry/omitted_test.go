@@ -1,0 +1,116 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+func fullMeter(join uint32) *api.Meter {
+	return with(joined(1, join), &api.Meter{
+		Profile: api.Profile_PROFILE_FULL, Fport: 2, Confirmed: true, Adr: true, ReadingBytes: 32, IntervalS: new(uint32(900)), Type: new("w2"),
+		OtherFormats: []*api.UplinkFormat{{ReadingBytes: 96, Fport: 3}},
+	})
+}
+
+const fullSettings = "PROFILE_FULL 2 true true 32 900 w2 96@3 false"
+
+func newestSettings(t *testing.T, g Registry) string {
+	t.Helper()
+	all := sessionsOf(t, g, 1)
+	s := all[len(all)-1]
+	text := fmt.Sprint(s.Profile, s.Fport, s.Confirmed, s.Adr, s.ReadingBytes, s.IntervalS, " ", s.Type)
+	for _, f := range s.OtherFormats {
+		text += fmt.Sprintf(" %d@%d %t", f.ReadingBytes, f.Fport, f.Confirmed)
+	}
+	return text
+}
+
+func TestAHeaderKeepsThePartsThatNobodyGave(t *testing.T) {
+	bare := func(join uint32) *api.Meter {
+		return with(joined(1, join), &api.Meter{Profile: api.Profile_PROFILE_FULL, Fport: 1, KeepFport: true, KeepConfirmed: true, KeepAdr: true, KeepOtherFormats: true})
+	}
+	for join := uint32(1); join <= 2; join++ {
+		_, g := newCluster(3)
+		mustPut(t, g, fullMeter(1))
+		if mustPut(t, g, bare(join)); newestSettings(t, g) != fullSettings {
+			t.Errorf("join %d has %s", join, newestSettings(t, g))
+		}
+		m := bare(join)
+		m.Fport, m.KeepFport, m.KeepOtherFormats, m.OtherFormats = 7, false, false, []*api.UplinkFormat{{ReadingBytes: 12, Fport: 4, UsualConfirmed: true}}
+		if mustPut(t, g, m); newestSettings(t, g) != "PROFILE_FULL 7 true true 32 900 w2 12@4 true" {
+			t.Errorf("join %d has %s", join, newestSettings(t, g))
+		}
+	}
+	_, g := newCluster(3)
+	if mustPut(t, g, bare(1)); newestSettings(t, g) != "PROFILE_FULL 1 false false 0 0 " {
+		t.Errorf("a new meter has %s", newestSettings(t, g))
+	}
+}
+
+func TestTwoFormatsOfOneLengthAreRefusedInTwoStepsToo(t *testing.T) {
+	for join := uint32(1); join <= 2; join++ {
+		for _, given := range []*api.Meter{
+			{ReadingBytes: 96},
+			{Profile: api.Profile_PROFILE_LEAN, Fport: 2, OtherFormats: []*api.UplinkFormat{{ReadingBytes: 32, Fport: 3}}},
+		} {
+			_, g := newCluster(3)
+			mustPut(t, g, fullMeter(1))
+			_, err := put(t, g, with(joined(1, join), given))
+			if status.Code(err) != codes.InvalidArgument || len(sessionsOf(t, g, 1)) != 1 || newestSettings(t, g) != fullSettings {
+				t.Errorf("join %d with %v gave %v, and left %s", join, given, err, newestSettings(t, g))
+			}
+		}
+	}
+}
+
+// freeDueRows does the leaders' sweep at once.
+func (c *cluster) freeDueRows(t *testing.T) {
+	for number := range c.states {
+		if _, err := c.execute(t.Context(), number, &control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: []uint32{0, 1, 2}}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestADisabledMeterComesBackWithItsSettings(t *testing.T) {
+	for join := uint32(1); join <= 2; join++ {
+		for _, removedToo := range []bool{false, true} {
+			c, g := newCluster(3)
+			mustPut(t, g, fullMeter(1))
+			for _, keep := range []bool{true, !removedToo} {
+				if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: keep}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.now += 400 * 24 * time.Hour
+			c.freeDueRows(t)
+			mustPut(t, g, with(joined(1, join), &api.Meter{InUse: true}))
+			if got := newestSettings(t, g); (got == fullSettings) == removedToo {
+				t.Errorf("join %d, removed too %t: it has %s", join, removedToo, got)
+			}
+		}
+	}
+}
+
+func TestTwinsThatAreBothInUseAreNeverStoredSingly(t *testing.T) {
+	twins := func() []*api.Meter {
+		return []*api.Meter{with(joined(1, 1), &api.Meter{InUse: true}), with(joined(1, 1), &api.Meter{DevEui: 2, InUse: true})}
+	}
+	for level, want := range map[uint32]uint64{topology.Third: 0, topology.Fourth: 2} {
+		c, g := newCluster(1)
+		g.Reached = func(_ context.Context, asked uint32) (bool, error) { return level >= asked, nil }
+		_, err := put(t, g, twins()...)
+		if totals := c.states[0].Totals(); status.Code(err) != codes.AlreadyExists || totals.Sessions != want || totals.KeyConflicts != want {
+			t.Errorf("at level %d: %v, and the shard has %v", level, err, totals)
+		}
+	}
+}
