@@ -122,9 +122,7 @@ func TestSyncIsNotReadyWhileTheServerRefusesIt(t *testing.T) {
 		}
 		return nil
 	}
-	done, s := make(chan error), d.syncer(t.TempDir(), "a", "b")
-	go func() { done <- s.Run(t.Context()) }()
-	t.Cleanup(func() { <-done })
+	s := d.run(t)
 	await.Until(t, "the first round", func() bool { return d.has(19, 1) && s.Problem() == nil })
 
 	refuses.Store(true)

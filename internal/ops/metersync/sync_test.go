@@ -108,7 +108,7 @@ func (d *direct) syncer(dir string, applications ...string) *metersync.Syncer {
 		Bookmark: must(metersync.OpenBookmark(filepath.Join(dir, "state"))), Log: slog.New(slog.DiscardHandler)})
 }
 
-func (d *direct) run(t *testing.T) {
+func (d *direct) run(t *testing.T) *metersync.Syncer {
 	done, s := make(chan error), d.syncer(t.TempDir(), "a", "b")
 	go func() { done <- s.Run(t.Context()) }()
 	t.Cleanup(func() {
@@ -116,6 +116,7 @@ func (d *direct) run(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	return s
 }
 
 func TestARoundsOldAnswerDoesNotUndoAJoin(t *testing.T) {
