@@ -35,33 +35,45 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// The page's own commands, pasted into a shell, where the pods take too long to start.
+	// The page's own commands, pasted into a shell, where the pods never get ready.
 	_, steps, _ := strings.Cut(string(page), "```sh\n")
 	steps, _, _ = strings.Cut(steps, "```")
 	for i, address := range addresses {
 		steps = strings.Replace(steps, fmt.Sprintf("reweave-%d.reweave:7400", i), address, 1)
 	}
-	const kubectl = `kubectl() { echo "kubectl $*"; case $1 in wait|rollout) return 1;; esac; }` + "\n"
+	run(t, "sh", "-ec", "mkdir -p nodes volume0/data volume1/data volume2/data") // as the pods' first start leaves them
+	kubectl := `kubectl() { echo "kubectl $*"; case $1 in rollout) return 1;; exec) HOSTNAME=$3 VOLUME=volume${3#*-} ` + script + ` $6;; esac; }` + "\n"
 	said := string(run(t, "sh", "-c", kubectl+steps+"true"))
-	if strings.Contains(said, "kubectl delete") {
-		t.Errorf("the first state was deleted before any pod had it:\n%s", said)
+	if _, err := os.Stat("prod/node1/data"); err != nil {
+		t.Errorf("the first state was deleted before the pods were ready:\n%s", said)
 	}
-	_, timeout, _ := strings.Cut(said, "--timeout ")
-	if wait, err := time.ParseDuration(strings.TrimSpace(timeout)); err != nil || wait < 10*time.Minute {
-		t.Errorf("the wait is too short to pull an image and make a volume:\n%s", said)
+	for _, timeout := range strings.Split(said, "--timeout ")[1:] {
+		if wait, err := time.ParseDuration(strings.Fields(timeout)[0]); err != nil || wait < 10*time.Minute {
+			t.Errorf("a wait is too short to pull an image and make a volume:\n%s", said)
+		}
 	}
-	pod := func(ordinal int) (kill func(), log *strings.Builder) {
-		volume := fmt.Sprint("volume", ordinal)
-		run(t, "sh", "-c", "rm -rf "+volume+"; mkdir "+volume)
-		cmd, log := exec.Command(script, "--listen", addresses[ordinal]), new(strings.Builder)
-		cmd.Env = append(os.Environ(), fmt.Sprint("HOSTNAME=reweave-", ordinal), "CREDENTIALS=nodes", "GENESIS=genesis", "VOLUME="+volume)
-		cmd.Stderr = log
+	run(t, "sh", "-ec", "for n in node1 node2 node3; do cp prod/$n/credential.pem nodes/$n.pem; done")
+	pod := func(ordinal int, args ...string) *exec.Cmd {
+		cmd := exec.Command(script, args...)
+		cmd.Env = append(os.Environ(), fmt.Sprint("HOSTNAME=reweave-", ordinal), "CREDENTIALS=nodes", fmt.Sprint("VOLUME=volume", ordinal))
+		return cmd
+	}
+	kill := make([]func(), 3)
+	start := func(ordinal int) {
+		cmd := pod(ordinal, "--listen", addresses[ordinal])
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
 		}
-		kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
-		t.Cleanup(kill)
-		return kill, log
+		kill[ordinal] = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+		t.Cleanup(kill[ordinal])
+	}
+	loseVolume := func(ordinal int) {
+		kill[ordinal]()
+		run(t, "sh", "-ec", fmt.Sprintf("rm -r volume%d; mkdir volume%[1]d", ordinal))
+	}
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
 	}
 	// A new node is ready only once it votes in every group.
 	allVote := func() {
@@ -71,22 +83,29 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 			return strings.Contains(string(out), "healthy")
 		})
 	}
-	kill, _ := pod(0)
-	pod(1)
-	pod(2)
+	for ordinal := range 3 {
+		start(ordinal)
+	}
+	allVote()
+	if said, err := pod(0, "--first-state").CombinedOutput(); err == nil || !strings.Contains(string(said), "in a cluster already") {
+		t.Errorf("a running node that was given a first state said: %s", said)
+	}
+
+	loseVolume(0)
+	start(0)
+	await.Until(t, "the topology from the other nodes", func() bool { return exists("volume0/data/topology") })
 	allVote()
 
-	// A lost volume, where the secret has been forgotten for two days.
-	kill()
-	run(t, "sh", "-ec", "touch -d '2 days ago' prod/node1/data/topology; tar -czf genesis/node1.tar.gz -C prod/node1/data .")
-	kill, log := pod(0)
-	await.Until(t, "the topology from the other nodes", func() bool {
-		_, err := os.Stat("volume0/data/topology")
-		return err == nil
-	})
-	allVote()
-	kill()
-	if !strings.Contains(log.String(), "starts empty") {
-		t.Errorf("the old first state was used:\n%s", log)
+	// With every volume lost, on the first day, nothing is left to begin a second cluster from.
+	for ordinal := range 3 {
+		loseVolume(ordinal)
+	}
+	for ordinal := range 3 {
+		start(ordinal)
+		data := fmt.Sprint("volume", ordinal, "/data")
+		await.Until(t, "a node to start", func() bool { return exists(data) })
+		if exists(data + "/topology") {
+			t.Errorf("pod %d has begun a new cluster", ordinal)
+		}
 	}
 }

@@ -70,7 +70,6 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/reweave}
             - {name: nodes, mountPath: /etc/reweave/nodes, readOnly: true}
-            - {name: genesis, mountPath: /etc/reweave/genesis, readOnly: true}
             - {name: marks, mountPath: /dev/shm}
       volumes:
         # A node keeps its marks in the machine's memory. A pod's own /dev/shm ends
@@ -79,8 +78,6 @@ spec:
           hostPath: {path: /dev/shm, type: Directory}
         - name: nodes
           secret: {secretName: reweave-nodes, defaultMode: 0440}
-        - name: genesis
-          secret: {secretName: reweave-genesis, defaultMode: 0440, optional: true}
   volumeClaimTemplates:
     - metadata:
         name: data

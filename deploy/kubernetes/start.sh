@@ -1,22 +1,28 @@
 #!/bin/sh
 # Starts the node of a StatefulSet's pod: reweave-0 is node 1. Arguments go to `reweave serve`.
+# With --first-state it only stores the archive on standard input, for the pod's next start.
 set -eu
-: "${CREDENTIALS:=/etc/reweave/nodes}" "${GENESIS:=/etc/reweave/genesis}" "${VOLUME:=/var/lib/reweave}"
+: "${CREDENTIALS:=/etc/reweave/nodes}" "${VOLUME:=/var/lib/reweave}"
 node=node$((${HOSTNAME##*-} + 1))
-data=$VOLUME/data
+data=$VOLUME/data first=$VOLUME/first-state
 
-# Only the state that `cluster init` wrote starts a cluster. After its first day
-# it is never used, so an empty volume then fetches its share from the others.
-if [ ! -e "$data" ] && [ -e "$GENESIS/$node.tar.gz" ]; then
-	rm -rf "$data.new"
-	mkdir -m 700 "$data.new"
-	tar -xzf "$GENESIS/$node.tar.gz" -C "$data.new" --no-same-owner
-	if [ -n "$(find "$data.new/topology" -mmin -1440)" ]; then
-		sync "$data.new" -f
-		mv "$data.new" "$data"
-	else
-		echo "the first state is over a day old, so this node starts empty; delete the secret reweave-genesis" >&2
-		rm -rf "$data.new"
+# Only the state that `cluster init` wrote starts a cluster. It is kept nowhere but on the volume,
+# so it is lost with the volume, and can never start a second, empty cluster in the first one's place.
+if [ "${1-}" = --first-state ]; then
+	if [ -e "$data/topology" ]; then
+		echo "$node is in a cluster already, and takes no first state" >&2
+		exit 1
 	fi
+	rm -rf "$first" "$first.new"
+	mkdir -m 700 "$first.new"
+	tar -xzf - -C "$first.new" --no-same-owner
+	test -e "$first.new/topology"
+	sync "$first.new" -f
+	exec mv "$first.new" "$first"
 fi
+if [ -e "$first" ] && [ ! -e "$data/topology" ]; then
+	[ ! -e "$data" ] || rmdir "$data"
+	mv "$first" "$data"
+fi
+rm -rf "$first"
 exec reweave serve --credential "$CREDENTIALS/$node.pem" --data "$data" "$@"
