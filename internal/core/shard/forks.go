@@ -18,6 +18,15 @@ func (p *parts) fork(base uint64) {
 	}
 }
 
+// forkAs begins a child's feeds in its parent's era. A backup from before the split would give the same numbers to other children, whose
+// offsets must differ. From the fourth level on it knows the earlier eras too, so a cursor of such another child goes on at its start.
+func (p *parts) forkAs(parent numbering.Forks) {
+	for i := 0; p.fourth() && i < len(parent); i++ {
+		p.fork(parent[i].Base)
+	}
+	p.fork(parent.Last().Base)
+}
+
 func (p *parts) addFork(base, readings, verdicts uint64) {
 	p.readingForks = append(slices.Clip(p.readingForks), numbering.Fork{At: readings, Base: base})
 	p.verdictForks = append(slices.Clip(p.verdictForks), numbering.Fork{At: verdicts, Base: base})
@@ -48,7 +57,7 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 	forks := l.readingForks
 	if len(forks) == 0 {
-		return l.execute(command)
+		return l.executeAfterLoss(command)
 	}
 	for _, field := range offsetsIn(command) {
 		position, known := forks.Position(*field)
@@ -60,13 +69,24 @@ func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 	if claim := command.GetClaim(); claim != nil {
 		l.consumers.AssumeSent(claim)
 	}
-	result := l.execute(command)
+	result := l.executeAfterLoss(command)
 	switch command.Op.(type) {
 	case *control.Command_Register, *control.Command_GetConsumer, *control.Command_Claim, *control.Command_Advance,
 		*control.Command_Confirm, *control.Command_Settle, *control.Command_Ends:
 		if result.Code == uint32(codes.OK) {
 			l.toOffsets(result)
 		}
+	}
+	return result
+}
+
+// executeAfterLoss is execute, but assumes that a new name has been sent all from before the last loss or restore.
+func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
+	name := command.GetRegister()
+	isNew := name != "" && l.fourth() && l.consumers.Get(name).Code == uint32(codes.NotFound)
+	result := l.execute(command)
+	if isNew && result.Code == uint32(codes.OK) {
+		result.Sent = l.consumers.AssumeSentBefore(name, l.readingForks.Last().At)
 	}
 	return result
 }

@@ -24,6 +24,9 @@ type Delivery struct {
 func (s *State) Reopen() (end uint64) {
 	s.raiseTo(entry.Second)
 	s.consumers.AssumeAllSent()
+	if s.fourth() {
+		s.consumers.NoteRestore()
+	}
 	for r := range table.Row(s.sessions.Rows()) { // a backup has no traces
 		if m := s.sessions.At(r); m.Live() && m.Profile() != frame.Plain {
 			s.traces.MakeRoom(r, byte(s.format.ReadingLen()))

@@ -35,6 +35,7 @@ var lackedBelow = [Level + 1][]string{
 		"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
 	},
 	Fourth: {
+		"After a restore or an accepted loss, a subscription whose registration was lost gets its readings again.",
 		"A node's failure lets a subscription run another 4,096 readings ahead, and a name whose registration failed part way can still be used.",
 	},
 }

@@ -47,10 +47,11 @@ type consumer struct {
 
 // Registry has a shard's consumers.
 type Registry struct {
-	end       func() uint64 // of the reading feed
-	consumers []*consumer
-	needed    uint64 // readings before it are confirmed by all, for good
-	holders   uint64 // how many holder numbers have been given out
+	end        func() uint64 // of the reading feed
+	consumers  []*consumer
+	needed     uint64 // readings before it are confirmed by all, for good
+	holders    uint64 // how many holder numbers have been given out
+	restoredAt uint64 // the feed's end at the last restore
 }
 
 // New returns an empty registry for a feed.

@@ -39,7 +39,7 @@ func (s *Registry) ReadHead(c *codec.Cursor) {
 
 const provisionalBit, unusedBit = 1, 2
 
-// AppendMarks appends a word of those bits for each consumer, in the order of AppendHead.
+// AppendMarks appends a word of those bits for each consumer, in the order of AppendHead, and then the position of the last restore.
 func (s *Registry) AppendMarks(head []byte) []byte {
 	for _, c := range s.consumers {
 		var marks uint64
@@ -51,7 +51,7 @@ func (s *Registry) AppendMarks(head []byte) []byte {
 		}
 		head = codec.AppendWords(head, marks)
 	}
-	return head
+	return codec.AppendWords(head, s.restoredAt)
 }
 
 // ReadMarks reads what AppendMarks wrote.
@@ -60,6 +60,7 @@ func (s *Registry) ReadMarks(from *codec.Cursor) {
 		marks := from.U64()
 		c.provisional, c.unused = marks&provisionalBit != 0, marks&unusedBit != 0
 	}
+	s.restoredAt = from.U64()
 }
 
 // Check returns the first broken invariant that it finds.
