@@ -60,8 +60,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 			return err
 		}
 		file, holed, err := c.take(ctx, admin, key, authority)
-		for ; errors.Is(err, backup.ErrSplit); file, holed, err = c.take(ctx, admin, key, authority) {
-			say("A shard was split meanwhile, so the backup begins again.")
+		for ; errors.Is(err, backup.ErrSplit) || errors.Is(err, backup.ErrRaised); file, holed, err = c.take(ctx, admin, key, authority) {
+			say("The backup begins again, since %v.", err)
 			time.Sleep(time.Second) // for the topology to say so
 		}
 		if err != nil {
@@ -97,6 +97,10 @@ func (c *backupCmd) keepEarlier() error {
 
 // take writes a backup beside the file, once no split is under way. It lists the shards that have holes.
 func (c *backupCmd) take(ctx context.Context, admin *client.Client, key age.Recipient, authority *pki.Authority) (_ *renameio.PendingFile, holed []uint32, _ error) {
+	// The client remembers the newest topology. A node that is cut off would give one that lacks revocations.
+	if _, err := provision.LatestTopology(ctx, admin); err != nil {
+		say("The metadata group does not answer, so the backup may lack the latest revocations.")
+	}
 	top, err := admin.Topology(ctx)
 	for ; err == nil && provision.Splitting(top) != nil; top, err = admin.Topology(ctx) {
 		say("Waiting for the splits that are under way.")

@@ -48,7 +48,7 @@ func parseNodes(places []string) (nodes []*api.Node) {
 
 func printNextSteps(did string, dir provision.Dir, top *api.Topology) {
 	nodes := topology.Active(top)
-	fmt.Printf("%s a cluster of %d nodes and %d shards. Move each node's directory to its machine, and start it:\n", did, len(nodes), len(top.Shards))
+	fmt.Printf("%s a cluster of %d nodes and %d shards. Move each node's directory to its machine, and start it:\n", did, len(nodes), len(topology.LiveShards(top)))
 	for _, n := range nodes {
 		fmt.Printf("  %s   # %s\n", serveLine(dir, n.Id), n.Address)
 	}

@@ -1,13 +1,19 @@
 package commands_test
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"filippo.io/age"
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/tail"
 )
 
@@ -42,5 +48,14 @@ func TestABackupOfLostReadingsRestoresTheRestAndKeepsTheEarlierFile(t *testing.T
 	}))
 	if next != readings {
 		t.Errorf("the readings after the hole end at %d", next)
+	}
+}
+
+func TestABackupThatAFinalizeOvertakesIsNotKept(t *testing.T) {
+	s := newSite(t)
+	before := proto.CloneOf(must(s.admin.Topology(s.ctx)))
+	before.Level--
+	if err := backup.Take(s.ctx, io.Discard, must(age.GenerateHybridIdentity()).Recipient(), s.Authority, before, nil); !errors.Is(err, backup.ErrRaised) {
+		t.Errorf("a backup with the topology of the level before ended with %v", err)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
@@ -35,6 +37,9 @@ const (
 
 // ErrSplit ends a backup whose topology lacks some shard's children. One with a newer topology may succeed.
 var ErrSplit = errors.New("a shard was split meanwhile")
+
+// ErrRaised ends a backup whose shards may be of a later level of formats than its topology says.
+var ErrRaised = errors.New("the upgrade was made final meanwhile")
 
 // Take writes a backup of a running cluster. Each shard is copied from its leader, at a moment of its own.
 // It tells holed of each shard that lacks some records, because they are damaged on every replica.
@@ -75,7 +80,27 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 			return err
 		}
 	}
+	if raisedAbove(ctx, nodes, top.Level) {
+		return ErrRaised
+	}
 	return w.close()
+}
+
+// raisedAbove asks every node, since a shard takes up a level only after its leader's node has.
+func raisedAbove(ctx context.Context, nodes map[uint32]*grpc.ClientConn, level uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	var raised atomic.Bool
+	var asking sync.WaitGroup
+	for _, conn := range nodes {
+		asking.Go(func() {
+			if now, _ := control.NewPeerClient(conn).GetTopology(ctx, &api.GetTopologyRequest{}); now.GetLevel() > level {
+				raised.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return raised.Load()
 }
 
 // connect makes a credential that lasts a day, and never leaves this process.
