@@ -33,13 +33,13 @@ type moving struct {
 
 // operate runs a change, waits for its moves, and keeps the admin's own list
 // of servers up to date, so that it outlives the first nodes.
-func (m *moving) operate(ctx context.Context, o provision.Operator, change func(provision.Operator) error) error {
+func (m *moving) operate(ctx context.Context, o provision.Operator, change func(*provision.Operator) error) error {
 	return m.with(func(admin *client.Client) error {
 		o.Admin, o.Progress = admin, func(moves provision.Moves) { fmt.Println(moves) }
 		o.Warn = func(c topology.Crowding) {
 			fmt.Println("Warning: after this change,", c.String()+".", topology.CrowdingRemedy)
 		}
-		if err := change(o); err != nil {
+		if err := m.recorded(ctx, admin, func() error { return change(&o) }); err != nil {
 			return err
 		}
 		t, err := admin.Topology(ctx)
@@ -72,13 +72,15 @@ func (a *admitting) admit(ctx context.Context, enter func(provision.Operator) (u
 	if err != nil {
 		return err
 	}
-	return a.operate(ctx, provision.Operator{Authority: authority, Dir: dir}, func(o provision.Operator) error {
-		id, err := enter(o)
+	return a.operate(ctx, provision.Operator{Authority: authority, Dir: dir}, func(o *provision.Operator) error {
+		id, err := enter(*o)
 		if err != nil {
 			return err
 		}
+		o.Newcomer = id
+		a.record(ctx, o.Admin) // now, since the wait that follows may be interrupted
 		fmt.Printf("Node %d is in the cluster. Start it on its machine, with an empty data directory:\n  %s\n", id, serveLine(dir, id))
-		return then(o)
+		return then(*o)
 	})
 }
 
@@ -121,7 +123,7 @@ type clusterDrainCmd struct {
 }
 
 func (c *clusterDrainCmd) Run(ctx context.Context) error {
-	return c.operate(ctx, provision.Operator{}, func(o provision.Operator) error { return o.Drain(ctx, c.Node) })
+	return c.operate(ctx, provision.Operator{}, func(o *provision.Operator) error { return o.Drain(ctx, c.Node) })
 }
 
 type clusterRemoveCmd struct {
@@ -130,7 +132,7 @@ type clusterRemoveCmd struct {
 }
 
 func (c *clusterRemoveCmd) Run(ctx context.Context) error {
-	return c.operate(ctx, provision.Operator{}, func(o provision.Operator) error { return remove(ctx, o, c.Node) })
+	return c.operate(ctx, provision.Operator{}, func(o *provision.Operator) error { return remove(ctx, *o, c.Node) })
 }
 
 func remove(ctx context.Context, o provision.Operator, id uint32) error {
@@ -172,9 +174,15 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 				"Offsets will jump past those of the lost readings, so that consumers can keep their cursors")
 		}
 		forced, err := admin.AcceptLoss(ctx, groups...)
-		if err == nil {
-			fmt.Printf("Restarted %d of %d groups.\n", len(forced), len(groups))
+		if err != nil {
+			return err
 		}
-		return err
+		fmt.Printf("Restarted %d of %d groups.\n", len(forced), len(groups))
+		top, err := admin.Topology(ctx)
+		if err != nil || !slices.Contains(forced, uint32(topology.MetadataGroup(top))) {
+			return err
+		}
+		fmt.Println("Recent revocations and removals may have been lost. Repeat those that were made with another credential file than this one.")
+		return c.repeatRecorded(ctx, admin)
 	})
 }

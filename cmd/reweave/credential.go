@@ -171,12 +171,14 @@ func (c *credentialRevokeCmd) Run(ctx context.Context) error {
 		revocations = append(revocations, &api.Revocation{Serial: serial})
 	}
 	return c.with(func(admin *client.Client) error {
-		for _, r := range revocations {
-			if _, err := admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Revoke{Revoke: r}}); err != nil {
-				return err
+		return c.recorded(ctx, admin, func() error {
+			for _, r := range revocations {
+				if _, err := admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Revoke{Revoke: r}}); err != nil {
+					return err
+				}
+				fmt.Println("revoked", r.Identity+r.Serial)
 			}
-			fmt.Println("revoked", r.Identity+r.Serial)
-		}
-		return nil
+			return nil
+		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -83,6 +84,20 @@ func (g *gate) checkCall(ctx context.Context, method string) error {
 	return g.check(id, cert, service)
 }
 
+// screen refuses a unary call as soon as its headers come. The interceptors see such a call only once its request
+// has been read, so anyone with a certificate, even a revoked one, could fill the node's memory with unfinished requests.
+func (g *gate) screen(unary map[string]bool, audit *auditLog) tap.ServerInHandle {
+	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
+		if unary[info.FullMethodName] {
+			if err = g.checkCall(ctx, info.FullMethodName); err != nil {
+				audit.record(ctx, info.FullMethodName, nil, status.Code(err).String())
+			}
+		}
+		return ctx, err
+	}
+}
+
+// unary checks again, since the caller may have been revoked while it sent its request.
 func (g *gate) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := g.checkCall(ctx, info.FullMethod); err != nil {
 		return nil, err

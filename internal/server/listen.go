@@ -110,7 +110,9 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 
 func (s *server) newGRPCServer() *grpc.Server {
 	audit := &auditLog{log: s.Logger}
+	unary := map[string]bool{}
 	services := grpc.NewServer(
+		grpc.InTapHandle(s.gate.screen(unary, audit)),
 		grpc.Creds(shaken{credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13})}),
 		grpc.ForceServerCodecV2(api.Codec{MaxFields: maxCallFields}),
 		grpc.ChainUnaryInterceptor(audit.unary, s.gate.unary), grpc.ChainStreamInterceptor(audit.stream, s.gate.stream),
@@ -123,6 +125,11 @@ func (s *server) newGRPCServer() *grpc.Server {
 	)
 	s.node.Load().Register(services)
 	control.RegisterBackupServer(services, s.node.Load().Backup())
+	for name, service := range services.GetServiceInfo() {
+		for _, method := range service.Methods {
+			unary["/"+name+"/"+method.Name] = !method.IsClientStream && !method.IsServerStream
+		}
+	}
 	return services
 }
 

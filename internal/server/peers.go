@@ -68,6 +68,9 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	if err == nil {
 		top, state := p.topology(), conn.ConnectionState()
 		err = cmp.Or(admissible(top, state.PeerCertificates[0]), checkRelease(top, peer, state.NegotiatedProtocol))
+		if err == nil && state.NegotiatedProtocol == joinProtocol {
+			err = cmp.Or(tellTopology(conn, top), fmt.Errorf("node %d is still joining", peer))
+		}
 	}
 	if err != nil {
 		_ = raw.Close()
@@ -103,9 +106,10 @@ func dialControl(target string, config *tls.Config, options ...grpc.DialOption) 
 }
 
 // AskTopology returns the newest topology of the nodes that a credential
-// names, or an empty one.
+// names, or of one that has dialled this node, or else an empty one.
 func (s *server) AskTopology(ctx context.Context) *api.Topology {
 	cred := s.Credential
+	s.doorman.open(ctx, s.joinAddress(), cred)
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	servers := cred.Servers()
@@ -120,7 +124,7 @@ func (s *server) AskTopology(ctx context.Context) *api.Topology {
 			answers <- top
 		}()
 	}
-	newest := &api.Topology{}
+	newest := cmp.Or(s.doorman.told.Load(), &api.Topology{})
 	for range servers {
 		if top := <-answers; top.GetVersion() > newest.Version {
 			newest = top

@@ -20,7 +20,7 @@ const lastMesh = "reweave-peer/3"
 // offered returns the names that a node may use for one of its protocols, the best first.
 func offered(protocol string) []string {
 	if protocol == mesh.Protocol {
-		return []string{mesh.Protocol, lastMesh}
+		return []string{mesh.Protocol, lastMesh, joinProtocol}
 	}
 	return []string{protocol}
 }

@@ -36,9 +36,10 @@ type Config struct {
 type server struct {
 	Config
 	*peers
-	gate   *gate
-	roster *roster.Roster
-	tooOld refusals
+	gate    *gate
+	roster  *roster.Roster
+	tooOld  refusals
+	doorman doorman
 	// node is nil until it is open.
 	node atomic.Pointer[node.Node]
 }
@@ -61,6 +62,7 @@ func Run(ctx context.Context, cfg Config) error {
 		FS: vfs.System, Process: loop.System, Network: s, Cores: cores, CPUTime: cpuTime, Memory: memory(), MemoryUsed: memoryUsed,
 		StorageKeys: cfg.Credential.StorageKeys,
 	})
+	s.doorman.close()
 	if err != nil {
 		return err
 	}

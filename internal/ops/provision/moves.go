@@ -15,11 +15,15 @@ import (
 // Moves says how far the replicas are from their placement.
 type Moves struct {
 	Settled, Groups int
-	// Absent is an active node that does not answer, or 0.
+	// Absent is an active node, or the newcomer, that does not answer, or 0.
 	Absent uint32
 	// Lender is a node that keeps a replica which has moved, because the new ones are damaged, or 0.
 	Lender uint32
+	// awaited says that the newcomer has yet to run.
+	awaited bool
 }
+
+func (m Moves) done() bool { return m.Settled == m.Groups && !m.awaited }
 
 func (m Moves) String() string {
 	text := fmt.Sprintf("%d of %d groups are in place", m.Settled, m.Groups)
@@ -46,12 +50,12 @@ func (o Operator) Wait(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		m := movesOf(t, status.Nodes)
+		m := movesOf(t, status.Nodes, o.Newcomer)
 		if m != last && o.Progress != nil {
 			o.Progress(m)
 		}
 		last = m
-		if m.Settled == m.Groups {
+		if m.done() {
 			return nil
 		}
 		select {
@@ -64,7 +68,7 @@ func (o Operator) Wait(ctx context.Context) error {
 
 // movesOf counts a group as settled when each of its active nodes is a ready
 // voter, and knows of no voter outside the placement. If one is damaged, no other node may still have a replica.
-func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
+func movesOf(t *api.Topology, nodes []*api.NodeStatus, newcomer uint32) Moves {
 	groups := topology.Groups(t)
 	m := Moves{Groups: len(groups)}
 	replicas := map[[2]uint32]*api.ReplicaStatus{}
@@ -75,6 +79,9 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
 		for _, r := range n.Replicas {
 			replicas[[2]uint32{r.Group, n.Id}] = r
 		}
+	}
+	if topology.Find(t, newcomer).GetState() == api.NodeState_NODE_STATE_DEAD {
+		m.Absent, m.awaited = newcomer, true
 	}
 	for g, placement := range groups {
 		unplaced := func(id uint32) bool { return !slices.Contains(placement.Nodes, id) }
@@ -115,6 +122,9 @@ func WaitingGroups(status *api.ClusterStatus) map[uint32]string {
 		if !led[group] {
 			waiting[group] = r.Waiting
 		}
+	}
+	if topology.MetadataLost(status) {
+		waiting[uint32(topology.MetadataGroup(status.Topology))] = "no node that answers has a replica of it"
 	}
 	return waiting
 }

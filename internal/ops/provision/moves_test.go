@@ -20,7 +20,7 @@ func TestAMoveIsNotDoneWhileAFormerMemberMayHaveWhatTheOthersLack(t *testing.T) 
 				{Group: 0, Ready: true, Voters: members, Damaged: c.damaged}, {Group: 1, Ready: true, Voters: members},
 			}})
 		}
-		if m := movesOf(top, nodes); (m.Settled == m.Groups) != c.done || (m.Lender == 0) != c.done {
+		if m := movesOf(top, nodes, 0); (m.Settled == m.Groups) != c.done || (m.Lender == 0) != c.done {
 			t.Errorf("%+v: %v", c, m)
 		}
 	}

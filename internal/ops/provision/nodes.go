@@ -20,6 +20,8 @@ type Operator struct {
 	// Authority and Dir are needed only to bring in a node.
 	Authority *pki.Authority
 	Dir       Dir
+	// Newcomer, if set, is a node that has been brought in. Wait waits for it even once the cluster has given it up as dead.
+	Newcomer uint32
 	// Progress, if set, is told how the moves stand, whenever that changes.
 	Progress func(Moves)
 	// Warn, if set, is told of each zone that a change will give a majority of some groups, before the change is made.
@@ -72,7 +74,7 @@ func (o Operator) change(ctx context.Context, change *api.TopologyChange) error 
 }
 
 // Remove takes a node out for good. One that still answers is drained first,
-// so that no group is ever short of a copy.
+// so that no group is ever short of a copy. One that does not is kept while a group waits for it.
 func (o Operator) Remove(ctx context.Context, id uint32) error {
 	status, err := o.Admin.GetStatus(ctx, &api.StatusRequest{})
 	if err != nil {
@@ -85,6 +87,8 @@ func (o Operator) Remove(ctx context.Context, id uint32) error {
 		if err := o.Wait(ctx); err != nil {
 			return err
 		}
+	} else if err := o.checkSpare(ctx, status, id); err != nil {
+		return err
 	}
 	return o.change(ctx, &api.TopologyChange{Change: &api.TopologyChange_Remove{Remove: id}})
 }
@@ -113,6 +117,9 @@ func (o Operator) Replace(ctx context.Context, oldID uint32, address, zone strin
 	}
 	known := topology.Find(status.Topology, n.Id) != nil
 	if !answers(status, oldID) && !known {
+		if err := o.checkSpare(ctx, status, oldID); err != nil {
+			return 0, err
+		}
 		return n.Id, o.admit(ctx, status.Topology, n, &api.TopologyChange{Change: &api.TopologyChange_Replace{Replace: &api.Replacement{Old: oldID, New: n}}})
 	}
 	if address == old.Address && !known {
@@ -126,15 +133,12 @@ func (o Operator) Replace(ctx context.Context, oldID uint32, address, zone strin
 
 // newcomer returns the node that an earlier try put at an address, or else a new one.
 func newcomer(t *api.Topology, address, zone string, leaving uint32) *api.Node {
-	n := &api.Node{Address: address, Zone: zone}
 	for _, known := range t.Nodes {
 		if known.Address == address && known.State != api.NodeState_NODE_STATE_REMOVED && known.Id != leaving {
-			n.Id = known.Id
-			break
+			return &api.Node{Id: known.Id, Address: address, Zone: zone}
 		}
-		n.Id = max(n.Id, known.Id+1)
 	}
-	return n
+	return &api.Node{Id: topology.UnusedID(t), Address: address, Zone: zone}
 }
 
 func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, change *api.TopologyChange) error {

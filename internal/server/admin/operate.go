@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -27,7 +29,8 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	} else if level != 0 {
 		return s.Layout.Get(), nil
 	}
-	if change.GetReplace() != nil && s.survivesAlone() {
+	// An Add of a known node changes nothing, and only asks for the latest topology.
+	if (change.GetReplace() != nil || change.GetRevoke() != nil || topology.Find(s.Layout.Get(), change.GetAdd().GetId()) != nil) && s.survivesAlone() {
 		return s.changeAlone(command)
 	}
 	result, err := s.Router.Execute(ctx, topology.MetadataGroup(s.Layout.Get()), command)
@@ -58,6 +61,10 @@ func (s Service) changeAlone(command *control.Command) (*api.Topology, error) {
 		next, err := topology.Next(now, control.Encode(command))
 		if err != nil {
 			code = codes.FailedPrecondition
+		} else if newcomer := command.GetChange().GetReplace().GetNew(); newcomer != nil && next != now && !slices.Contains(next.Metadata.Nodes, newcomer.Id) {
+			// Whichever node it replaces, it must be the second voter.
+			others := slices.DeleteFunc(next.Metadata.Nodes, func(id uint32) bool { return id == s.ID })
+			next.Metadata.Nodes = append([]uint32{s.ID, newcomer.Id}, others[:min(len(others), topology.Replicas-2)]...)
 		}
 		return next, err
 	})
@@ -75,6 +82,12 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 		}
 	}
 	cluster, response := s.clusterStatus(ctx, &api.StatusRequest{}), &api.AcceptLossResponse{}
+	if slices.Contains(r.Groups, uint32(topology.MetadataGroup(cluster.Topology))) && topology.MetadataLost(cluster) {
+		var err error
+		if cluster, err = s.regrowMetadata(ctx, cluster); err != nil {
+			return nil, err
+		}
+	}
 	for _, group := range r.Groups {
 		node := topology.BestSurvivor(cluster, group)
 		if node == 0 {
@@ -90,6 +103,32 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 		response.Forced = append(response.Forced, group)
 	}
 	return response, nil
+}
+
+// regrowMetadata gives a metadata group that has lost every replica new, empty ones, and returns a status that has them.
+// With no such group to do it, this node changes the topology alone. The others take it up, since its version is higher.
+func (s Service) regrowMetadata(ctx context.Context, cluster *api.ClusterStatus) (*api.ClusterStatus, error) {
+	const looks = 25
+	top, err := s.Layout.Rewrite(func(now *api.Topology) (*api.Topology, error) {
+		return topology.RegrowMetadata(now, cluster, s.Process.Wall().Unix()), nil
+	})
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	for range looks {
+		loop.Sleep(ctx, s.Process, 200*time.Millisecond)
+		cluster = s.clusterStatus(ctx, &api.StatusRequest{})
+		begun := 0
+		for _, n := range cluster.Nodes {
+			if slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return int(r.Group) == topology.MetadataGroup(top) }) {
+				begun++
+			}
+		}
+		if begun >= len(top.Metadata.Nodes) {
+			break
+		}
+	}
+	return cluster, nil
 }
 
 // Force implements control.PeerServer.

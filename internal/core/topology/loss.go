@@ -1,0 +1,42 @@
+package topology
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// MetadataLost reports whether no node that answers has a replica of the metadata group, or is to have one.
+func MetadataLost(cluster *api.ClusterStatus) bool {
+	isMetadata := func(r *api.ReplicaStatus) bool { return int(r.Group) == MetadataGroup(cluster.Topology) }
+	return !slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
+		return n.Error == "" && (slices.ContainsFunc(n.Replicas, isMetadata) || slices.Contains(cluster.Topology.Metadata.Nodes, n.Id))
+	})
+}
+
+// RegrowMetadata places a lost metadata group on nodes that answer, where it begins empty. Its only state is the topology,
+// which every node has. The version jumps to the time, since the lost nodes may have had later ones, and clients remember those.
+func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, nowUnix int64) *api.Topology {
+	next := proto.CloneOf(t)
+	next.Version, next.Metadata.Nodes = max(t.Version+1, uint64(max(nowUnix, 0))), nil
+	for _, n := range cluster.Nodes {
+		if n.Error == "" && len(next.Metadata.Nodes) < Replicas {
+			next.Metadata.Nodes = append(next.Metadata.Nodes, n.Id)
+		}
+	}
+	return next
+}
+
+// UnusedID returns the id for a new node. One that is revoked was given out in a history that has been lost.
+func UnusedID(t *api.Topology) (id uint32) {
+	for _, n := range t.Nodes {
+		id = max(id, n.Id)
+	}
+	for id++; slices.ContainsFunc(t.Revoked, func(r *api.Revocation) bool { return r.Identity == pki.NodeIdentity(id).String() }); {
+		id++
+	}
+	return id
+}

@@ -1,0 +1,70 @@
+package provision
+
+import (
+	"slices"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+// fiveNodes has a shard on the nodes 3, 4 and 5, and the metadata group on 1, 2 and 3. The first of each that answers leads it.
+func fiveNodes(silent ...uint32) *api.ClusterStatus {
+	top := &api.Topology{Shards: []*api.Placement{{Nodes: []uint32{3, 4, 5}}}, Metadata: &api.Placement{Nodes: []uint32{1, 2, 3}}}
+	status := &api.ClusterStatus{Topology: top}
+	for id := uint32(1); id <= 5; id++ {
+		top.Nodes = append(top.Nodes, &api.Node{Id: id, State: api.NodeState_NODE_STATE_ACTIVE})
+		n := &api.NodeStatus{Id: id}
+		status.Nodes = append(status.Nodes, n)
+		if slices.Contains(silent, id) {
+			n.Error = "silent"
+			continue
+		}
+		for group, p := range topology.Groups(top) {
+			if slices.Contains(p.Nodes, id) {
+				leader := p.Nodes[slices.IndexFunc(p.Nodes, func(id uint32) bool { return !slices.Contains(silent, id) })]
+				n.Replicas = append(n.Replicas, &api.ReplicaStatus{Group: uint32(group), Leader: leader, Voters: p.Nodes, LastIndex: 9, Ready: true})
+			}
+		}
+	}
+	return status
+}
+
+func TestANodeIsKeptWhileAGroupNeedsIt(t *testing.T) {
+	accepted := fiveNodes(4, 5)
+	accepted.Nodes[2].Replicas[0].Voters = []uint32{3}
+	leaderless := fiveNodes(4)
+	for _, n := range leaderless.Nodes[2:] {
+		if n.Error == "" {
+			n.Replicas[0].Leader = 0
+		}
+	}
+	emptied := fiveNodes(4, 5)
+	emptied.Nodes[2].Replicas[0] = &api.ReplicaStatus{}
+	for name, c := range map[string]struct {
+		status *api.ClusterStatus
+		want   []uint32
+	}{
+		"one node is down":                      {fiveNodes(4), nil},
+		"two are, and the third still leads":    {fiveNodes(4, 5), []uint32{0}},
+		"a majority answers, but waits":         {leaderless, []uint32{0}},
+		"only an empty replica answers":         {emptied, []uint32{0}},
+		"the loss has been accepted":            {accepted, nil},
+		"too few answer to begin a group again": {fiveNodes(3, 4, 5), nil},
+	} {
+		if got := groupsNeeding(c.status, 4); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the groups %v need node 4", name, got)
+		}
+	}
+}
+
+func TestTheMovesAreNotDoneBeforeTheNewcomerRuns(t *testing.T) {
+	status := fiveNodes(5)
+	status.Topology.Nodes[4].State = api.NodeState_NODE_STATE_DEAD
+	if m := movesOf(status.Topology, status.Nodes, 0); !m.done() {
+		t.Errorf("an old node that is dead is waited for: %v", m)
+	}
+	if m := movesOf(status.Topology, status.Nodes, 5); m.done() || m.Absent != 5 {
+		t.Errorf("with a newcomer that has never run: %v", m)
+	}
+}

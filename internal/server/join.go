@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// A node with an empty disk asks the servers of its credential for the topology, and those may all have been replaced.
+// But its peers go on dialling it. So meanwhile it answers them with joinProtocol, over which the caller writes its topology and hangs up.
+const (
+	joinProtocol = "reweave-join/1"
+	maxTopology  = 8 << 20
+)
+
+// doorman takes a topology from whichever node dials, while this one has none.
+type doorman struct {
+	listener net.Listener
+	running  sync.WaitGroup
+	told     atomic.Pointer[api.Topology]
+}
+
+// joinAddress returns where the node will listen, or "" if only the topology can say. Its own address is among its credential's.
+func (s *server) joinAddress() (address string) {
+	if s.Listen != "" {
+		return s.Listen
+	}
+	for _, server := range s.Credential.Servers() {
+		_, port, err := net.SplitHostPort(server)
+		if err != nil || address != "" && address != ":"+port {
+			return ""
+		}
+		address = ":" + port
+	}
+	return address
+}
+
+// open listens, unless it does already. It gives up in silence, since the node's own listener will report the same failure.
+func (d *doorman) open(ctx context.Context, address string, credential *pki.Credential) {
+	if d.listener != nil || address == "" {
+		return
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return
+	}
+	d.listener = listener
+	d.running.Go(func() {
+		for {
+			raw, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go d.hear(ctx, tls.Server(raw, credential.ServerTLS(joinProtocol)), credential)
+		}
+	})
+}
+
+func (d *doorman) hear(ctx context.Context, conn *tls.Conn, own *pki.Credential) {
+	defer conn.Close()
+	if conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || conn.HandshakeContext(ctx) != nil {
+		return
+	}
+	if id, _, err := pki.Peer(conn.ConnectionState()); err != nil || id.Role != pki.Node {
+		return
+	}
+	top := &api.Topology{}
+	if data, err := io.ReadAll(io.LimitReader(conn, maxTopology)); err == nil && top.UnmarshalVT(data) == nil && admissible(top, own.Certificate()) == nil {
+		d.told.Store(top)
+	}
+}
+
+// close frees the port.
+func (d *doorman) close() {
+	if d.listener != nil {
+		_ = d.listener.Close()
+		d.running.Wait()
+	}
+}
+
+// tellTopology answers a peer that has chosen joinProtocol.
+func tellTopology(conn *tls.Conn, top *api.Topology) error {
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if _, err := conn.Write(control.Encode(top)); err != nil {
+		return err
+	}
+	return conn.CloseWrite()
+}

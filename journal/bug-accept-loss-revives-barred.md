@@ -1,0 +1,15 @@
+# An accepted loss undid a revocation, and gave an id out again
+
+**Found** by a model that tested replication and the operator's tools on 94be405.
+
+**How it showed.** A consumer was revoked and node 4 was added while node 3 was down. Then only node 3 was left. After `accept-loss` the consumer could read again, and `replace` named the new node 4.
+
+**Cause.** The metadata group began again from the survivor's old topology.
+
+**Fix.** No surviving node knows of those changes, so skipping ids, as was suggested, would have mended only half. The commands now keep the nodes and revocations in a file beside the admin's credential.
+`accept-loss`, and every later change, first revokes what the file bars and the cluster does not, and the nodes that the cluster has forgotten. A revoked id is not given out.
+A lone voter takes such a revocation outside the log, as it already took a replacement.
+
+**Left.** A change that was made with another credential file is in that file's record, and is repeated only at its next change. One that a program made through the API is in none. `accept-loss` and the manual say to repeat those.
+
+**Test.** `TestAnAcceptedLossRevivesNoCredentialAndNoID`.

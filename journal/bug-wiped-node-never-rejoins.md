@@ -1,0 +1,13 @@
+# A wiped node never joined once its first peers had been replaced
+
+**Found** by a model that tested the operator's tools on 94be405.
+
+**How it showed.** Nodes 2 and 3 were replaced at new addresses. Node 1 then started on a new disk, and waited for ever, while `status` said that it would catch up by itself.
+
+**Cause.** An empty node asked only the addresses in its credential, and did not listen until one had answered.
+
+**Fix.** It listens meanwhile, and a peer that dials it sends its topology. Rewriting the credential's addresses would not have done: that file is often read-only, and is often lost with the disk.
+
+**Left.** The node must know its port, from `--listen` or because all of its credential's addresses have the same. An agent or consumer that restarts still knows only its credential's addresses, so the manual says to renew the credentials before the last of those goes.
+
+**Test.** `TestAnEmptyNodeJoinsThoughItsCredentialNamesNoPeer`.
