@@ -124,7 +124,9 @@ type Meter struct {
 	KeepOtherFormats bool `protobuf:"varint,53,opt,name=keep_other_formats,json=keepOtherFormats,proto3" json:"keep_other_formats,omitempty"`
 	// Its network server uses this session, as it may another meter's with the same address and network key.
 	// Such a pair is a conflict, but from format level 4 on both are stored, and neither delivers until one is removed.
-	InUse         bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	InUse bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// Leave it out if the meter has been removed, since what the caller knows of it may be older than that.
+	UnlessRemoved bool `protobuf:"varint,55,opt,name=unless_removed,json=unlessRemoved,proto3" json:"unless_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Meter) GetKeepOtherFormats() bool {
 func (x *Meter) GetInUse() bool {
 	if x != nil {
 		return x.InUse
+	}
+	return false
+}
+
+func (x *Meter) GetUnlessRemoved() bool {
+	if x != nil {
+		return x.UnlessRemoved
 	}
 	return false
 }
@@ -545,8 +554,10 @@ type PutMetersResponse struct {
 	MixedKeys []*MixedKeys `protobuf:"bytes,16,rep,name=mixed_keys,json=mixedKeys,proto3" json:"mixed_keys,omitempty"`
 	// The meters of the sessions that are counted as superseded.
 	SupersededDevEuis []uint64 `protobuf:"fixed64,50,rep,packed,name=superseded_dev_euis,json=supersededDevEuis,proto3" json:"superseded_dev_euis,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Meters that were left out under unless_removed. They do not fail the call.
+	RemovedDevEuis []uint64 `protobuf:"fixed64,51,rep,packed,name=removed_dev_euis,json=removedDevEuis,proto3" json:"removed_dev_euis,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutMetersResponse) Reset() {
@@ -638,6 +649,13 @@ func (x *PutMetersResponse) GetMixedKeys() []*MixedKeys {
 func (x *PutMetersResponse) GetSupersededDevEuis() []uint64 {
 	if x != nil {
 		return x.SupersededDevEuis
+	}
+	return nil
+}
+
+func (x *PutMetersResponse) GetRemovedDevEuis() []uint64 {
+	if x != nil {
+		return x.RemovedDevEuis
 	}
 	return nil
 }
@@ -3474,7 +3492,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xd9\x05\n" +
+	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x80\x06\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3499,7 +3517,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ekeep_confirmed\x183 \x01(\bR\rkeepConfirmed\x12\x19\n" +
 	"\bkeep_adr\x184 \x01(\bR\akeepAdr\x12,\n" +
 	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
-	"\x06in_use\x186 \x01(\bR\x05inUseB\a\n" +
+	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
+	"\x0eunless_removed\x187 \x01(\bR\runlessRemovedB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_s\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
@@ -3514,7 +3533,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xda\x02\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\x84\x03\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -3527,7 +3546,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x124\n" +
 	"\n" +
 	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\x12.\n" +
-	"\x13superseded_dev_euis\x182 \x03(\x06R\x11supersededDevEuis\"G\n" +
+	"\x13superseded_dev_euis\x182 \x03(\x06R\x11supersededDevEuis\x12(\n" +
+	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +

@@ -50,6 +50,18 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlessRemoved {
+		i--
+		if m.UnlessRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.InUse {
 		i--
 		if m.InUse {
@@ -472,6 +484,17 @@ func (m *PutMetersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedDevEuis) > 0 {
+		for iNdEx := len(m.RemovedDevEuis) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RemovedDevEuis[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedDevEuis)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.SupersededDevEuis) > 0 {
 		for iNdEx := len(m.SupersededDevEuis) - 1; iNdEx >= 0; iNdEx-- {
@@ -3271,6 +3294,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.InUse {
 		n += 3
 	}
+	if m.UnlessRemoved {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3385,6 +3411,9 @@ func (m *PutMetersResponse) SizeVT() (n int) {
 	}
 	if len(m.SupersededDevEuis) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SupersededDevEuis)*8)) + len(m.SupersededDevEuis)*8
+	}
+	if len(m.RemovedDevEuis) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RemovedDevEuis)*8)) + len(m.RemovedDevEuis)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4929,6 +4958,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InUse = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5637,6 +5686,58 @@ func (m *PutMetersResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SupersededDevEuis", wireType)
+			}
+		case 51:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RemovedDevEuis = append(m.RemovedDevEuis, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RemovedDevEuis) == 0 {
+					m.RemovedDevEuis = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RemovedDevEuis = append(m.RemovedDevEuis, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedDevEuis", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -14,4 +14,5 @@ func (r *PutMetersResponse) Add(more *PutMetersResponse) {
 	r.Conflicts = append(r.Conflicts, more.Conflicts...)
 	r.MixedKeys = append(r.MixedKeys, more.MixedKeys...)
 	r.SupersededDevEuis = append(r.SupersededDevEuis, more.SupersededDevEuis...)
+	r.RemovedDevEuis = append(r.RemovedDevEuis, more.RemovedDevEuis...)
 }

@@ -63,8 +63,14 @@ func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
 
 func newSiteOf(t *testing.T, nodes int, serveFlags ...string) *site {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
+	// Each wait has its own limit. One for all of a test's steps together would measure the machine,
+	// so this ends a hung command only in time for the nodes' logs to be shown.
+	ctx := t.Context()
+	if deadline, has := t.Deadline(); has {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-10*time.Second))
+		t.Cleanup(cancel)
+	}
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
 	var err error
 	s.Cluster, err = localcluster.Start(ctx, localcluster.Config{

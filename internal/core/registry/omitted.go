@@ -12,23 +12,41 @@ import (
 // A shard keeps or replaces a meter's header as a whole, and sees only its own sessions. So where a
 // caller gives a part of the settings that depend on one another, the rest are looked up first.
 
-// fillOmitted completes such meters, and refuses one whose formats would then clash. It changes nothing in the cluster.
-func (g Registry) fillOmitted(ctx context.Context, meters []*api.Meter) error {
+// knownMeters has the sessions of some meters, oldest first.
+type knownMeters map[uint64][]*api.SessionInfo
+
+// lookUp returns those of the meters whose put depends on them. It changes nothing in the cluster.
+func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters, error) {
 	var euis []uint64
 	for _, m := range meters {
-		if isPartial(m) {
+		if isPartial(m) || m.UnlessRemoved {
 			euis = append(euis, m.DevEui)
 		}
 	}
 	slices.Sort(euis)
 	listed, err := g.listings(ctx, slices.Compact(euis))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	known := map[uint64][]*api.SessionInfo{}
-	if _, err := g.describe(ctx, listed, func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) }); err != nil {
-		return err
+	known := knownMeters{}
+	_, err = g.describe(ctx, listed, func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) })
+	return known, err
+}
+
+func (known knownMeters) leaveOutRemoved(meters []*api.Meter) (rest []*api.Meter, removed []uint64) {
+	rest = make([]*api.Meter, 0, len(meters))
+	for _, m := range meters {
+		if all := known[m.DevEui]; m.UnlessRemoved && len(all) > 0 && !slices.ContainsFunc(all, isLive) {
+			removed = append(removed, m.DevEui)
+		} else {
+			rest = append(rest, m)
+		}
 	}
+	return rest, slices.Compact(removed)
+}
+
+// fillOmitted completes partial meters, and refuses one whose formats would then clash.
+func (known knownMeters) fillOmitted(meters []*api.Meter) error {
 	for _, m := range meters {
 		if all := known[m.DevEui]; len(all) > 0 && isPartial(m) {
 			if err := fill(m, all); err != nil {

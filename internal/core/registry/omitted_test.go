@@ -67,3 +67,15 @@ func TestTwoFormatsOfOneLengthAreRefusedInTwoStepsToo(t *testing.T) {
 		}
 	}
 }
+
+func TestOldKnowledgeUndoesNoRemoval(t *testing.T) {
+	_, g := newCluster(3)
+	mustPut(t, g, joined(1, 1))
+	if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+		t.Fatal(err)
+	}
+	r := mustPut(t, g, with(joined(1, 1), &api.Meter{UnlessRemoved: true}), with(joined(2, 1), &api.Meter{UnlessRemoved: true}))
+	if fmt.Sprint(r.RemovedDevEuis) != "[1]" || r.Added != 1 || isLive(sessionsOf(t, g, 1)[0]) {
+		t.Errorf("%v, and the removed meter has %v", r, sessionsOf(t, g, 1))
+	}
+}

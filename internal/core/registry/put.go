@@ -68,10 +68,15 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	meters, twins, err := g.leaveOutTwins(ctx, r.Meters)
-	if err == nil {
-		err = g.fillOmitted(ctx, meters)
-	}
 	if err != nil {
+		return nil, err
+	}
+	known, err := g.lookUp(ctx, meters)
+	if err != nil {
+		return nil, err
+	}
+	meters, removed := known.leaveOutRemoved(meters)
+	if err := known.fillOmitted(meters); err != nil {
 		return nil, err
 	}
 	meters, mixed, err := g.leaveOutMixed(ctx, meters)
@@ -98,7 +103,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		stored, err = g.store(ctx, meters, listed)
 	}
 	response := listed.count(stored)
-	response.MixedKeys, response.Conflicts = mixed, append(response.Conflicts, twins...)
+	response.MixedKeys, response.RemovedDevEuis, response.Conflicts = mixed, removed, append(response.Conflicts, twins...)
 	if g.OnAppKeyChange != nil {
 		for _, change := range stored.appKeys {
 			g.OnAppKeyChange(change)

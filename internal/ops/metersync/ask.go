@@ -60,15 +60,31 @@ func (s *Syncer) ask(ctx context.Context, devices []Device, by cause) []answer {
 	return answers
 }
 
+// mayBeOneDevices reports whether an error may be the fault of one device, which must not stop the rest.
+func mayBeOneDevices(err error) bool {
+	return err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRefused) && !errors.Is(err, ErrElsewhere)
+}
+
+// get gives up on a device only if it fails while the server works. One whose database is down gives the same error for all.
+func (s *Syncer) get(ctx context.Context, device Device, by cause) (found meterlist.Device, err error) {
+	try := func() error {
+		return s.call(ctx, by, question{application: device.Application}, func(err error, failures int) bool {
+			return errors.Is(err, ErrUnavailable) || mayBeOneDevices(err) && failures < 1
+		}, func() (err error) {
+			found, err = s.Server.Get(ctx, device)
+			return err
+		})
+	}
+	if err = try(); mayBeOneDevices(err) {
+		if _, err = s.list(ctx, position{device.Application, 0}); err == nil { // which waits out an outage
+			err = try()
+		}
+	}
+	return found, err
+}
+
 func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
-	const retries = 2 // of what may be one device's fault, which must not stop the rest
-	var found meterlist.Device
-	err := s.call(ctx, by, question{application: device.Application}, func(err error, failures int) bool {
-		return errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrRefused) && !errors.Is(err, ErrElsewhere) && failures < retries
-	}, func() (err error) {
-		found, err = s.Server.Get(ctx, device)
-		return err
-	})
+	found, err := s.get(ctx, device, by)
 	eui, euiErr := frame.ParseEUI64(found.EUI)
 	a := answer{device: device, eui: uint64(eui), err: err}
 	switch {
@@ -92,7 +108,7 @@ func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
 		}
 	}
 	for _, m := range a.sessions {
-		a.eui, m.KeysChangeTogether, m.InUse = m.DevEui, by != byOperator, true
+		a.eui, m.KeysChangeTogether, m.InUse, m.UnlessRemoved = m.DevEui, by != byOperator, true, true
 	}
 	return a
 }

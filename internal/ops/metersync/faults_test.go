@@ -150,3 +150,49 @@ func TestOnlyCleartextToAnotherMachineExposesKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerFromBeforeAnErasureDoesNotUndoIt(t *testing.T) {
+	var erased atomic.Bool
+	deleted, kept := meter{number: 3}.eui(), meter{number: 4}.eui()
+	a := altered{direct: newDirect(20), device: func(id string, found *meterlist.Device) {
+		if id == "3" && erased.Load() {
+			*found = meterlist.Device{}
+		}
+	}}
+	a.put = func(meters []*api.Meter) (*api.PutMetersResponse, error) {
+		erased.Store(true)
+		response := new(api.PutMetersResponse)
+		for _, m := range meters {
+			if m.UnlessRemoved && (m.DevEui == deleted || m.DevEui == kept) {
+				response.RemovedDevEuis = append(response.RemovedDevEuis, m.DevEui)
+			} else {
+				a.each(m)
+			}
+		}
+		return response, nil
+	}
+	if err := a.once(t); err != nil || a.has(3, 1) || !a.has(4, 1) {
+		t.Errorf("the deleted device is stored: %t, and the one that the server still has: %t (%v)", a.has(3, 1), a.has(4, 1), err)
+	}
+}
+
+func TestAnOutageThatLooksLikeDevicesFaultsSkipsNone(t *testing.T) {
+	var lists atomic.Int32
+	down := func() bool { return lists.Load() >= 2 && lists.Load() < 30 } // from the round's first page on
+	a := altered{direct: newDirect(20)}
+	a.list = func(offset int) ([]metersync.Device, error) {
+		if lists.Add(1) > 2 && down() {
+			return nil, errors.New("no database")
+		}
+		return a.direct.List(t.Context(), "a", offset)
+	}
+	a.answered = func(metersync.Device) error {
+		if down() {
+			return errors.New("no database")
+		}
+		return nil
+	}
+	if err := a.once(t); err != nil || len(a.addrs) != 10 {
+		t.Errorf("%d were stored: %v", len(a.addrs), err)
+	}
+}

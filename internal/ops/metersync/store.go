@@ -24,6 +24,9 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 		return err
 	}
 	response, err := s.put(ctx, answers)
+	if err == nil {
+		err = s.putRemoved(ctx, answers, by, response)
+	}
 	if err != nil {
 		return err
 	}
@@ -36,6 +39,33 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 	}
 	s.count(found, by, answers, response)
 	return nil
+}
+
+// putRemoved asks again about the meters that the cluster has removed, and puts what the server says now. An
+// operator deletes a device and then erases its meter, and an answer from before both must not bring it back.
+func (s *Syncer) putRemoved(ctx context.Context, answers []answer, by cause, total *api.PutMetersResponse) error {
+	var places []int
+	var devices []Device
+	for i, a := range answers {
+		if len(a.sessions) > 0 && slices.Contains(total.RemovedDevEuis, a.eui) {
+			places, devices = append(places, i), append(devices, Device{Application: a.device.Application, ID: a.device.ID})
+		}
+	}
+	if len(devices) == 0 {
+		return nil
+	}
+	again := s.ask(ctx, devices, by)
+	for _, a := range again {
+		for _, m := range a.sessions {
+			m.UnlessRemoved = false
+		}
+	}
+	response, err := s.put(ctx, again)
+	total.Add(response)
+	for i, place := range places {
+		answers[place] = again[i]
+	}
+	return err
 }
 
 // noteRefusals gives their outcomes to the devices that the registry did not take.
