@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"reflect"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 type hexBytes []byte
@@ -86,4 +88,14 @@ func TestUplinksThatNoFrameCanCarry(t *testing.T) {
 			t.Errorf("%s: encoded as %x", name, data)
 		}
 	}
+}
+
+// LoRaWAN forbids MAC commands in both places at once. The published vectors have such frames.
+func TestFOptsWithPortZeroAreRefused(t *testing.T) {
+	knownbug.Expect(t, "fopts-with-port-0", func() error {
+		if _, _, err := frame.Default().Encode(nil, &frame.Session{}, frame.Uplink{FOpts: []byte{2}, Payload: []byte{2}}); err == nil {
+			return errors.New("the uplink was encoded")
+		}
+		return nil
+	})
 }

@@ -12,3 +12,5 @@ The old field is no longer sent. So while two releases run side by side, a readi
 Readings that are stored already keep what they have.
 
 **Test.** `TestAReadingHasOnlyAPredictionOfItsOwnSession`, in `internal/core/shard`.
+
+**A slip.** The first version removed the old field from the schema, which `test/formats` forbids. It is back, and unused.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/subtle"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
@@ -111,4 +113,17 @@ func TestNearlyEveryCopyThatWasOnTheAirWithAReadingIsKnown(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Its bytes are just those that a restarted meter's next reading would leave.
+func TestALateCopyThatHasLostItsTagIsKnown(t *testing.T) {
+	knownbug.Expect(t, "true-copy-called-too-damaged", func() error {
+		o := originalOf(&frame.Session{Addr: 0x26000001, Profile: frame.Lean}, frame.Uplink{Payload: make([]byte, 40)})
+		heard := slices.Clone(o.Frame)
+		clear(heard[42:])
+		if !o.HasCopy(heard, Circumstances{OwnKeyStream: always}) {
+			return errors.New("it does not share the reading's verdict")
+		}
+		return nil
+	})
 }

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// recentBytes over all shards remember 40 s of frames at 30,000 a second.
+	// recentBytes over all shards remember over 30 s of frames at 30,000 a second.
 	recentBytes = 96 << 20
 	// sparseMeters take one address in 64.
 	sparseMeters = 1 << (32 - frame.PrefixBits) / 64
