@@ -145,3 +145,27 @@ func TestNoReplicaGivesAnErasedReading(t *testing.T) {
 		}
 	})
 }
+
+// An erasure does not wait for a node that is cut off, which is then only a few entries behind.
+func TestNoReplicaGivesAnErasedReadingAsItReturns(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.usualSync, s.rate = 3, 2, ms, 1 }, func(c *cluster) {
+		c.latency = 10 * ms
+		k, away := c.newCohort(6), c.other(c.leader())
+		k.damaged = 0
+		c.do("a reading", func() {
+			k.importRightly(k.residents)
+			k.sendOne(k.residents[0].session, false, 0)
+			loop.Sleep(c.ctx, c.clients, 2*time.Second)
+		})
+		c.isolate(away, true, true)
+		c.wait(2 * time.Second)
+		c.do("an erasure", func() { k.erase(k.residents) })
+		c.heal()
+		c.do("readers", func() {
+			for range 300 {
+				c.pry([]uint64{k.residents[0].eui})
+				loop.Sleep(c.ctx, c.clients, 5*ms)
+			}
+		})
+	})
+}

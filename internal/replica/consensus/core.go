@@ -146,6 +146,7 @@ type Core struct {
 	// owed is what the leader had committed at owedAt, until this replica has applied it.
 	owed    uint64
 	owedAt  ticks
+	absence absence
 	leading bool // between Env.Lead and Env.Follow
 	applied EntryID
 	members membership
@@ -324,6 +325,7 @@ func (c *Core) Tick(heartbeat bool) {
 	if c.applied.Index >= min(c.owed, c.leaderCommit) { // a Force may have set the commit index back
 		c.owed, c.owedAt = c.leaderCommit, c.now
 	}
+	c.tickAbsence()
 	if c.role == raft.StateLeader {
 		c.tickLeader(heartbeat)
 	} else {

@@ -23,6 +23,8 @@ type Status struct {
 	Gap bool
 	// Current means trusted, in touch with a leader, and nearly caught up.
 	Current bool
+	// Informed means Current, and that it has applied what was committed while it was last out of touch.
+	Informed bool
 	// Ready means Current, and voting if it is placed to. Another member may then be stopped.
 	Ready bool
 	// Outpaced means that consumers are better served by the leader, though this replica may be Current.
@@ -61,7 +63,7 @@ func (c *Core) Status() Status {
 		s.Waiting = c.waitingForLog()
 	}
 	if s.Waiting == "" {
-		s.Current, s.Waiting = true, c.waitingForVote()
+		s.Current, s.Informed, s.Waiting = true, c.absence.over || c.leading, c.waitingForVote()
 	}
 	s.Ready = s.Waiting == ""
 	if !s.Ready && !s.Removed && c.changingHands() {

@@ -30,7 +30,8 @@ func (p *pauses) recent(process loop.Process) bool {
 	return awake < p.wary
 }
 
-// mayAnswer reports whether the replica knows enough to give records to a reader.
+// mayAnswer reports whether the replica knows enough to give records to a reader. An erasure does not wait long for one that is cut off either.
 func (s *Shard) mayAnswer() bool {
-	return !s.env.pauses.recent(s.env.Process) && s.Replica.Status().Current
+	status := s.Replica.Status()
+	return !s.env.pauses.recent(s.env.Process) && status.Current && status.Informed
 }
