@@ -3,7 +3,7 @@ package control
 import "google.golang.org/protobuf/encoding/protowire"
 
 // These are fields of a Command.
-const enrolField, putField protowire.Number = 1, 4
+const enrolField, putField, eraseField protowire.Number = 1, 4, 70
 
 // Borrow decodes into an empty command, as UnmarshalVT does. But the thousands of meters in an
 // import's command go into memory that is used again, so none may be kept past Return.
@@ -28,4 +28,19 @@ func (c *Command) Return() {
 	c.GetEnrol().ReturnToVTPool()
 	c.GetPut().ReturnToVTPool()
 	c.Op = nil
+}
+
+// ErasedBy returns the meters that an encoded command erases. It decodes no other command.
+func ErasedBy(data []byte) []uint64 {
+	for rest := data; len(rest) > 0; {
+		field, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			break
+		}
+		if c := new(Command); field == eraseField && c.UnmarshalVT(data) == nil {
+			return c.GetErase().GetDevEuis()
+		}
+		rest = rest[size:]
+	}
+	return nil
 }

@@ -9,11 +9,13 @@ import (
 
 	"pgregory.net/rapid"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func (r *rig) erase(m meter) {
@@ -170,4 +172,28 @@ func TestAnImageForABackupHasNoPayloadAndNoFrame(t *testing.T) {
 	r.offer(r.heard(m, 8, 0))
 	r.wantCounters(m, 7, 8)
 	r.must(r.state.Check())
+}
+
+func TestALateCopyBringsNoErasedFrameBack(t *testing.T) {
+	r, gone := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(gone)
+	sent := r.heard(gone, 0, 0)
+	r.offer(sent)
+	r.execute(&control.Command{Op: &control.Command_End{End: gone.refs()}})
+	r.leader.Execute(1, r.prepare(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{gone.DevEui}, Sessions: gone.refs().Refs}}}))
+	late := []*api.Report{r.heard(gone, 0, 0), damaged(r.heard(gone, 0, 0)), r.heard(gone, 0, 0), damaged(r.heard(gone, 0, 0))}
+	r.admit(late[0]) // before the erasure is applied
+	r.admit(late[1])
+	r.commit()
+	r.offer(late[2])
+	r.offer(late[3])
+	for h := range r.state.held.From(0) { // as a group of the search would
+		r.leader.Resolve(h.Number, &record.Finding{EUI: gone.DevEui, Session: record.SessionID(gone.Meter), Frame: sent.Frame}, h.Report.Frame())
+	}
+	r.run(time.Minute)
+	for _, report := range late {
+		if v := r.verdictOf(report); v.DevEui != 0 || len(v.RebuiltFrame)+len(v.PhyPayload) > 0 {
+			t.Errorf("after the erasure: %v", v)
+		}
+	}
 }

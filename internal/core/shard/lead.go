@@ -19,9 +19,10 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 	view := leader.View{
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View,
 		Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue, Sealed: s.sealed,
-		Level:    func() entry.Level { return s.level },
-		Archived: func() uint64 { return s.tombstones.Batches },
-		ForkBase: func() uint64 { return s.readingForks.Last().Base },
+		Level:       func() entry.Level { return s.level },
+		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
+		Archived:    func() uint64 { return s.tombstones.Batches },
+		ForkBase:    func() uint64 { return s.readingForks.Last().Base },
 	}
 	limits := leader.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps, EntryBytes: s.limits.EntryBytes}
 	return &Leader{leader.New(view, s.log, appliedAt, now, settings, limits), s}

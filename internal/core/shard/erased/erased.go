@@ -62,6 +62,7 @@ type index struct {
 	byEUI  map[uint64]Ends
 	byAddr map[frame.NwkAddr]Ends
 	all    Ends
+	lastAt map[uint64]time.Duration // by meter
 }
 
 func furthest(a, b Ends) Ends {
@@ -70,8 +71,9 @@ func furthest(a, b Ends) Ends {
 
 func (l *List) indexed() *index {
 	l.indexing.Do(func() {
-		x := index{byEUI: make(map[uint64]Ends, len(l.erasures)), byAddr: map[frame.NwkAddr]Ends{}}
+		x := index{byEUI: make(map[uint64]Ends, len(l.erasures)), byAddr: map[frame.NwkAddr]Ends{}, lastAt: map[uint64]time.Duration{}}
 		for _, e := range l.erasures {
+			x.lastAt[e.eui] = e.at
 			x.byEUI[e.eui], x.all = furthest(x.byEUI[e.eui], e.Ends), furthest(x.all, e.Ends)
 			for _, addr := range e.addrs {
 				x.byAddr[addr.NwkAddr()] = furthest(x.byAddr[addr.NwkAddr()], e.Ends)
@@ -185,6 +187,15 @@ func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format)
 // HasKept reports whether a kept frame, which has proved to be a meter's, must never be delivered.
 func (l *List) HasKept(eui, offset uint64) bool {
 	return len(l.erasures) > 0 && l.origin(offset) < l.indexed().byEUI[eui].Kept
+}
+
+// HasSince reports whether a meter has been erased at or after some time.
+func (l *List) HasSince(eui uint64, clock time.Duration) bool {
+	if len(l.erasures) == 0 || l.erasures[len(l.erasures)-1].at < clock {
+		return false
+	}
+	at, has := l.indexed().lastAt[eui]
+	return has && at >= clock
 }
 
 // AppendHead appends the two floors, the count of purges, and counted lists of erasures and of moves, all in words (8):

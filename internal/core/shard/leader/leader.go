@@ -50,6 +50,8 @@ type View struct {
 	Sealed func() bool
 	// RescueDue reports whether the accounts wait for an entry.
 	RescueDue func(clock time.Duration) bool
+	// ErasedSince reports whether a meter has been erased at or after some time.
+	ErasedSince func(eui uint64, clock time.Duration) bool
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
 	Archived, ForkBase func() uint64
 }
@@ -183,12 +185,20 @@ func (l *Leader) Inquire(command []byte) *sessions.Inquiry {
 }
 
 // Execute runs an encoded control.Command.
-func (l *Leader) Execute(id RequestID, command []byte) { l.execute(id, command) }
+func (l *Leader) Execute(id RequestID, command []byte) {
+	// What follows an erasure in the log lies past its end, even if it is written before that is applied.
+	l.recent.forget(control.ErasedBy(command))
+	l.execute(id, command)
+}
 
 // Resolve gives a held copy the verdict of the transmission that it is of, and ends its search. Unless
 // the copy is the frame that the meter's leader has vouched for in Consider, its own bytes must show that.
 func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) {
-	l.searches.found(number, f, vouched)
+	// The search's groups know nothing of erasures, and keep their findings for as long as further copies come.
+	const groupsLast = 10 * time.Minute
+	if !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
+		l.searches.found(number, f, vouched)
+	}
 }
 
 // Consider is for a copy that another shard holds, and that may be from a meter

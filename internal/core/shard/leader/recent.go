@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"fernmoor.example/reweave/frame"
@@ -24,6 +25,8 @@ type recent struct {
 	// A cell holds an address above the position of its newest finding. An
 	// address may be in any cell of its bucket.
 	cells []uint64
+	// forgotten has, for each meter that was erased, the position before which its findings are void.
+	forgotten map[uint64]uint64
 }
 
 const (
@@ -94,6 +97,20 @@ func (r *recent) add(addr frame.NwkAddr, f *record.Finding, seen *sighting) {
 	r.end += uint64(len(seen.append(f.Append(le.AppendUint64(r.ring[r.end%size:][:0], before)))))
 }
 
+// forget voids all that it has of some meters.
+func (r *recent) forget(euis []uint64) {
+	if len(euis) == 0 {
+		return
+	}
+	if r.forgotten == nil {
+		r.forgotten = map[uint64]uint64{}
+	}
+	maps.DeleteFunc(r.forgotten, func(_, before uint64) bool { return r.end-before > uint64(len(r.ring)) })
+	for _, eui := range euis {
+		r.forgotten[eui] = r.end
+	}
+}
+
 // match returns the newest finding at an address that has just some frame. It is valid until the next add.
 func (r *recent) match(addr frame.NwkAddr, data []byte) (record.Finding, bool) {
 	return r.find(addr, func(f record.Finding, _ sighting) bool { return bytes.Equal(f.Frame, data) })
@@ -107,9 +124,12 @@ func (r *recent) find(addr frame.NwkAddr, test func(record.Finding, sighting) bo
 	var space [4]record.Finding
 	newer := space[:0]
 	for at, left := *cell&positionMask, depth; found && at != 0 && r.end-at <= size && left > 0; left-- {
-		c := codec.Cursor{Data: r.ring[at%size:]}
+		c, here := codec.Cursor{Data: r.ring[at%size:]}, at
 		at = c.U64()
 		f := record.NextFinding(&c)
+		if len(r.forgotten) > 0 && here < r.forgotten[f.EUI] {
+			continue
+		}
 		seen := nextSighting(&c)
 		seen.passed = slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session && other.FCnt != f.FCnt })
 		if test(f, seen) {
