@@ -129,6 +129,9 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 		s.storedAnswer(name, want)
 		if meter, is := want.(*api.MeterInfo); is {
 			addFingerprints(meter)
+			for _, session := range got.(*api.MeterInfo).Sessions {
+				session.LastDay = 0 // which no earlier release gave
+			}
 		}
 		if top, is := want.(*api.Topology); is && s.final {
 			want = topology.Raise(top, topology.Level)

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -59,8 +60,9 @@ func paired(addr uint32, network, application byte) *api.Meter {
 }
 
 func TestAJoinDoesNotSayWhichAppSKeyASuspendedSessionHad(t *testing.T) {
-	for _, right := range []byte{1, 2} {
-		_, g := newCluster(3)
+	for i := range 4 {
+		right := byte(1 + i%2)
+		_, g := newClusterAt([]entry.Level{entry.Third, entry.Fourth}[i/2], 3)
 		mustPut(t, g, paired(1, 1, 1))
 		mustPut(t, g, paired(1, 1, 2))
 		mustPut(t, g, paired(2, 3, 3))
@@ -73,6 +75,21 @@ func TestAJoinDoesNotSayWhichAppSKeyASuspendedSessionHad(t *testing.T) {
 		mustPut(t, g, confirmed)
 		if all := sessionsOf(t, g, 1); all[0].Suspended || !hasAppKey(all[0], confirmed) || all[0].State != superseded || all[1].State != current {
 			t.Errorf("once the operator has named key %d: %v", right, all)
+		}
+	}
+}
+
+func TestTheSecondKeyOfAChangeEndsTheSuspension(t *testing.T) {
+	for commands := range 12 { // before a first try fails
+		c, g := newCluster(3)
+		mustPut(t, g, paired(1, 1, 1))
+		mustPut(t, g, paired(1, 1, 2))
+		c.left = commands
+		_, _ = put(t, g, paired(1, 2, 2))
+		c.left = -1
+		mustPut(t, g, paired(1, 2, 2))
+		if old := sessionsOf(t, g, 1)[0]; old.Suspended || old.State != superseded || !hasAppKey(old, paired(1, 1, 1)) {
+			t.Errorf("the old session is %v", old)
 		}
 	}
 }

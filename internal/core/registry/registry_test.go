@@ -13,9 +13,10 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/archive"
 )
 
@@ -32,15 +33,17 @@ type cluster struct {
 	failure  error
 }
 
-func newCluster(shards int) (*cluster, Registry) {
+func newCluster(shards int) (*cluster, Registry) { return newClusterAt(entry.Fourth, shards) }
+
+func newClusterAt(level entry.Level, shards int) (*cluster, Registry) {
 	c := &cluster{left: -1, failure: errors.New("no leader")}
 	for range shards {
-		state := shard.New(frame.Default(), nil, nil)
-		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, leader.Settings{}))
+		state := shard.New(frame.Default(), noFeed{}, noFeed{})
+		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, leader.Settings{Budget: verify.NewBudget(0, 1000), MaxHeld: 100}))
 		c.orders = append(c.orders, NewOrder(1, 0))
 		c.archives = append(c.archives, archive.New(nil, ""))
 		state.ArchiveInto(c.archives[len(c.archives)-1])
-		c.leaders[len(c.leaders)-1].Raise(topology.Level)
+		c.leaders[len(c.leaders)-1].Raise(level)
 	}
 	return c, Registry{Shards: control.Shards{Map: shardmap.Even(shards), Execute: c.execute}}
 }
@@ -89,16 +92,12 @@ func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
 				t.Fatal("the repeat failed")
 			}
 		}
-		var joins, sinceRemoval uint32
+		var joins uint32
 		var current *api.Meter
 		t.Repeat(map[string]func(*rapid.T){
 			"join": func(t *rapid.T) {
 				before, registered := joins, current != nil
 				joins += uint32(rapid.IntRange(1, 3).Draw(t, "sessions in the call"))
-				if !registered {
-					sinceRemoval = 0
-				}
-				sinceRemoval += joins - before
 				twice(t, func() error {
 					var sessions []*api.Meter
 					for join := before + 1; join <= joins; join++ {
@@ -121,8 +120,7 @@ func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				info, _ := g.GetMeter(t.Context(), &api.GetMeterRequest{DevEui: 1})
-				const earlierListed = 4
-				if len(info.GetSessions()) != int(min(joins, sinceRemoval+earlierListed)) {
+				if len(info.GetSessions()) != int(joins) {
 					t.Fatalf("after %d joins: %v", joins, info)
 				}
 				for _, s := range info.GetSessions() {

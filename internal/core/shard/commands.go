@@ -33,6 +33,14 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.put(op.Put, sessions.FromArchive(command.Exhumed))
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())
+	case *control.Command_SupersedeSuspended:
+		if l.fourth() {
+			return l.supersede(op.SupersedeSuspended.GetRefs())
+		}
+	case *control.Command_Configure:
+		if l.fourth() {
+			return l.configure(op.Configure.GetChanges())
+		}
 	case *control.Command_Suspend:
 		if l.third() {
 			return l.suspend(op.Suspend.GetRefs())

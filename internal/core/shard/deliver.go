@@ -149,6 +149,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 	case !d.third():
 		return receipt, legacy{d.parts}.whyNot(o)
 	}
+	o.Day = stats.DayOf(o.reports)
 	return receipt, d.counters.WhyNot(o.Session, &o.Frame)
 }
 
@@ -161,6 +162,9 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		if d.sessions.NoteProfile(o.Session, profile); profile != was && d.sessions.At(o.Session).Sending() != was {
 			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
 		}
+	}
+	if d.fourth() && m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
+		d.sessions.NoteUse(o.Session)
 	}
 	uplink, fingerprint := d.decrypt(keys, fcnt)
 	d.watchPayload(m, &uplink)

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 var errTooManyErasures = control.Failure(codes.ResourceExhausted,
@@ -26,6 +27,9 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	addrs := map[uint64][]frame.DevAddr{}
 	for _, ref := range e.GetSessions() {
 		addrs[ref.GetDevEui()] = append(addrs[ref.GetDevEui()], frame.DevAddr(ref.GetDevAddr()))
+		if r, ok := l.sessions.LookUp(ref); ok && l.fourth() {
+			l.sessions.KeepAtMost(r, l.clock+sessions.KeepEnded) // its row has the EUI
+		}
 	}
 	l.erased = l.erased.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
 	l.resolveErasures()

@@ -137,6 +137,7 @@ func (p *parts) fourthLevelParts(v variant) []headPart {
 		return nil
 	}
 	return []headPart{
+		{p.sessions.Doubts().AppendHead, p.sessions.Doubts().ReadHead},
 		{p.consumers.AppendMarks, p.consumers.ReadMarks},
 	}
 }

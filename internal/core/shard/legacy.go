@@ -25,10 +25,10 @@ type legacy struct{ *parts }
 func (p *parts) raiseTo(level entry.Level) {
 	if p.level == entry.First && level > entry.First {
 		p.level = entry.Second
-		p.sessions.LegacyRaise()
+		p.sessions.Legacy().Raise()
 		p.directory.LegacyRaise()
 		p.counters.FollowRows()
-		p.sessions.LegacyFindConflicts(func(r table.Row, ended []table.Row) {
+		p.sessions.Legacy().FindConflicts(func(r table.Row, ended []table.Row) {
 			for _, other := range ended {
 				p.join(r, other)
 			}
@@ -37,19 +37,22 @@ func (p *parts) raiseTo(level entry.Level) {
 	}
 	if p.level == entry.Second && level > entry.Second {
 		p.level = entry.Third
-		p.sessions.LegacyUpgrade()
+		p.sessions.Legacy().Upgrade()
 		p.counters.Legacy().Upgrade(p.kept.End(), p.clock+kept.AtMost)
 		p.kept.LegacyUpgrade()
 		p.accounts.LegacyUpgrade()
 	}
 	if p.level == entry.Third && level > entry.Third {
 		p.level = entry.Fourth
+		p.counters.Legacy().AddRings()
+		p.sessions.Legacy().Prolong()
+		p.directory.LegacyKeepStruck()
 	}
 }
 
 // The first level had no kinds, gaps, digests, tombstones, accounts, traces or kept frames, and let keys conflict.
 
-func (l legacy) loaded() { l.sessions.LegacyFindConflicts(func(table.Row, []table.Row) {}) }
+func (l legacy) loaded() { l.sessions.Legacy().FindConflicts(func(table.Row, []table.Row) {}) }
 
 // execute returns nil for a command that is run as it is today.
 func (l legacy) execute(command *control.Command) *control.Result {
@@ -71,10 +74,10 @@ func (l legacy) put(m *api.Meter, p *past, keep sessions.Keeps) {
 		r = l.sessions.Add(p.Origin)
 	}
 	l.counters.Legacy().SetNext(r, m.NextFcnt, !p.stored)
-	l.sessions.LegacyStart(r, m, keep.Header)
+	l.sessions.Legacy().Start(r, m, keep.Header)
 }
 
-func (l legacy) end(r table.Row) { l.sessions.LegacyEnd(r) }
+func (l legacy) end(r table.Row) { l.sessions.Legacy().End(r) }
 
 func (l legacy) take(o *offer) (counters.Receipt, api.Reason) {
 	return l.counters.Legacy().TakeInWindow(o.Session, &o.Frame)
@@ -127,3 +130,13 @@ func (l legacy) deliverKept(d *delivery, o *offer, offset uint64) {
 	}
 	l.kept.LegacyResolve(offset, l.totals.Readings() > before)
 }
+
+// The third level ended a replaced session after a day, and let any successor end a suspension.
+
+func (l legacy) supersede(r table.Row) {
+	if l.sessions.Legacy().Supersede(r, l.clock) {
+		l.sessionChanged(r)
+	}
+}
+
+func (l legacy) suspend(r table.Row) { l.sessions.Legacy().Suspend(r) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -16,24 +17,37 @@ type lifecycle struct {
 	archive sessions.Archive
 	// nowMs is the time of the command that is running, or 0 if it has none.
 	nowMs int64
+	// restarted has the superseded sessions that the running put has made current.
+	restarted map[table.Row]bool
 }
 
+// supersede ends a suspension only for a reference that has the fingerprint of the doubted key.
 func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
-		if r, ok := l.sessions.LookUp(ref); ok {
-			l.accounts.Schedule.StopExpecting(r, l.nowMs)
-			if l.sessions.Supersede(r, l.clock) {
-				l.sessionChanged(r)
-			}
+		r, ok := l.sessions.LookUp(ref)
+		if !ok {
+			continue
 		}
+		l.accounts.Schedule.StopExpecting(r, l.nowMs)
+		if !l.fourth() {
+			legacy{l.parts}.supersede(r)
+			continue
+		}
+		if l.sessions.Doubts().Explain(r, ref.AppSKeyFingerprint) {
+			l.sessionChanged(r)
+		}
+		l.sessions.Supersede(r, l.clock)
 	}
 	return &control.Result{}
 }
 
 func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
-		if r, ok := l.sessions.LookUp(ref); ok {
-			l.sessions.Suspend(r)
+		switch r, ok := l.sessions.LookUp(ref); {
+		case ok && l.fourth():
+			l.sessions.Doubts().Suspend(r, ref.AppSKeyFingerprint)
+		case ok:
+			legacy{l.parts}.suspend(r)
 		}
 	}
 	return &control.Result{}
@@ -46,7 +60,11 @@ func (l *lifecycle) end(refs []*control.SessionRef) *control.Result {
 			if l.sessions.At(r).Is(record.Superseded) {
 				early[r] = true
 			}
-			l.endSession(r)
+			keepRow := sessions.KeepEnded
+			if l.fourth() && l.counters.HasPassedUnused(r) { // a tombstone would close those, and the meter may be added again
+				keepRow = counters.OpenFor
+			}
+			l.endSession(r, keepRow)
 		}
 	}
 	l.sessions.DropExpiries(early)
@@ -55,11 +73,11 @@ func (l *lifecycle) end(refs []*control.SessionRef) *control.Result {
 
 func (l *lifecycle) endExpired() {
 	for r, ok := l.sessions.NextExpired(l.clock); ok; r, ok = l.sessions.NextExpired(l.clock) {
-		l.endSession(r)
+		l.endSession(r, sessions.KeepEnded)
 	}
 }
 
-func (l *lifecycle) endSession(r table.Row) {
+func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) {
 	l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	switch {
 	case l.sessions.At(r).Is(record.Ended):
@@ -67,7 +85,7 @@ func (l *lifecycle) endSession(r table.Row) {
 	case l.level == entry.First:
 		legacy{l.parts}.end(r)
 	default:
-		for _, other := range l.sessions.EndSession(r, l.clock) { // which may now deliver
+		for _, other := range l.sessions.EndSession(r, l.clock+keepRow) { // which may now deliver
 			l.join(other, r)
 			l.sessionChanged(other)
 		}
@@ -121,6 +139,9 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			info := l.sessions.Info(m)
 			if !m.Is(record.Ended) { // it costs an AES key schedule, so pages of sessions have none
 				info.AppSKeyFingerprint = new(new(m.AppSKey()).Fingerprint())[:]
+			}
+			if l.fourth() {
+				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			}
 			result.Sessions = append(result.Sessions, info)
 		} else if l.tombstones.Has(ref) || archived.Has(ref) {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -45,6 +47,8 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		return sessions.ErrFull
 	}
 	result := &control.Result{}
+	l.restarted = map[table.Row]bool{}
+	defer l.sessions.DropExpiries(l.restarted)
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := l.pastOf(m, archived)
@@ -147,6 +151,9 @@ func (p *parts) join(r, other table.Row) {
 // start makes a session live and current, with a meter's keys, counter and settings.
 func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader bool) {
 	was := [record.SessionBytes]byte(l.sessions.At(r))
+	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
+		l.restarted[r] = true
+	}
 	revived := l.sessions.Start(r, m, kind, keepHeader)
 	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
 	l.accounts.CountPassed(r, m.NextFcnt, l.nowMs)
@@ -155,6 +162,26 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	if was != [record.SessionBytes]byte(l.sessions.At(r)) {
 		l.sessionChanged(r)
 	}
+}
+
+// configure changes the settings of sessions that are current or pending.
+func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result {
+	for _, c := range changes {
+		r, ok := l.sessions.LookUp(cmp.Or(c.GetRef(), &control.SessionRef{}))
+		if !ok || !sessions.IsCurrent(l.sessions.At(r)) || c.Settings == nil {
+			continue
+		}
+		kind, ok := l.sessions.KindFor(l.sessions.At(r), c.Settings, sessions.Keeps{Header: !c.Header, Type: !c.Type, Length: !c.Length, Interval: !c.Interval})
+		if !ok {
+			return sessions.ErrTooManyKinds
+		}
+		if c.Interval {
+			l.accounts.Schedule.StopExpecting(r, l.nowMs)
+		}
+		l.sessions.Configure(r, c.Settings, kind, !c.Header)
+		l.sessionChanged(r)
+	}
+	return &control.Result{}
 }
 
 // sessionChanged has the kept frames at a session's address tried again.

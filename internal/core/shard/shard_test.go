@@ -198,9 +198,10 @@ func TestOnlyACandidateWhoseTagHoldsIsDelivered(t *testing.T) {
 func TestASupersededSessionEndsAfterItsGrace(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
+	r.offer(r.heard(m, 1, 0))
 	r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
 	r.wait(sessions.Grace - time.Second)
-	if v := r.offer(r.heard(m, 1, 0)); v.Outcome != api.Outcome_OUTCOME_CLEAN {
+	if v := r.offer(r.heard(m, 0, 0)); v.Outcome != api.Outcome_OUTCOME_CLEAN { // from a spool, and not its highest counter
 		t.Fatalf("inside the grace: %v", v)
 	}
 	r.wait(2 * time.Second)

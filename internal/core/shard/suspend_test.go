@@ -9,17 +9,58 @@ import (
 	"fernmoor.example/reweave/internal/control"
 )
 
-func (m meter) suspension() *control.Command {
-	return &control.Command{Op: &control.Command_Suspend{Suspend: m.refs()}}
+// refsWith has a fingerprint of some AppSKey.
+func (m meter) refsWith(key byte) *control.SessionRefs {
+	refs := m.refs()
+	refs.Refs[0].AppSKeyFingerprint = []byte{key, 0, 0}
+	return refs
+}
+
+func (m meter) suspensionFor(key byte) *control.Command {
+	return &control.Command{Op: &control.Command_Suspend{Suspend: m.refsWith(key)}}
+}
+
+func (m meter) suspension() *control.Command { return m.suspensionFor(0) }
+
+func (m meter) replacementBy(key byte) *control.Command {
+	return &control.Command{Op: &control.Command_SupersedeSuspended{SupersedeSuspended: m.refsWith(key)}}
+}
+
+func (m meter) replacement() *control.Command {
+	return &control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}}
+}
+
+func TestOnlyASuccessorWithTheDoubtedKeyEndsASuspension(t *testing.T) {
+	m := newMeter(1, frame.Lean, 0)
+	for name, commands := range map[string][]*control.Command{
+		"another key":               {m.replacementBy(1)},
+		"no key":                    {m.replacement()},
+		"only the second successor": {m.replacementBy(1), m.replacementBy(0)},
+		"two keys were offered":     {m.suspensionFor(1), m.suspension(), m.replacementBy(0)},
+	} {
+		r := newRig(t)
+		r.put(m)
+		r.execute(m.suspension())
+		r.offer(r.heard(m, 0, 0))
+		for _, command := range commands {
+			r.execute(command)
+			r.elect()
+		}
+		if r.run(15 * time.Second); len(r.readings) > 0 {
+			t.Errorf("%s: a frame was decrypted with the doubted key", name)
+		}
+		r.put(m)
+		r.run(15 * time.Second)
+		r.wantCounters(m, 0)
+		r.checkFollower()
+	}
 }
 
 func TestASuspendedSessionsFramesWaitUntilItsKeyIsSettled(t *testing.T) {
 	for _, profile := range allProfiles {
 		for name, settle := range map[string]func(*rig, meter){
-			"put": (*rig).put,
-			"superseded": func(r *rig, m meter) {
-				r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
-			},
+			"put":        (*rig).put,
+			"superseded": func(r *rig, m meter) { r.execute(m.replacementBy(0)) },
 		} {
 			r, m := newRig(t), newMeter(1, profile, 0)
 			r.put(m)

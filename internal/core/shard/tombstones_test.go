@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
@@ -22,7 +23,7 @@ func TestRowsAreUsedAgainAndTheirCountersStayClosed(t *testing.T) {
 			r.offer(r.heard(m, 200, 0))
 			r.remove(m)
 		}
-		r.wait(sessions.KeepEnded)
+		r.wait(counters.OpenFor)
 		r.elect()
 	}
 	if s := r.state; len(r.readings) != 3*meters*rounds || s.sessions.Rows() != meters || s.sessions.Used()+s.counters.Tables()[0].Used() > 0 {

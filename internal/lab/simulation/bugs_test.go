@@ -25,7 +25,7 @@ var bugs = []bug{
 	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/counters/gaps.go", "g.open(run{first, before.end()})", "g.open(run{first, g.end()})"}}},
 	{"frames that wait for keys are trimmed", randomRun, []edit{{"server/hosted/upkeep.go", "Load().kept.First,", "Load().kept.End,"}}},
 	{"an import skips the frames that were kept before its counter", randomRun, []edit{{"core/shard/put.go", "if p.isNew() && l.kept", "if false && l.kept"}}},
-	{"a replaced session's day counts from the shard's beginning", randomRun, []edit{{"core/shard/sessions/store.go", "clock + Grace", "Grace"}}},
+	{"a replaced session's grace counts from the shard's beginning", randomRun, []edit{{"core/shard/sessions/store.go", "clock + Grace})\n\t\tdelete(", "Grace})\n\t\tdelete("}}},
 	{"a subscription sends before it commits", randomRun, []edit{{"server/feedserver/subscribe.go", "f.pump(ctx, granted.Load,", "f.pump(ctx, f.feed.End,"}}},
 	{"a segment goes once its first block is confirmed", randomRun, []edit{
 		{"store/feed/trim.go", "f.files.packedEnd(after - 1)", "f.files.packedEnd(first)"},
@@ -58,7 +58,7 @@ var bugs = []bug{
 	{"a packed reading loses a bit of its address", longerRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
 	{"history ages by the time of day", longerRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
 	{"a call that was held up undoes a later one", longerRun, []edit{{"core/registry/order.go", "if reading < o.floor || reading > now ||", "if reading = now; reading > now ||"}}},
-	{"a replaced session never ends", longerRun, []edit{{"core/registry/put.go", "append(listed.earlier, listed.overtaken...)", "listed.overtaken"}}},
+	{"a replaced session never ends", longerRun, []edit{{"core/registry/put.go", "slices.Concat(listed.earlier, listed.overtaken, late)", "slices.Concat(listed.overtaken, late)"}}},
 	{"a release goes back past what was used", longerRun, []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
 	{"a new consumer starts at the end", longerRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
 	{"a snapshot lacks the kept frames", longerRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},

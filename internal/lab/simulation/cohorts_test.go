@@ -197,7 +197,7 @@ func (k *cohort) restart(some []*resident) {
 func (k *cohort) rekey(some []*resident) {
 	k.importRightly(slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.listedRightly() }))
 	for _, r := range some {
-		r.replacedAt = k.calendar()
+		k.beforeReplacement(r.session)
 		r.replaced, r.session = append(r.replaced, r.session), k.join(r.eui)
 	}
 	if k.chance(0.3) {
@@ -352,7 +352,7 @@ func (k *cohort) removeBy(some []*resident, call func()) {
 			k.abandon("its session has ended", old)
 			if old.row != nil {
 				k.beforeRemoval(old)
-				old.removedAt = min(old.removedAt, old.replacedAt+graceFor)
+				old.removedAt = min(old.removedAt, old.replacedAt+old.grace)
 			}
 		}
 	}

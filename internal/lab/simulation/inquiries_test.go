@@ -49,7 +49,7 @@ func (k *cohort) lookUp(some []*resident) {
 			k.fail("meter %016x is imported and has delivered the counters before %d, but its sessions are %v", r.eui, next, sessions)
 		}
 		for _, old := range r.replaced {
-			over := old.row == nil || old.supersededAt > 0 && askedAt-old.supersededAt > graceFor+clockSlack+k.replicas.behind
+			over := old.row == nil || old.supersededAt > 0 && !old.mayBeHeard && askedAt-old.supersededAt > graceFor+clockSlack+k.replicas.behind
 			if slices.ContainsFunc(sessions, func(s *api.SessionInfo) bool {
 				return s.Session == old.id && (over && s.State != api.SessionState_SESSION_STATE_ENDED || old.supersededAt > 0 && s.State == api.SessionState_SESSION_STATE_CURRENT)
 			}) {

@@ -21,11 +21,14 @@ import (
 // acknowledged clean copy is owed, whatever happens to its meter, unless one of the calls of
 // forgo below names the rule that excuses it. The times are the docs', not the code's.
 const (
-	keptFor, graceFor, rowLasts = 72 * time.Hour, 24 * time.Hour, 72 * time.Hour
+	keptFor, graceFor, rowLasts = 72 * time.Hour, 7 * 24 * time.Hour, 72 * time.Hour
+	// earlyGraceFor is all that a session is sure of if it was replaced before the upgrade was final.
+	earlyGraceFor = 24 * time.Hour
 	// clockSlack is how far a shard's clock may be ahead of the calendar, by elections.
 	clockSlack = time.Minute
 	// windowCounters below a meter's latest stay open without room in any table.
-	windowCounters = 128
+	// So do ringCounters, in a cluster that began at the fourth level.
+	windowCounters, ringCounters = 128, 704
 	// A frame at most plainStep ahead needs no second one to bear out its counter.
 	plainStep = 32
 	// paidBehind is how far below its meter's counter a kept frame is believed by itself.
@@ -55,6 +58,9 @@ type session struct {
 	closedAt    time.Duration
 	// These are times on the calendar, or 0, at which the operator began to replace or remove it.
 	replacedAt, removedAt time.Duration
+	// grace is how long it is accepted after replacedAt. mayBeHeard says that it may have a new reading in that time, and so go on.
+	grace      time.Duration
+	mayBeHeard bool
 	// supersededAt is when the import of a later session was complete, or 0.
 	supersededAt time.Duration
 	// otherRowEndedAt is when it was first removed under an EUI that it then changed. That row leaves a tombstone too.
@@ -226,6 +232,15 @@ func (c *cluster) afterRemoval(s *session, wasFinal bool) {
 	s.row, s.topAtRemoval, s.removals = nil, s.top, s.removals+1
 }
 
+// beforeReplacement must come before a later session may be listed.
+func (c *cluster) beforeReplacement(s *session) {
+	s.replacedAt, s.grace = c.calendar(), earlyGraceFor
+	if c.final {
+		s.grace = graceFor
+	}
+	s.mayBeHeard = slices.ContainsFunc(s.inOrder, func(tx *transmission) bool { return !tx.delivered })
+}
+
 // abandon is for a session that will never be listed again.
 func (c *cluster) abandon(why string, s *session) {
 	s.ended = true
@@ -236,14 +251,14 @@ func (c *cluster) abandon(why string, s *session) {
 func (c *cluster) noteLeap() {
 	now := c.calendar()
 	for _, s := range c.sessions {
-		if s.replacedAt > 0 && now-s.replacedAt > graceFor-clockSlack {
+		if s.replacedAt > 0 && now-s.replacedAt > s.grace-clockSlack {
 			s.disturbed = true
-			c.abandon("its session was replaced a day ago", s)
+			c.abandon("its session was replaced long ago", s)
 		}
 		c.forgoWhere("it was kept for three days", s, func(tx *transmission) bool { return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack })
 	}
 	for _, tx := range c.aroundRejoins {
-		if now-tx.heardAt > graceFor-clockSlack {
+		if now-tx.heardAt > earlyGraceFor-clockSlack {
 			c.history.Forgo(tx.origin)
 		}
 	}
@@ -394,9 +409,13 @@ func (c *cluster) sendSecondFrames() {
 func (c *cluster) excuseWhatFoundNoRoom() {
 	dropped, forgotten := c.replicas.givenUp()
 	var owed []*transmission
+	sure := uint64(ringCounters)
+	if c.level != 0 {
+		sure = windowCounters
+	}
 	for _, s := range c.sessions {
 		if forgotten > 0 {
-			c.forgoWhere("its counter lost its place", s, func(tx *transmission) bool { return uint64(tx.fcnt)+windowCounters < s.top })
+			c.forgoWhere("its counter lost its place", s, func(tx *transmission) bool { return uint64(tx.fcnt)+sure < s.top })
 		}
 		owed = append(owed, s.inOrder...)
 	}

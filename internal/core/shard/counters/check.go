@@ -41,7 +41,10 @@ func (s *Sets) checkSet(r table.Row) error {
 			return fmt.Errorf("the gap from %d to %d is empty, misplaced or overlaps another", g.first(), g.end())
 		}
 	}
-	if open := s.gaps.runs(r); len(open) > 0 && (open[0].from < k.to || open[len(open)-1].to > w.bottom()) {
+	if older, newer := s.gaps.runs(r), s.holes.runs(r, w); len(older) > 0 && len(newer) > 0 && older[len(older)-1].to > newer[0].from {
+		return fmt.Errorf("the gaps %v do not lie below the ring's %v", older, newer)
+	}
+	if open := s.belowWindow(r); len(open) > 0 && (open[0].from < k.to || open[len(open)-1].to > w.bottom()) {
 		return fmt.Errorf("the gaps %v do not lie between %d and the window, at %d", open, k.to, w.bottom())
 	}
 	return nil

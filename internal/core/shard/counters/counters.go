@@ -13,8 +13,8 @@
 //  2. No counter ever goes against an arrow. Whatever is dropped to save memory closes counters.
 //  3. Delivered is never said of a counter that has no reading.
 //
-// The last 128 counters are bits in the session's row. The open ones below those are
-// gaps, in a bounded table, and those that are open to kept frames are in a map.
+// The last 128 counters are bits in the session's row. Below those come a ring of
+// bits for each session, and then gaps, in a bounded table. Those that are open to kept frames are in a map.
 package counters
 
 import (
@@ -43,7 +43,7 @@ const (
 
 // Limits bound the memory of a shard's counters. A zero stands for the usual limit.
 type Limits struct {
-	// Past UsualGaps rows, only the gaps that a backlog is likely to fill are kept, up to MostGaps.
+	// Past UsualGaps rows, only the gaps that are younger than OpenFor are kept, up to MostGaps.
 	UsualGaps, MostGaps, GapsOfOneSession int
 	// Digests are shared among the sessions, and LatestDigests are for the shard's last deliveries.
 	Digests, LatestDigests int
@@ -52,6 +52,7 @@ type Limits struct {
 // View reads a shard's counters.
 type View struct {
 	rows     *table.Table
+	holes    holes
 	gaps     gaps
 	keptOnly map[table.Row]keptOnly
 	digests  digests
@@ -64,11 +65,13 @@ type Sets struct {
 	View
 	limits Limits
 	live   func() uint64
+	// Until fourthLevel is set, the rules in legacy.go hold.
+	fourthLevel bool
 }
 
 // New returns the counters in a session table, which is empty, and of whose sessions live says how many have not ended.
 func New(sessions *table.Table, live func() uint64) *Sets {
-	s := &Sets{View: View{rows: sessions, gaps: newGaps(), keptOnly: map[table.Row]keptOnly{}, digests: newDigests(record.WindowBits)}, live: live}
+	s := &Sets{View: View{rows: sessions, holes: newHoles(), gaps: newGaps(), keptOnly: map[table.Row]keptOnly{}, digests: newDigests(record.WindowBits)}, live: live}
 	s.SetLimits(Limits{})
 	return s
 }
@@ -89,7 +92,7 @@ func (v *View) State(r table.Row, fcnt uint32) State {
 	if state, known := w.state(fcnt); known {
 		return state
 	}
-	if v.gaps.isOpen(r, fcnt) {
+	if v.holes.isOpen(r, w, fcnt) || v.gaps.isOpen(r, fcnt) {
 		return Open
 	}
 	if state, known := v.keptOnlyOf(r).state(fcnt); known {
@@ -112,6 +115,7 @@ type Frame struct {
 	FCnt    uint32
 	PHY     []byte // its standard form
 	Rebuilt bool
+	Day     uint16 // on which a station heard it. Only WhyNot reads it.
 	// Kept says that it waits in the store of kept frames, at Offset.
 	Kept   bool
 	Offset uint64
@@ -150,13 +154,19 @@ func (s *Sets) Take(r table.Row, f *Frame, clock time.Duration) Receipt {
 }
 
 func (s *Sets) takeOpen(r table.Row, f *Frame, clock time.Duration) {
-	s.keepGaps(r, f.FCnt+1, clock) // which does nothing for the highest counter
+	s.keepOpen(r, f.FCnt+1, true, clock) // which does nothing for the highest counter
 	w := s.edit(r)
-	if _, inWindow := w.state(f.FCnt); !inWindow {
-		s.gaps.fill(r, f.FCnt, clock)
+	switch _, inWindow := w.state(f.FCnt); {
+	case inWindow:
+	case s.holes.isOpen(r, w, f.FCnt):
+		s.holes.fill(r, f.FCnt)
+	default:
+		s.fill(r, f.FCnt, clock)
 		s.trimGaps(r, clock, s.forgetBelow)
 	}
-	w.deliver(f)
+	if w.deliver(f); f.FCnt < 2 && s.fourthLevel {
+		w.micEnds()[f.FCnt] = f.mark()
+	}
 	if f.FCnt+1 == w.Next() { // a backlog says nothing of where the counter is now
 		w.hear(clock)
 	}
@@ -170,7 +180,9 @@ func (s *Sets) Close(r table.Row, fcnt uint32, clock time.Duration) {
 	if s.State(r, fcnt) == Open {
 		var unknownFrame [16]byte
 		s.Take(r, &Frame{FCnt: fcnt, PHY: unknownFrame[:]}, clock)
-		s.digests.forget(r, s.at(r), fcnt)
+		if s.digests.forget(r, s.at(r), fcnt); fcnt < 2 {
+			s.edit(r).micEnds()[fcnt] = 0
+		}
 	}
 }
 
@@ -186,7 +198,7 @@ func (s *Sets) whyNot(r table.Row, f *Frame, delivered, mayHaveJoinedLate bool) 
 	switch same, known := s.digests.compare(r, w, f.FCnt, digestOf(f.PHY)); {
 	case same:
 		return api.Reason_REASON_UNSPECIFIED
-	case known || w.showsReset(f, mayHaveJoinedLate):
+	case known || s.fourthLevel && w.showsReset(f, mayHaveJoinedLate) || !s.fourthLevel && w.legacyShowsReset(f, mayHaveJoinedLate):
 		s.edit(r).Set(record.Reset, true)
 		return api.Reason_REASON_COUNTER_RESET
 	case delivered:
@@ -215,7 +227,7 @@ func (s *Sets) Register(r table.Row, counterUnknown, revived bool, clock time.Du
 // Raise moves a session's next counter, but only forward. The counters that it
 // passes stay open, for the frames that are on their way.
 func (s *Sets) Raise(r table.Row, next uint32, clock time.Duration) {
-	s.keepGaps(r, next, clock)
+	s.keepOpen(r, next, false, clock)
 	s.edit(r).advance(next)
 }
 
@@ -228,6 +240,7 @@ func (s *Sets) TakeBackRecovery(r table.Row) {
 
 // Free must come before a row is freed. It drops all that is kept by the row, which a new session may get.
 func (s *Sets) Free(r table.Row) {
+	s.holes.drop(r)
 	s.gaps.drop(r)
 	clear(s.digests.Edit(r))
 }
@@ -235,12 +248,16 @@ func (s *Sets) Free(r table.Row) {
 // Move follows a session that has been copied to another row.
 func (s *Sets) Move(from, to table.Row) {
 	copy(s.digests.Edit(to), s.digests.At(from))
+	s.holes.move(from, to)
 	s.gaps.Rekey(uint32(from), uint32(to))
 	table.MoveKey(s.keptOnly, from, to)
 }
 
 // FollowRows must come after the session table has grown or shrunk.
-func (s *Sets) FollowRows() { s.digests.follow(s.rows, s.limits.Digests) }
+func (s *Sets) FollowRows() {
+	s.holes.Truncate(s.rows.Rows())
+	s.digests.follow(s.rows, s.limits.Digests)
+}
 
 // Prefetch adds the places that Take will need.
 func (v *View) Prefetch(p *table.Prefetch, r table.Row) { p.AddRow(v.digests.Table, r) }

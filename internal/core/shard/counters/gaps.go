@@ -6,12 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // gap is a row of the gap table: some counters of one session that have left
-// its window unused, and so may still be delivered.
+// its ring unused, and so may still be delivered.
 //
 //	| session row (4) | first (4) | end (4) | wanted until, minutes (4) | page (16) |
 //
@@ -55,23 +54,25 @@ func (g gap) size() int64 {
 	return int64(bits.OnesCount64(le.Uint64(g[16:]))+bits.OnesCount64(le.Uint64(g[24:]))) + int64(g.tail())
 }
 
-// Every meter loses a few frames for good, and a large fleet's would fill any
-// table. So past the usual size, only the gaps that a backlog is likely to fill are kept.
+// Every meter loses a few frames for good, and a large fleet's would fill any table.
+// So past the usual size, a gap is kept only until its counters have been open for OpenFor.
 const (
-	// An outage leaves at least outageCounters unused, in a gap and the window together.
-	outageCounters = 16
-	outageWanted   = 7 * 24 * time.Hour
-	// A gap that a frame has lately filled in part is wanted for fillingWanted.
+	// A gap that a frame has lately filled in part is wanted for fillingWanted, since the rest of the backlog may follow.
 	fillingWanted = 24 * time.Hour
 
 	gapsOfOneSession = 128
+	// sharedGaps serve the meters that send far more often than every 15 minutes, even in a small fleet.
+	sharedGaps = 1 << 18
 )
 
-// gapLimits gives each session four beyond the usual, which hold three days of frames that come in any order.
+// gapLimits gives each session four beyond the usual.
 func (s *Sets) gapLimits() (usual, most int) {
 	sessions := int(s.live())
 	usual = cmp.Or(s.limits.UsualGaps, 1<<14+sessions/8)
-	return usual, cmp.Or(s.limits.MostGaps, usual+4*sessions)
+	if most = usual + 4*sessions; s.fourthLevel {
+		most += sharedGaps
+	}
+	return usual, cmp.Or(s.limits.MostGaps, most)
 }
 
 type gaps struct {
@@ -147,26 +148,25 @@ func (gs *gaps) removeIfEmpty(r table.Row) {
 	}
 }
 
-// open adds counters that lie above all of a session's gaps.
-func (gs *gaps) open(of table.Row, counters run, unusedInWindow int, now time.Duration) {
+// open adds counters that lie above all of a session's gaps, and returns their gap.
+func (gs *gaps) open(of table.Row, counters run) gap {
 	at, g := gs.below(of, counters.from)
 	if g == nil || g.end() != counters.from {
 		at = gs.pageOf(of, counters.from)
 	}
 	g = gs.Edit(at)
 	g.open(counters)
-	if g.size()+int64(unusedInWindow) >= outageCounters {
-		g.want(now + outageWanted)
-	}
+	return g
 }
 
 // fill closes an open counter.
-func (gs *gaps) fill(of table.Row, fcnt uint32, now time.Duration) {
+func (s *Sets) fill(of table.Row, fcnt uint32, now time.Duration) {
+	gs := &s.gaps
 	at := gs.pageOf(of, fcnt)
 	g, i := gap(gs.Edit(at)), fcnt%pageCounters
 	g[16+i/8] &^= 1 << (i % 8)
-	if g.size() < outageCounters {
-		le.PutUint32(g[12:], 0)
+	if !s.fourthLevel {
+		g.legacyFilled()
 	}
 	g.want(now + fillingWanted)
 	gs.removeIfEmpty(at)
@@ -194,27 +194,6 @@ func (gs *gaps) matching(of table.Row, low, wrap uint32, limit int) (open []uint
 		}
 	}
 	return open
-}
-
-// keepGaps must come before a session's next counter is raised. It keeps open the
-// unused counters that this pushes out of the window, or passes over.
-func (s *Sets) keepGaps(r table.Row, next uint32, clock time.Duration) {
-	w := s.at(r)
-	if next <= max(w.Next(), record.WindowBits) {
-		return
-	}
-	bottom, accountedFrom := next-record.WindowBits, w.accountedFrom()
-	w.openRuns(bottom, func(leaving run) {
-		s.gaps.open(r, leaving, w.Tracked()-w.DeliveredInWindow(), clock)
-		s.trimGaps(r, clock, func(of table.Row, end uint32) {
-			if of == r { // whose window has yet to move
-				accountedFrom = max(accountedFrom, end)
-			} else {
-				s.forgetBelow(of, end)
-			}
-		})
-	})
-	s.edit(r).account(accountedFrom, max(bottom, w.bottom()))
 }
 
 // forgetBelow notes that a session's counters before end may have been closed unused.

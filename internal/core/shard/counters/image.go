@@ -11,8 +11,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Tables returns the gaps and the digests. The second is replaced as the shard grows.
-func (s *Sets) Tables() table.Tables { return table.Tables{s.gaps.Table, s.digests.Table} }
+// Tables returns the gaps, the digests, and from the fourth level on the rings. The second is replaced as the shard grows.
+func (s *Sets) Tables() table.Tables {
+	if !s.fourthLevel {
+		return table.Tables{s.gaps.Table, s.digests.Table}
+	}
+	return table.Tables{s.gaps.Table, s.digests.Table, s.holes.Table}
+}
 
 // AppendOpenToKept appends a counted list, each | row | session | to | before | until | in words
 // of 8 bytes, and then a counted list of the runs that were taken, each | from (4) | to (4) |.
@@ -58,4 +63,6 @@ func (s *Sets) ReadHead(c *codec.Cursor) {
 func (s *Sets) ThirdLevelFields() []*uint64 { return []*uint64{&s.forgotten} }
 
 // HasRowForEach reports whether tables that have just been loaded fit the session table.
-func (v *View) HasRowForEach() bool { return v.digests.Rows() == v.rows.Rows() }
+func (v *View) HasRowForEach() bool {
+	return v.digests.Rows() == v.rows.Rows() && v.holes.Rows() <= v.rows.Rows()
+}

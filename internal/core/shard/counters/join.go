@@ -22,7 +22,7 @@ type set struct {
 }
 
 func (v *View) copyOf(r table.Row) set {
-	return set{window{slices.Clone(v.rows.At(r))}, v.gaps.runs(r), v.keptOnlyOf(r)}
+	return set{window{slices.Clone(v.rows.At(r))}, v.belowWindow(r), v.keptOnlyOf(r)}
 }
 
 // closedBelow returns the set that a tombstone stands for.
@@ -69,10 +69,10 @@ func (s *Sets) join(r table.Row, b set, before uint64, clock time.Duration) {
 	w := s.edit(r)
 	w.closeAs(b.window)
 	w.account(accountedFrom, w.bottom())
-	s.gaps.drop(r)
-	for _, gap := range open.and(runs{{0, w.bottom()}}) {
-		s.gaps.open(r, gap, w.Tracked()-w.DeliveredInWindow(), clock)
-		s.trimGaps(r, clock, s.forgetBelow)
+	if below := open.and(runs{{0, w.bottom()}}); s.fourthLevel {
+		s.reopen(r, below, clock)
+	} else {
+		Legacy{s}.legacyReopen(r, below, clock)
 	}
 }
 

@@ -103,7 +103,8 @@ func (s *Sets) closeToKept(r table.Row) {
 // Matching returns up to limit counters below a session's window that end in some low bits, newest first:
 // those that are open, and for a kept frame then those that are open to it. wrap is a power of two.
 func (v *View) Matching(r table.Row, low, wrap uint32, limit int, kept bool) []uint32 {
-	all := v.gaps.matching(r, low, wrap, limit)
+	all := v.holes.matching(r, v.at(r), low, wrap, limit)
+	all = append(all, v.gaps.matching(r, low, wrap, limit-len(all))...)
 	if !kept {
 		return all
 	}

@@ -122,3 +122,59 @@ func (s Legacy) Upgrade(before uint64, until time.Duration) {
 		}
 	}
 }
+
+// Up to the third level there were no rings. Past the usual size of the table, a gap was kept only if an outage had left
+// legacyOutage counters unused in it and the window together, or a frame had lately filled it in part.
+const legacyOutage = 16
+
+func (s Legacy) legacyOpen(r table.Row, counters run, clock time.Duration, dropped func(of table.Row, end uint32)) {
+	w := s.at(r)
+	if g := s.gaps.open(r, counters); g.size()+int64(w.Tracked()-w.DeliveredInWindow()) >= legacyOutage {
+		g.want(clock + OpenFor)
+	}
+	s.trimGaps(r, clock, dropped)
+}
+
+func (g gap) legacyFilled() {
+	if g.size() < legacyOutage {
+		le.PutUint32(g[12:], 0)
+	}
+}
+
+func (s Legacy) legacyKeepGaps(r table.Row, next uint32, clock time.Duration) {
+	w := s.at(r)
+	if next <= max(w.Next(), record.WindowBits) {
+		return
+	}
+	bottom, slide := next-record.WindowBits, sliding{Sets: s.Sets, r: r, accountedFrom: w.accountedFrom()}
+	w.openRuns(bottom, func(leaving run) { s.legacyOpen(r, leaving, clock, slide.dropped) })
+	s.edit(r).account(slide.accountedFrom, max(bottom, w.bottom()))
+}
+
+func (s Legacy) legacyReopen(r table.Row, open runs, clock time.Duration) {
+	s.gaps.drop(r)
+	for _, counters := range open {
+		s.legacyOpen(r, counters, clock, s.forgetBelow)
+	}
+}
+
+// legacyShowsReset knew the first two frames by their MICs, which a retransmission's header changes.
+// And it took one small counter of a meter that was imported later for a restart.
+func (w window) legacyShowsReset(f *Frame, mayHaveJoinedLate bool) bool {
+	const (
+		small    = 16
+		daysBack = 512 // counters: further than a backlog was thought to reach
+	)
+	ends := w.micEnds()
+	switch {
+	case f.FCnt < 2 && ends[f.FCnt] != 0:
+		return ends[f.FCnt] != f.micEnd()
+	case w.Is(record.Reset):
+		return mayHaveJoinedLate || ends[0] != 0 || ends[1] != 0
+	}
+	joinedLate := mayHaveJoinedLate && ends[0] == 0 && ends[1] == 0
+	return joinedLate && f.FCnt < small && w.Next()-f.FCnt > daysBack
+}
+
+// AddRings takes the counters from the third level to the fourth. Their gaps stay, and lie below all that a ring will get.
+func (s Legacy) AddRings() { s.fourthLevel = true }

@@ -23,6 +23,12 @@ type world struct {
 }
 
 func newWorld(limits Limits) *world {
+	w := newThirdLevelWorld(limits)
+	w.fourthLevel = true
+	return w
+}
+
+func newThirdLevelWorld(limits Limits) *world {
 	rows := table.New(record.SessionBytes, table.First4Bytes)
 	w := &world{Sets: New(rows, func() uint64 { return uint64(rows.Used()) })}
 	w.SetLimits(limits)
@@ -49,7 +55,9 @@ func (w *world) restart(t rapid.TB) {
 	var stored bytes.Buffer
 	head := codec.Cursor{Data: w.AppendHead(w.AppendOpenToKept(codec.AppendFields(nil, w.ThirdLevelFields()...)))}
 	err := append(w.Tables(), w.rows).Write(&stored)
+	fourthLevel := w.fourthLevel
 	w.Sets = newWorld(w.limits).Sets
+	w.fourthLevel = fourthLevel
 	head.Words(w.ThirdLevelFields()...)
 	w.ReadOpenToKept(&head)
 	w.ReadHead(&head)
@@ -87,6 +95,7 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 		}
 		floor := rapid.SampledFrom([]uint32{0, 77, 1000, 1 << 31, math.MaxUint32 - 3000}).Draw(t, "floor")
 		w, m := newWorld(limits), model{map[uint32]bool{}, floor, floor}
+		w.fourthLevel = rapid.IntRange(0, 3).Draw(t, "unless it is upgraded later") > 0
 		neighbour := w.add(0)
 		rows := []table.Row{w.add(floor)}
 		r, near, seen := rows[0], []uint32{floor}, map[uint32]State{}
@@ -119,6 +128,7 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 			"take": take, "take more": take,
 			"import":    func(t *rapid.T) { w.Raise(r, aCounter(t), w.clock) },
 			"neighbour": func(t *rapid.T) { w.take(neighbour, aCounter(t)) },
+			"upgrade":   func(*rapid.T) { w.fourthLevel = true },
 			"restart":   func(t *rapid.T) { w.restart(t) },
 			"another EUI": func(t *rapid.T) {
 				if rapid.Bool().Draw(t, "new") {
@@ -140,12 +150,13 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 				w.CloseToKeptAt(time.Hour)
 				m.closedBelow = m.openFrom
 			},
+			"a day": func(*rapid.T) { w.clock += 24 * time.Hour },
 			"": func(t *rapid.T) {
 				if err := w.Check(); err != nil {
 					t.Fatal(err)
 				}
 				for _, centre := range near {
-					for _, fcnt := range []uint32{centre - 129, centre - 1, centre, centre + 1, centre + 140} {
+					for _, fcnt := range []uint32{centre - 740, centre - 129, centre - 1, centre, centre + 1, centre + 140} {
 						got, want := w.State(r, fcnt), m.state(fcnt)
 						if got != want && (got != Forgotten || want != Delivered && w.Forgotten() == 0) {
 							t.Fatalf("counter %d is in state %d, want %d", fcnt, got, want)

@@ -13,6 +13,7 @@ func (s *Sets) Split(sessions table.Division, lower, upper *Sets) {
 		half.digests.Table, half.digests.latest = newDigests(int(s.digests.depth())).Table, slices.Clone(s.digests.latest)
 	}
 	sessions.Split(s.digests.Table, lower.digests.Table, upper.digests.Table)
+	sessions.Split(s.holes.Table, lower.holes.Table, upper.holes.Table)
 	sessions.SplitOwned(s.gaps.Table, 0, lower.gaps.Table, upper.gaps.Table)
 	table.SplitMap(s.keptOnly, sessions, lower.keptOnly, upper.keptOnly)
 	s.keptOnly, s.digests.latest, s.gaps.hand = map[table.Row]keptOnly{}, nil, 0

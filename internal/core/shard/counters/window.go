@@ -3,6 +3,7 @@ package counters
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -54,7 +55,7 @@ func (w window) setBits(lo, hi uint64) {
 
 func (w window) hear(clock time.Duration) { w.Session[record.HeardAt] = byte(clock / record.HeardUnit) }
 
-// advance raises next, and slides the window after it. What leaves it is closed, unless keepGaps came first.
+// advance raises next, and slides the window after it. What leaves it is closed, unless keepOpen came first.
 func (w window) advance(next uint32) {
 	if next <= w.Next() {
 		return
@@ -93,28 +94,45 @@ func (w window) deliver(f *Frame) {
 	}
 }
 
-// micEnds are the last bytes of the frames with counters 0 and 1, with which a meter that restarts begins.
+// micEnds have a byte for each of the frames with counters 0 and 1, with which a meter that restarts begins, or 0.
+// It is the frame's mark, or the end of its MIC if it was delivered below the fourth level.
 func (w window) micEnds() []byte { return w.Session[record.MICEndsAt:][:2] }
 
 func (f *Frame) micEnd() byte { return f.PHY[len(f.PHY)-1] }
 
-// showsReset reports whether a frame with a used counter, and no digest to
+// mark is the same for a retransmission, whatever its header.
+func (f *Frame) mark() byte { return max(1, byte(digestOf(f.PHY))) }
+
+// showsReset reports whether a frame with a closed counter, and no digest to
 // compare it with, comes from a meter that began counting again.
-func (w window) showsReset(f *Frame, mayHaveJoinedLate bool) bool {
+func (w window) showsReset(f *Frame, mayHaveNoReading bool) bool {
 	const (
-		small    = 16
-		daysBack = 512 // counters: further than a backlog reaches
+		small     = 16
+		farBack   = 512
+		mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
 	)
 	ends := w.micEnds()
 	switch {
 	case f.FCnt < 2 && ends[f.FCnt] != 0:
-		return ends[f.FCnt] != f.micEnd()
+		return ends[f.FCnt] != f.mark() && ends[f.FCnt] != f.micEnd()
 	case w.Is(record.Reset):
-		// Without the first frames the flag may rest on the guess below, which is too little to call a reading's repeat a restart.
-		return mayHaveJoinedLate || ends[0] != 0 || ends[1] != 0
+		// Without the first frames the flag may rest on a station's clock, which is too little to call a reading's repeat a restart.
+		return mayHaveNoReading || ends[0] != 0 || ends[1] != 0
 	}
-	joinedLate := mayHaveJoinedLate && ends[0] == 0 && ends[1] == 0
-	return joinedLate && f.FCnt < small && w.Next()-f.FCnt > daysBack
+	// A backlog may reach back to the first counters too. But its frames were heard long before the last reading.
+	back, joinedLate := w.Next()-f.FCnt, mayHaveNoReading && ends[0] == 0 && ends[1] == 0
+	heardSince := w.LastDay() > 0 && (f.Day > w.LastDay() || f.Day == w.LastDay() && back > mostInDay)
+	return joinedLate && f.FCnt < small && back > farBack && heardSince
+}
+
+// hasOpen reports whether it tracks any counter that is.
+func (w window) hasOpen() bool {
+	lo, hi := w.Window()
+	delivered := bits.TrailingZeros64(^lo) // in a row, from the highest down
+	if delivered == 64 {
+		delivered += bits.TrailingZeros64(^hi)
+	}
+	return delivered < w.Tracked()
 }
 
 // endOfOpenRun returns the first counter, from one in the window on, that is not open. It stops at limit.

@@ -122,6 +122,6 @@ func (s Session) Uses(p frame.Profile) bool { return s.Sending() == p || s.Profi
 
 // Configure sets what a session is registered with, and leaves what it has been heard to send.
 func (s Session) Configure(p frame.Profile, u Usual) {
-	s[ProfileAt] = s[ProfileAt]&suspendedBit | byte(p)
+	s[ProfileAt] = s[ProfileAt]&^profileMask | byte(p)
 	s[UsualAt], s[UsualAt+1] = s[UsualAt]&^headerMask|u[0], u[1]
 }

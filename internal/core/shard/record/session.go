@@ -93,10 +93,23 @@ func (s Session) NwkSKey() []byte { return s[NwkSKeyAt:AppSKeyAt] }
 func (s Session) AppSKey() frame.Key { return frame.Key(s[AppSKeyAt:]) }
 
 // Profile returns the one that it is registered with.
-func (s Session) Profile() frame.Profile { return frame.Profile(s[ProfileAt] &^ suspendedBit) }
+func (s Session) Profile() frame.Profile { return frame.Profile(s[ProfileAt] & profileMask) }
 
-// suspendedBit is in the profile's byte, from the third level on.
-const suspendedBit = 0x80
+// The profile shares its byte with a bit from the third level on, and with a count from the fourth:
+//
+//	| profile (5 bits) | readings while replaced (2 bits) | suspended |
+const (
+	profileMask, lateMask, suspendedBit = 0x1f, 0x60, 0x80
+	lateShift                           = 5
+)
+
+// ReadingsWhileReplaced returns how many new readings, up to 3, a superseded session has had in its present grace.
+func (s Session) ReadingsWhileReplaced() int { return int(s[ProfileAt] & lateMask >> lateShift) }
+
+// SetReadingsWhileReplaced changes that.
+func (s Session) SetReadingsWhileReplaced(n int) {
+	s[ProfileAt] = s[ProfileAt]&^lateMask | byte(min(n<<lateShift, lateMask))
+}
 
 // Suspended reports whether it is not known which of two AppSKeys its meter uses.
 func (s Session) Suspended() bool { return s[ProfileAt]&suspendedBit != 0 }

@@ -27,8 +27,10 @@ type Directory struct {
 	rows *table.Table
 	// firstLevel says that there are no pending sessions, and that all struck ones stay listed.
 	firstLevel bool
-	listed     []listing   // scratch
-	listedRows []table.Row // scratch
+	// keepsStruck says that a struck session stays listed until its row is freed, since an erasure needs its address.
+	keepsStruck bool
+	listed      []listing   // scratch
+	listedRows  []table.Row // scratch
 }
 
 // NewDirectory returns an empty one, at the first level.
@@ -130,13 +132,9 @@ func (s *Directory) setRoll(eui uint64, r roll) {
 	}
 }
 
-const (
-	// maxReplaced bounds the answer for a meter that has joined thousands of times.
-	// Each of its older sessions has been named that many times already.
-	maxReplaced = 16
-	// maxStruck is how many of a removed meter's sessions stay listed when it is added again.
-	maxStruck = 4
-)
+// maxReplaced bounds the answer for a meter that has joined thousands of times.
+// Each of its older sessions has been named that many times already.
+const maxReplaced = 16
 
 // Enrol lists sessions. It names the newest of those that they replace even when
 // it has listed them before, because the caller may have failed before it acted.
@@ -160,8 +158,8 @@ func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
 			result.Beside = append(result.Beside, r.beside(listingOf(ref)).ref())
 		}
 		if standing != control.Standing_STANDING_KNOWN {
-			if !s.firstLevel {
-				r.struck = r.struck[max(0, len(r.struck)-maxStruck):]
+			if !s.firstLevel && !s.keepsStruck {
+				r.struck = legacyStruck(r.struck)
 			}
 			s.setRoll(ref.DevEui, r)
 		}
@@ -254,9 +252,25 @@ func (s *Directory) List(euis []uint64, strike bool) *control.Result {
 			le.PutUint32(all[i][12:], le.Uint32(l[12:])|struckBit)
 		}
 		if strike && len(all) > len(r.struck) {
+			if s.keepsStruck {
+				all = lastOfEach(all)
+			}
 			s.setRoll(eui, roll{struck: all})
 			result.Struck = append(result.Struck, eui)
 		}
 	}
 	return result
+}
+
+// lastOfEach keeps a meter that is removed and added again and again from filling the directory.
+func lastOfEach(all []listing) []listing {
+	seen := make(map[listing]bool, len(all))
+	slices.Reverse(all)
+	all = slices.DeleteFunc(all, func(l listing) bool {
+		again := seen[l]
+		seen[l] = true
+		return again
+	})
+	slices.Reverse(all)
+	return all
 }

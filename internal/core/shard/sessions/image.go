@@ -58,6 +58,11 @@ func (s *Store) Check() error {
 	if live, prefixes, conflicts := s.survey(); live != s.live || prefixes != s.prefixes || !maps.Equal(conflicts, s.conflicts) {
 		return fmt.Errorf("%d sessions are live and %d in a key conflict, but %d and %d are counted, or under other prefixes", live, len(conflicts), s.live, len(s.conflicts))
 	}
+	for r := range s.doubts {
+		if int(r) >= s.Rows() || !IsCurrent(s.At(r)) || !s.At(r).Suspended() {
+			return fmt.Errorf("row %d has a doubted key, and no suspended current session", r)
+		}
+	}
 	expiring := map[table.Row]bool{}
 	for i, e := range s.expiries {
 		if int(e.session) >= s.Rows() || expiring[e.session] || i > 0 && e.at < s.expiries[i-1].at {

@@ -1,6 +1,8 @@
 package sessions
 
 import (
+	"time"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -8,20 +10,28 @@ import (
 
 // This file is frozen: it has the rules of earlier levels, by which their logs must be applied for ever.
 
+// Legacy has those of a Store.
+type Legacy struct{ *Store }
+
+// Legacy returns them.
+func (s *Store) Legacy() Legacy { return Legacy{s} }
+
 const firstSessionBytes = record.KindAt
 
-// LegacyStart is Start at the first level, which had no kinds, left a superseded session so, and let keys conflict.
-func (s *Store) LegacyStart(r table.Row, meter *api.Meter, keepHeader bool) {
-	s.revive(r, meter, keepHeader)
+// Start is Store.Start at the first level, which had no kinds, left a superseded session so, and let keys conflict.
+func (s Legacy) Start(r table.Row, meter *api.Meter, keepHeader bool) {
+	if s.revive(r, meter); !keepHeader {
+		setHeader(s.edit(r), meter)
+	}
 	s.noteConflicts(r)
 }
 
-// LegacyEnd is EndSession at the first level, which kept the row for good.
-func (s *Store) LegacyEnd(r table.Row) { s.end(r) }
+// End is EndSession at the first level, which kept the row for good.
+func (s Legacy) End(r table.Row) { s.end(r) }
 
-// LegacyFindConflicts marks those in a table of the first level, and visits each
+// FindConflicts marks those in a table of the first level, and visits each
 // live session with the ended ones that share its keys.
-func (s *Store) LegacyFindConflicts(visit func(r table.Row, ended []table.Row)) {
+func (s Legacy) FindConflicts(visit func(r table.Row, ended []table.Row)) {
 	for r := range table.Row(s.Rows()) {
 		if !s.At(r).Is(record.Ended) {
 			visit(r, s.noteConflicts(r))
@@ -29,11 +39,43 @@ func (s *Store) LegacyFindConflicts(visit func(r table.Row, ended []table.Row)) 
 	}
 }
 
-// LegacyRaise takes the sessions from the first level to the second.
-func (s *Store) LegacyRaise() { s.rows.StoreAs(shapeOf(record.SessionBytes)) }
+// Raise takes the sessions from the first level to the second.
+func (s Legacy) Raise() { s.rows.StoreAs(shapeOf(record.SessionBytes)) }
 
-// LegacyUpgrade takes them from the second level to the third.
-func (s *Store) LegacyUpgrade() { s.anyProfile = true }
+// Upgrade takes them from the second level to the third.
+func (s Legacy) Upgrade() { s.anyProfile = true }
 
 // LegacyRaise takes the directory from the first level to the second.
 func (s *Directory) LegacyRaise() { s.firstLevel = false }
+
+// Up to the third level a replaced session ended after a day, whether or not it was in use. A suspension
+// did not note the other key, and any successor ended it. A meter that was added again lost its oldest struck listings.
+const legacyGrace, legacyMostStruck = 24 * time.Hour, 4
+
+// Supersede is Store.Supersede up to the third level. It reports whether it ends a suspension.
+func (s Legacy) Supersede(r table.Row, clock time.Duration) (resumed bool) {
+	if resumed = IsCurrent(s.At(r)) && s.At(r).Suspended(); resumed {
+		s.Doubts().settle(r)
+	}
+	s.Store.Supersede(r, clock+legacyGrace-Grace)
+	return resumed
+}
+
+// Suspend is Doubts.Suspend at the third level.
+func (s Legacy) Suspend(r table.Row) {
+	if IsCurrent(s.At(r)) {
+		s.edit(r).SetSuspended(true)
+	}
+}
+
+// Prolong takes the sessions from the third level to the fourth.
+func (s Legacy) Prolong() {
+	for i := range s.expiries {
+		s.expiries[i].at += Grace - legacyGrace
+	}
+}
+
+// LegacyKeepStruck takes the directory from the third level to the fourth.
+func (s *Directory) LegacyKeepStruck() { s.keepsStruck = true }
+
+func legacyStruck(struck []listing) []listing { return struck[max(0, len(struck)-legacyMostStruck):] }

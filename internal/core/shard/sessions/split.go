@@ -30,6 +30,7 @@ func (s *Store) Split(d table.Division, lower, upper *Store) {
 		side, to, _ := d.Of(e.session)
 		halves[side].expiries = append(halves[side].expiries, expiry{to, e.at})
 	}
+	table.SplitMap(s.doubts, d, lower.doubts, upper.doubts)
 	for _, half := range halves {
 		half.kinds = kinds{slices.Clone(s.kinds.byNumber), maps.Clone(s.kinds.numbers)}
 	}

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// Grace is how long a session is accepted after a newer one replaces it, for
-	// the frames that stations still hold.
-	Grace = 24 * time.Hour
-	// KeepEnded is how long a session's row outlives it. Then the row is freed, and a tombstone is all that is left.
+	// Grace is how long a session is accepted after a newer one replaces it, for the frames that
+	// stations still hold. If it has a new reading in that time, its meter may be using it, and it gets as long again.
+	Grace = 7 * 24 * time.Hour
+	// KeepEnded is how long a session's row outlives it, at least. Then the row is freed, and a tombstone is all that is left.
 	KeepEnded = 72 * time.Hour
 	// Most is how many sessions a shard may hold, and list.
 	Most = 1<<24 - 1
@@ -41,6 +41,7 @@ func shapeOf(width int) table.Shape {
 type Store struct {
 	View
 	expiries []expiry // of just the superseded sessions, by time
+	doubts   map[table.Row]doubt
 }
 
 // expiry is a superseded session's end, on the shard's clock.
@@ -51,7 +52,7 @@ type expiry struct {
 
 // New returns an empty store, at the first level. format is of the cluster's own reading length.
 func New(format *frame.Format) *Store {
-	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), conflicts: map[table.Row]bool{}}}
+	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), conflicts: map[table.Row]bool{}}, doubts: map[table.Row]doubt{}}
 	s.rows.StoreAs(shapeOf(firstSessionBytes))
 	return s
 }
@@ -69,23 +70,31 @@ func (s *Store) Add(o record.Origin) table.Row {
 }
 
 // Start makes a session live and current, with a meter's keys and settings. It reports whether it had ended.
+// If it was superseded, DropExpiries must follow.
 func (s *Store) Start(r table.Row, meter *api.Meter, kind uint16, keepHeader bool) (revived bool) {
-	revived = s.revive(r, meter, keepHeader)
+	revived = s.revive(r, meter)
+	s.Configure(r, meter, kind, keepHeader)
+	s.Doubts().settle(r)
 	m := s.edit(r)
-	le.PutUint16(m[record.KindAt:], kind)
-	m.SetSuspended(false)
-	if m.Is(record.Superseded) { // by a session that was listed for a moment, and then refused
-		m.Set(record.Superseded, false)
-		s.expiries = slices.DeleteFunc(s.expiries, func(e expiry) bool { return e.session == r })
-	}
+	m.Set(record.Superseded, false)
+	m.SetReadingsWhileReplaced(0)
 	return revived
 }
 
-func (s *Store) revive(r table.Row, meter *api.Meter, keepHeader bool) (wasEnded bool) {
-	m := s.edit(r)
+// Configure gives a session a meter's settings.
+func (s *Store) Configure(r table.Row, meter *api.Meter, kind uint16, keepHeader bool) {
+	le.PutUint16(s.edit(r)[record.KindAt:], kind)
 	if !keepHeader {
-		m.Configure(frame.Profile(meter.Profile-api.Profile_PROFILE_PLAIN), record.UsualOf(meter.Confirmed, meter.Adr, byte(meter.Fport)))
+		setHeader(s.edit(r), meter)
 	}
+}
+
+func setHeader(m record.Session, meter *api.Meter) {
+	m.Configure(frame.Profile(meter.Profile-api.Profile_PROFILE_PLAIN), record.UsualOf(meter.Confirmed, meter.Adr, byte(meter.Fport)))
+}
+
+func (s *Store) revive(r table.Row, meter *api.Meter) (wasEnded bool) {
+	m := s.edit(r)
 	copy(m[record.NwkSKeyAt:record.AppSKeyAt], meter.NwkSKey)
 	copy(m[record.AppSKeyAt:record.ProfileAt], meter.AppSKey)
 	if wasEnded = m.Is(record.Ended); wasEnded {
@@ -112,56 +121,58 @@ func (s *Store) NoteProfile(r table.Row, p frame.Profile) {
 	record.Session(s.rows.EditVolatile(r)).NoteProfile(p)
 }
 
-// Supersede has a session end after Grace, unless it is to end sooner. It reports whether that ends a suspension.
-func (s *Store) Supersede(r table.Row, clock time.Duration) (resumed bool) {
-	if !IsCurrent(s.At(r)) {
-		return false
+// Supersede has a session end after Grace, unless it is to end sooner. A suspended one stays so.
+func (s *Store) Supersede(r table.Row, clock time.Duration) {
+	if IsCurrent(s.At(r)) {
+		s.edit(r).Set(record.Superseded, true)
+		s.expiries = append(s.expiries, expiry{r, clock + Grace})
+		delete(s.doubts, r) // only its first successor can explain one
 	}
-	m := s.edit(r)
-	resumed = m.Suspended()
-	m.SetSuspended(false)
-	m.Set(record.Superseded, true)
-	s.expiries = append(s.expiries, expiry{r, clock + Grace})
-	return resumed
 }
 
-// Suspend is for a current session of which it is not known which of two AppSKeys its meter uses. It keeps its keys,
-// but verifies nothing, so its frames are kept. That ends once it is put again, which settles the key,
-// or is superseded, which shows that the other key was its successor's.
-func (s *Store) Suspend(r table.Row) {
-	if IsCurrent(s.At(r)) {
-		s.edit(r).SetSuspended(true)
-	}
+// NoteUse takes a reading with a superseded session's highest counter.
+func (s *Store) NoteUse(r table.Row) {
+	s.edit(r).SetReadingsWhileReplaced(s.At(r).ReadingsWhileReplaced() + 1)
 }
 
 // NextExpired takes a session whose Grace is over, which the caller must end.
 func (s *Store) NextExpired(clock time.Duration) (table.Row, bool) {
+	for len(s.expiries) > 0 && s.expiries[0].at <= clock {
+		r := s.expiries[0].session
+		if s.expiries = s.expiries[1:]; s.At(r).ReadingsWhileReplaced() == 0 {
+			return r, true
+		}
+		s.edit(r).SetReadingsWhileReplaced(0)
+		s.expiries = append(s.expiries, expiry{r, clock + Grace})
+	}
 	if len(s.expiries) == 0 {
 		s.expiries = nil // or a whole fleet's would stay in memory
-		return 0, false
 	}
-	first := s.expiries[0]
-	if first.at <= clock {
-		s.expiries = s.expiries[1:]
-	}
-	return first.session, first.at <= clock
+	return 0, false
 }
 
-// DropExpiries must follow the early end of superseded sessions. If added again, they must not meet their old expiry.
+// DropExpiries must follow the early end, or the Start, of superseded sessions. They must not meet their old expiry.
 func (s *Store) DropExpiries(ended map[table.Row]bool) {
 	if len(ended) > 0 {
 		s.expiries = slices.DeleteFunc(s.expiries, func(e expiry) bool { return ended[e.session] })
 	}
 }
 
-// EndSession erases a live session's keys. It returns those that had a key conflict with it.
-func (s *Store) EndSession(r table.Row, clock time.Duration) (conflicting []table.Row) {
+// EndSession erases a live session's keys, and keeps its row until some time. It returns those that had a key conflict with it.
+func (s *Store) EndSession(r table.Row, until time.Duration) (conflicting []table.Row) {
 	sum := printOf(s.At(r).Addr(), s.At(r).NwkSKey())
 	conflicting = s.end(r)
 	m := s.edit(r)
 	copy(m[keyPrintAt:], sum[:])
-	le.PutUint64(m[freeAt:], uint64(clock+KeepEnded))
+	le.PutUint64(m[freeAt:], uint64(until))
 	return conflicting
+}
+
+// KeepAtMost has an ended session's row go by some time, if it was to stay longer.
+func (s *Store) KeepAtMost(r table.Row, until time.Duration) {
+	if m := s.At(r); m.Is(record.Ended) && time.Duration(le.Uint64(m[freeAt:])) > until {
+		le.PutUint64(s.edit(r)[freeAt:], uint64(until))
+	}
 }
 
 func (s *Store) end(r table.Row) (conflicting []table.Row) {
@@ -171,7 +182,8 @@ func (s *Store) end(r table.Row) (conflicting []table.Row) {
 		conflicting, _ = s.sharingKeysWith(r)
 	}
 	clear(m[record.NwkSKeyAt:record.ProfileAt])
-	m.SetSuspended(false)
+	s.Doubts().settle(r)
+	m.SetReadingsWhileReplaced(0)
 	m.Set(^(record.LastUsed | record.HeardEarlier), false)
 	m.Set(record.Ended, true)
 	s.live--
@@ -217,6 +229,7 @@ func (s *Store) MoveDown(from table.Row, clock time.Duration) (to table.Row, mov
 	}
 	to = s.rows.Add(s.At(from))
 	table.MoveKey(s.conflicts, from, to)
+	table.MoveKey(s.doubts, from, to)
 	left := s.edit(from)
 	clear(left[record.NextAt:])
 	left.Set(record.Ended|record.Moved, true)

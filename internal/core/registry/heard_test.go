@@ -1,0 +1,114 @@
+package registry
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+type noFeed struct{}
+
+func (noFeed) Append([]byte) {}
+
+// hear offers a lean session's frames on port 1, as of some day, and returns how many readings they give.
+func (c *cluster) hear(t *testing.T, g Registry, m *api.Meter, day int64, counters ...uint32) uint64 {
+	t.Helper()
+	number := g.shardOf(m.DevAddr)
+	before := c.states[number].Totals().ReadingsClean
+	keys := frame.Session{Addr: frame.DevAddr(m.DevAddr), NwkSKey: frame.Key(m.NwkSKey), AppSKey: frame.Key(m.AppSKey), Profile: frame.Lean, Usual: frame.Header{Port: 1}}
+	for _, fcnt := range counters {
+		data, _, err := frame.Default().Encode(nil, &keys, frame.Uplink{FCnt: fcnt, Header: keys.Usual, Payload: make([]byte, frame.DefaultReadingLen)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.leaders[number].Admit(c.now, leader.Nobody, record.AppendReport(nil, &api.Report{Frame: data, DataRate: 9}, 1, day*api.DayMs))
+		if _, err := c.leaders[number].RunAlone(c.now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c.states[number].Totals().ReadingsClean - before
+}
+
+func TestOnlyANewMetersImportClosesCounters(t *testing.T) {
+	for commands := range 10 { // before a first try fails
+		c, g := newCluster(3)
+		first, second := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4}), with(joined(1, 2), &api.Meter{NextFcnt: 4})
+		mustPut(t, g, first)
+		c.left = commands
+		_, _ = put(t, g, second)
+		c.left = -1
+		mustPut(t, g, second)
+		if a, b := c.hear(t, g, first, 1, 0, 3, 4), c.hear(t, g, second, 1, 0, 3, 4, 3); a != 1 || b != 3 {
+			t.Errorf("the sessions gave %d and %d readings", a, b)
+		}
+	}
+}
+
+func TestADisplacedSessionThatIsInUseBecomesCurrentAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		late     []uint32 // counters of the replaced session, on day 5
+		otherDay int64    // on which its successor is heard, if any
+		want     uint32
+	}{
+		"its successor is dead":             {[]uint32{1, 2}, 0, 1},
+		"its successor is older":            {[]uint32{1, 2}, 4, 1},
+		"a backlog from before a join":      {[]uint32{1, 2}, 5, 2},
+		"one last uplink that raced a join": {[]uint32{1}, 0, 2},
+	} {
+		c, g := newCluster(3)
+		mustPut(t, g, onPort(joined(1, 1), 1))
+		c.hear(t, g, joined(1, 1), 5, 0)
+		mustPut(t, g, joined(1, 2))
+		c.hear(t, g, joined(1, 1), 5, test.late...)
+		if test.otherDay > 0 {
+			c.hear(t, g, joined(1, 2), test.otherDay, 0)
+		}
+		mustPut(t, g, joined(1, 1), joined(1, 2)) // a list of all its sessions changes nothing
+		r := mustPut(t, g, joined(1, 1))
+		if got := currentOf(t, g, 1); !slices.Equal(got, []uint32{joined(1, test.want).DevAddr}) || r.Rekeyed+r.Superseded != 1 || (r.Rekeyed == 1) != (test.want == 1) {
+			t.Errorf("%s: it gave %v, and %x are current", name, r, got)
+		}
+	}
+}
+
+func TestAPendingSessionFollowsAChangeOfItsMetersSettings(t *testing.T) {
+	c, g := newCluster(3)
+	mustPut(t, g, with(onPort(joined(1, 1), 7), &api.Meter{Type: new("old")}), with(offered(2), &api.Meter{IntervalS: new(uint32(60))}))
+	mustPut(t, g, with(onPort(joined(1, 1), 1), &api.Meter{Type: new("new")}))
+	if c.hear(t, g, offered(2), 1, 0) != 1 {
+		t.Error("its first uplink gives no reading")
+	}
+	mustPut(t, g, joined(1, 2))
+	if s := sessionsOf(t, g, 1)[1]; s.Type != "new" || s.IntervalS != 60 || !maps.Equal(ports(t, g), map[uint32]uint32{1: 1, 2: 1}) {
+		t.Errorf("once it is current: %v", s)
+	}
+}
+
+func TestAnErasureNamesEveryAddressThatIsStillKnown(t *testing.T) {
+	c, g := newCluster(1)
+	const joins = 7
+	for join := range uint32(joins) {
+		mustPut(t, g, joined(1, join))
+	}
+	for range 3 {
+		if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+			t.Fatal(err)
+		}
+		mustPut(t, g, joined(1, 3))
+	}
+	var named []*control.SessionRef
+	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		named = append(named, command.GetErase().GetSessions()...)
+		return c.execute(ctx, number, command)
+	}
+	if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil || len(named) != joins {
+		t.Errorf("it names %v: %v", named, err)
+	}
+}

@@ -1,0 +1,225 @@
+package counters
+
+import (
+	"math/bits"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// OpenFor is how long an unused counter stays open after its session has passed it, at least.
+const OpenFor = 7 * 24 * time.Hour
+
+// Nearly every meter loses a frame in a day, and nothing tells such a hole from one that a station's backlog
+// will fill. A row of the gap table for each would take 200 bytes a session for OpenFor. So the counters
+// just below the window have a bit each, in a ring beside the session's row, which needs no key and no index.
+//
+//	| 10 words (8 each) | 11 times (1 each) |
+//
+// Counters go in blocks of 64. The window begins two blocks below that of the next counter. The ring has that
+// block and the nine below it, each in the word of its number modulo 10, where a set bit is an open counter. So
+// the last 704 counters need no gap, which is OpenFor at one every 15 minutes. The times say when the
+// next counter left each of the last 11 blocks, in record.HeardUnit. They wrap, which only makes a block seem younger.
+type ring []byte
+
+const (
+	blockCounters = 64
+	ringBlocks    = 10
+	timedBlocks   = ringBlocks + record.WindowBits/blockCounters - 1
+	ringBytes     = 8*ringBlocks + timedBlocks
+)
+
+func (g ring) word(block uint32) []byte { return g[block%ringBlocks*8:][:8] }
+
+func (g ring) passedAt(block uint32) *byte { return &g[8*ringBlocks+block%timedBlocks] }
+
+// wantedUntil returns when a block's counters have all been open for OpenFor.
+func (g ring) wantedUntil(block uint32, clock time.Duration) time.Duration {
+	age := time.Duration(byte(clock/record.HeardUnit)-*g.passedAt(block)) * record.HeardUnit
+	return max(0, clock.Truncate(record.HeardUnit)+record.HeardUnit-age+OpenFor)
+}
+
+// eachRun visits a block's open counters.
+func (g ring) eachRun(block uint32, visit func(run)) {
+	for word := le.Uint64(g.word(block)); word != 0; {
+		from := bits.TrailingZeros64(word)
+		to := from + bits.TrailingZeros64(^(word >> from))
+		visit(run{block*blockCounters + uint32(from), block*blockCounters + uint32(to)})
+		word &= ^uint64(0) << to
+	}
+}
+
+// ringFloor returns the lowest counter in the ring of a session with some next one.
+func ringFloor(next uint32) uint32 {
+	return (max(next/blockCounters, timedBlocks) - timedBlocks) * blockCounters
+}
+
+// holes has the rings. It ends after the last session that has needed one.
+type holes struct{ *table.Table }
+
+func newHoles() holes { return holes{table.New(ringBytes, nil)} }
+
+func (hs holes) has(r table.Row) bool { return int(r) < hs.Rows() }
+
+func (hs holes) edit(r table.Row) ring {
+	hs.Extend(int(r) + 1)
+	return hs.Edit(r)
+}
+
+// isOpen is for a counter below a session's window.
+func (hs holes) isOpen(r table.Row, w window, fcnt uint32) bool {
+	return hs.has(r) && fcnt >= ringFloor(w.Next()) && fcnt < max(w.Next(), record.WindowBits)-record.WindowBits &&
+		ring(hs.At(r)).word(fcnt / blockCounters)[fcnt%blockCounters/8]>>(fcnt%8)&1 == 1
+}
+
+func (hs holes) open(r table.Row, counters run) {
+	g := hs.edit(r)
+	for fcnt := counters.from; fcnt < counters.to; fcnt++ {
+		g.word(fcnt / blockCounters)[fcnt%blockCounters/8] |= 1 << (fcnt % 8)
+	}
+}
+
+func (hs holes) fill(r table.Row, fcnt uint32) {
+	hs.edit(r).word(fcnt / blockCounters)[fcnt%blockCounters/8] &^= 1 << (fcnt % 8)
+}
+
+// drop closes all of a session's.
+func (hs holes) drop(r table.Row) {
+	if hs.has(r) && !table.IsFree(hs.At(r)) {
+		clear(hs.Edit(r))
+	}
+}
+
+func (hs holes) move(from, to table.Row) {
+	if hs.has(from) {
+		copy(hs.edit(to), hs.At(from))
+		hs.drop(from)
+	}
+}
+
+// runs returns a session's open counters.
+func (hs holes) runs(r table.Row, w window) (open runs) {
+	first := ringFloor(w.Next()) / blockCounters
+	for block := first; hs.has(r) && block < first+ringBlocks; block++ {
+		ring(hs.At(r)).eachRun(block, func(one run) { open = open.with(one) })
+	}
+	return open
+}
+
+// matching is gaps.matching.
+func (hs holes) matching(r table.Row, w window, low, wrap uint32, limit int) (open []uint32) {
+	for fcnt := highestMatching(w.bottom(), low, wrap); fcnt >= int64(ringFloor(w.Next())) && len(open) < limit; fcnt -= int64(wrap) {
+		if hs.isOpen(r, w, uint32(fcnt)) {
+			open = append(open, uint32(fcnt))
+		}
+	}
+	return open
+}
+
+// keepOpen must come before a session's next counter is raised. It keeps open the unused
+// counters that this pushes out of the ring or the window, or passes over. taken says that the last of them is used.
+func (s *Sets) keepOpen(r table.Row, next uint32, taken bool, clock time.Duration) {
+	w := s.at(r)
+	if !s.fourthLevel {
+		Legacy{s}.legacyKeepGaps(r, next, clock)
+		return
+	} else if next <= w.Next() {
+		return
+	}
+	slide := sliding{Sets: s, r: r, next: next, clock: clock, accountedFrom: w.accountedFrom()}
+	passesAny := next > w.Next()+1 || !taken
+	if next/blockCounters > w.Next()/blockCounters && (s.holes.has(r) || passesAny || w.hasOpen()) {
+		slide.turnRing()
+	}
+	if next > record.WindowBits {
+		bottom := next - record.WindowBits
+		w.openRuns(bottom, slide.open)
+		s.edit(r).account(slide.accountedFrom, max(bottom, w.bottom()))
+	}
+}
+
+// sliding takes a session's open counters to where they belong once it has some next counter.
+type sliding struct {
+	*Sets
+	r     table.Row
+	next  uint32
+	clock time.Duration
+	// accountedFrom stands for the session's, whose window may have yet to move.
+	accountedFrom uint32
+}
+
+// dropped is Sets.forgetBelow.
+func (s *sliding) dropped(of table.Row, end uint32) {
+	if of == s.r {
+		s.accountedFrom = max(s.accountedFrom, end)
+	} else {
+		s.forgetBelow(of, end)
+	}
+}
+
+// turnRing gives a gap to each block that leaves the ring, and notes the time of those that are passed.
+func (s *sliding) turnRing() {
+	was, g := s.at(s.r).Next(), s.holes.edit(s.r)
+	first, floor := ringFloor(was)/blockCounters, ringFloor(s.next)/blockCounters
+	for block := first; block < min(floor, first+ringBlocks); block++ {
+		if le.Uint64(g.word(block)) != 0 {
+			until := g.wantedUntil(block, s.clock)
+			g.eachRun(block, func(leaving run) { s.gaps.open(s.r, leaving).want(until) })
+			clear(g.word(block))
+			s.trimGaps(s.r, s.clock, s.dropped)
+		}
+	}
+	g.pass(max(was/blockCounters, floor), s.next, s.clock)
+}
+
+// pass notes the time of the blocks from one on that lie below a next counter.
+func (g ring) pass(block, next uint32, clock time.Duration) {
+	for ; block < next/blockCounters; block++ {
+		*g.passedAt(block) = byte(clock / record.HeardUnit)
+	}
+}
+
+// open adds counters below the window, and above all the other open ones there, for OpenFor from now.
+func (s *sliding) open(counters run) {
+	floor := ringFloor(s.next)
+	if counters.from < floor {
+		s.gaps.open(s.r, run{counters.from, min(counters.to, floor)}).want(s.clock + OpenFor)
+		s.trimGaps(s.r, s.clock, s.dropped)
+	}
+	if counters.to > floor {
+		s.holes.open(s.r, run{max(counters.from, floor), counters.to})
+	}
+}
+
+// reopen makes some counters the only open ones below a session's window. Their time begins afresh.
+func (s *Sets) reopen(r table.Row, open runs, clock time.Duration) {
+	w := s.at(r)
+	s.gaps.drop(r)
+	s.holes.drop(r)
+	if len(open) > 0 || w.hasOpen() {
+		s.holes.edit(r).pass(ringFloor(w.Next())/blockCounters, w.Next(), clock)
+	}
+	slide := sliding{Sets: s, r: r, next: w.Next(), clock: clock}
+	for _, counters := range open {
+		slide.open(counters)
+	}
+	s.forgetBelow(r, slide.accountedFrom)
+}
+
+// belowWindow returns a session's open counters there.
+func (v *View) belowWindow(r table.Row) runs {
+	open := v.gaps.runs(r)
+	for _, counters := range v.holes.runs(r, v.at(r)) {
+		open = open.with(counters)
+	}
+	return open
+}
+
+// HasPassedUnused reports whether any counter below a session's next one is open.
+func (v *View) HasPassedUnused(r table.Row) bool {
+	for range v.gaps.Find(uint64(r)) {
+		return true
+	}
+	return v.at(r).hasOpen() || v.holes.has(r) && !table.IsFree(v.holes.At(r)[:8*ringBlocks])
+}
