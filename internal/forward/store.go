@@ -26,6 +26,7 @@ const (
 	// commitEvery spares the store a transaction for each small batch.
 	commitEvery        = 20 * time.Millisecond
 	confirmStoredEvery = time.Second
+	confirmPatience    = 10 * time.Second
 	// StorePatience ends a wait on a store that has vanished without a reset.
 	StorePatience = 30 * time.Second
 )
@@ -226,9 +227,12 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 		for ticks := time.Tick(confirmStoredEvery); ; {
 			select {
 			case <-ticks:
-				if err := f.confirm(ctx); status.Code(err) == codes.InvalidArgument {
+				// A shard that waits fails the call, but the others take their part of it, and of each later one.
+				confirming, cancel := context.WithTimeout(ctx, confirmPatience)
+				err := f.confirm(confirming)
+				if cancel(); status.Code(err) == codes.InvalidArgument {
 					return storeError{err} // a restored backup lacks a shard, or its last readings
-				} else if err != nil && status.Code(err) != codes.Unavailable {
+				} else if err != nil && status.Code(err) != codes.Unavailable && !errors.Is(err, context.DeadlineExceeded) {
 					return err
 				}
 			case <-ctx.Done():
