@@ -58,21 +58,26 @@ func (s *Subscription) release(ctx context.Context, shard uint32, h *holding) er
 
 // Release gives back the readings from each cursor on, so that they go to the next holder and are
 // not in doubt. Call it after Run, and only for readings that have not been used and never will be.
-// It also sends the confirmations made so far, and fails with ErrFenced if one of those shards has been taken.
+// It also sends the confirmations made so far, and fails with ErrFenced if a shard has been taken.
 func (s *Subscription) Release(ctx context.Context, from Cursors) error {
+	s.giveBack(from)
+	return s.inEach(ctx, s.part)
+}
+
+func (s *Subscription) giveBack(from Cursors) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	for shard, offset := range from {
 		if h := s.shards[shard]; h != nil {
 			h.given, h.released = min(h.given, offset), false
 		}
 	}
-	s.mu.Unlock()
-	return s.inEach(ctx, s.part)
 }
 
-// Abandon lists as in doubt what the handler has had, and has neither confirmed nor given back, so
-// that it can be replayed or settled. Call it after Run. Otherwise the next holder's start lists it.
-func (s *Subscription) Abandon(ctx context.Context) error {
+// Abandon is Release, and then lists as in doubt what the handler has neither confirmed nor given back, so that
+// it can be replayed or settled. Otherwise the next holder's start lists it. A shard that waits holds up no other.
+func (s *Subscription) Abandon(ctx context.Context, from Cursors) error {
+	s.giveBack(from)
 	return s.inEach(ctx, func(ctx context.Context, shard uint32, h *holding) error {
 		err := s.part(ctx, shard, h)
 		s.mu.Lock()

@@ -199,8 +199,7 @@ func TestBrokenStreamsDoNotWidenTheWindow(t *testing.T) {
 	if r := must(execute(f, f.registry.Get, "c")); given != api.SubscriptionAhead || len(r.InDoubt) > 0 {
 		t.Errorf("a holder that confirmed nothing got %d readings, and has %v in doubt: %v", given, r.InDoubt, err)
 	}
-	check(t, s.Release(deadline(t), Cursors{0: 10}))
-	check(t, s.Abandon(deadline(t)))
+	check(t, s.Abandon(deadline(t), Cursors{0: 10}))
 	if r := must(execute(f, f.registry.Get, "c")); r.Sent != 10 || len(r.InDoubt) != 1 || r.InDoubt[0].To != 10 {
 		t.Errorf("it kept 10 readings, and the cluster has %v", r)
 	}

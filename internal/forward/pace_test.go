@@ -4,6 +4,7 @@ package forward_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // subscribeSlowly is an application that takes messages at QoS 1, and handles so many a second.
@@ -98,4 +100,19 @@ func TestAReplayKeepsToTheRate(t *testing.T) {
 		t.Errorf("%d readings took %v", sent, took)
 	}
 	await.Until(t, "each reading once", func() bool { return len(received()) == sent })
+}
+
+func TestASubscriberThatStallsMissesNothingThatIsNotInDoubt(t *testing.T) {
+	t.Parallel()
+	const queued, inFlight = 10, 20
+	c, broker := startCluster(t), startMosquitto(t, fmt.Sprint("max_queued_messages ", queued))
+	sent, received := c.backlog(1000), broker.subscribeSlowly(t, 1)
+	c.forward("mqtt", broker.url())
+	await.Until(t, "the backlog to clear", func() bool { return c.unconfirmed("mqtt") == 0 })
+	knownbug.Expect(t, "L13-mosquitto-drops", func() error {
+		if lost := sent - int(received.Load()) - queued - 2*inFlight - len(c.inDoubt("mqtt")); lost > 0 {
+			return fmt.Errorf("the broker acknowledged and dropped at least %d readings", lost)
+		}
+		return nil
+	})
 }

@@ -282,10 +282,7 @@ func (s *Subscriber) end(ctx context.Context, book *tracker, unsentFrom client.C
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
 	left := book.close()
-	err := s.subscription.Release(ctx, unsentFrom)
-	if err == nil {
-		err = s.subscription.Abandon(ctx)
-	}
+	err := s.subscription.Abandon(ctx, unsentFrom)
 	for shard, items := range left {
 		if s.settler.add(items); err != nil {
 			s.unlisted[shard] = append(s.unlisted[shard], items...)

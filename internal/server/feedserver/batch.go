@@ -142,8 +142,10 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 			b.records, b.from, b.to, f.origins, runs = b.records[:0], 0, 0, f.origins[:0], -1
 			continue
 		}
-		if err != nil || run.First >= run.End {
+		if err != nil && len(b.records) == 0 {
 			return err
+		} else if err != nil || run.First >= run.End {
+			return nil // the reader gets the sound records before it meets the error
 		}
 		if runs == 0 {
 			b.from = run.First

@@ -252,3 +252,26 @@ func TestAReaderFromBeforeErasuresIsStoppedByOne(t *testing.T) {
 		t.Errorf("it was sent %d batches, and %v", len(sent.from), err)
 	}
 }
+
+func TestAReaderGetsTheSoundRecordsBeforeOneThatFails(t *testing.T) {
+	records := feed.New(t.TempDir(), feed.Options{})
+	defer records.Close()
+	for range 100_000 { // several blocks
+		records.Append(record.ErasedReading)
+	}
+	records.Publish()
+	asked := 0
+	s := New(Config{Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool {
+			asked++
+			return asked == 2 // it is asked after each block
+		}}, nil
+	}})
+	f, _ := s.newFollower(0, false)
+	first, _ := f.reader.Read(0)
+	f.offset = first.End - 1
+	var sent batchesSent
+	if _, err := f.sendBatch(s.share(&sent), math.MaxUint64, false); err != nil || f.offset != first.End || asked != 3 {
+		t.Errorf("it got to %d, and not %d, in %d looks: %v", f.offset, first.End, asked, err)
+	}
+}

@@ -2,13 +2,17 @@ package commands_test
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"os"
 	"os/signal"
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestTailSavesItsPlaceWhenItsTerminalOrPipeCloses(t *testing.T) {
@@ -34,4 +38,33 @@ func TestTailSavesItsPlaceWhenItsTerminalOrPipeCloses(t *testing.T) {
 			t.Errorf("after round %d, the next run printed %+v", round, again)
 		}
 	}
+}
+
+func TestTailRepeatsNoLineAfterSIGKILL(t *testing.T) {
+	s := newSite(t)
+	fleet, station := s.register(1), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	const readings = 40 // one batch, and more than the pipe takes
+	for fcnt := range uint32(readings) {
+		s.transmit(station, fcnt, fleet...)
+	}
+	s.delivered(readings)
+	out, in, err := os.Pipe()
+	s.check(err)
+	defer out.Close()
+	defer in.Close()
+	if size, err := unix.FcntlInt(in.Fd(), unix.F_SETPIPE_SZ, 4096); err != nil || size > 4096 {
+		t.Skip("a pipe cannot be made small:", size, err)
+	}
+	tail := s.command("tail --cursors place.json")
+	tail.Stdout = in
+	s.check(tail.Start())
+	must(bufio.NewReader(out).ReadString('\n'))
+	s.check(tail.Process.Kill())
+	_ = tail.Wait() // it says that it was killed
+	knownbug.Expect(t, "U15-tail-repeats-after-sigkill", func() error {
+		if len(s.lines("tail --no-follow --cursors place.json")) == readings {
+			return errors.New("the first line was printed again")
+		}
+		return nil
+	})
 }

@@ -1,0 +1,28 @@
+package commands_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+)
+
+func TestAFrameFromBeforeAnErasureIsNotDeliveredAfterIt(t *testing.T) {
+	s := newSite(t)
+	fleet, station, heard := s.register(1), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now()
+	s.run(fmt.Sprintf("meters erase %016x", fleet[0].eui))
+	s.register(1)
+	s.check(station.Offer(fleet[0].report(0), heard)) // as from a spool
+	s.check(station.Flush(s.ctx))
+	s.transmit(station, 1, fleet...)
+	knownbug.Expect(t, "U10-spooled-frame-outlives-erasure", func() error {
+		if slices.ContainsFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt == 0 }) {
+			return errors.New("a frame that was heard before the erasure was delivered")
+		}
+		return nil
+	})
+}
