@@ -1,13 +1,17 @@
 package registry
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 func fullMeter(join uint32) *api.Meter {
@@ -77,5 +81,48 @@ func TestOldKnowledgeUndoesNoRemoval(t *testing.T) {
 	r := mustPut(t, g, with(joined(1, 1), &api.Meter{UnlessRemoved: true}), with(joined(2, 1), &api.Meter{UnlessRemoved: true}))
 	if fmt.Sprint(r.RemovedDevEuis) != "[1]" || r.Added != 1 || isLive(sessionsOf(t, g, 1)[0]) {
 		t.Errorf("%v, and the removed meter has %v", r, sessionsOf(t, g, 1))
+	}
+}
+
+// freeDueRows does the leaders' sweep at once.
+func (c *cluster) freeDueRows(t *testing.T) {
+	for number := range c.states {
+		if _, err := c.execute(t.Context(), number, &control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: []uint32{0, 1, 2}}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestADisabledMeterComesBackWithItsSettings(t *testing.T) {
+	for join := uint32(1); join <= 2; join++ {
+		for _, removedToo := range []bool{false, true} {
+			c, g := newCluster(3)
+			mustPut(t, g, fullMeter(1))
+			for _, keep := range []bool{true, !removedToo} {
+				if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: keep}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.now += 400 * 24 * time.Hour
+			c.freeDueRows(t)
+			mustPut(t, g, with(joined(1, join), &api.Meter{InUse: true}))
+			if got := newestSettings(t, g); (got == fullSettings) == removedToo {
+				t.Errorf("join %d, removed too %t: it has %s", join, removedToo, got)
+			}
+		}
+	}
+}
+
+func TestTwinsThatAreBothInUseAreNeverStoredSingly(t *testing.T) {
+	twins := func() []*api.Meter {
+		return []*api.Meter{with(joined(1, 1), &api.Meter{InUse: true}), with(joined(1, 1), &api.Meter{DevEui: 2, InUse: true})}
+	}
+	for level, want := range map[uint32]uint64{topology.Third: 0, topology.Fourth: 2} {
+		c, g := newCluster(1)
+		g.Reached = func(_ context.Context, asked uint32) (bool, error) { return level >= asked, nil }
+		_, err := put(t, g, twins()...)
+		if totals := c.states[0].Totals(); status.Code(err) != codes.AlreadyExists || totals.Sessions != want || totals.KeyConflicts != want {
+			t.Errorf("at level %d: %v, and the shard has %v", level, err, totals)
+		}
 	}
 }

@@ -61,7 +61,7 @@ func TestReadingsOfAnEndedSessionAreCountedAsKeyless(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.offer(r.heard(m, 0, 0))
-	r.state.lifecycle.end(m.refs().Refs)
+	r.state.lifecycle.end(m.refs())
 	if found := r.state.AppKeysFor(r.delivered()).Correct(r.delivered()); found.Keyless != 1 || len(found.Readings) != 0 {
 		t.Errorf("found {%v}", found)
 	}

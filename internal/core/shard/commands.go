@@ -55,7 +55,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_ForgetErasures:
 		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_End:
-		return l.end(op.End.GetRefs())
+		return l.end(op.End)
 	case *control.Command_Bury:
 		return l.freeRows(op.Bury)
 	case *control.Command_Describe:

@@ -53,16 +53,26 @@ func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 	return &control.Result{}
 }
 
-func (l *lifecycle) end(refs []*control.SessionRef) *control.Result {
+// keepDisabled is how long the row of a disabled meter holds its settings, which is for good.
+const keepDisabled = 100 * 365 * 24 * time.Hour
+
+func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 	early := map[table.Row]bool{}
-	for _, ref := range refs {
+	for _, ref := range refs.GetRefs() {
 		if r, ok := l.sessions.LookUp(ref); ok {
 			if l.sessions.At(r).Is(record.Superseded) {
 				early[r] = true
 			}
 			keepRow := sessions.KeepEnded
-			if l.fourth() && l.counters.HasPassedUnused(r) { // a tombstone would close those, and the meter may be added again
+			switch {
+			case !l.fourth():
+			case refs.KeepSettings && sessions.IsCurrent(l.sessions.At(r)):
+				keepRow = keepDisabled
+			case l.counters.HasPassedUnused(r): // a tombstone would close those, and the meter may be added again
 				keepRow = counters.OpenFor
+			}
+			if l.fourth() && !refs.KeepSettings {
+				l.sessions.KeepAtMost(r, l.clock+counters.OpenFor) // in case it was disabled
 			}
 			l.endSession(r, keepRow)
 		}
@@ -72,7 +82,7 @@ func (l *lifecycle) end(refs []*control.SessionRef) *control.Result {
 }
 
 func (l *lifecycle) endExpired() {
-	for r, ok := l.sessions.NextExpired(l.clock); ok; r, ok = l.sessions.NextExpired(l.clock) {
+	for r, ok := l.sessions.NextExpired(l.clock, l.fourth()); ok; r, ok = l.sessions.NextExpired(l.clock, l.fourth()) {
 		l.endSession(r, sessions.KeepEnded)
 	}
 }

@@ -38,7 +38,7 @@ func (l *lifecycle) pastOf(m *api.Meter, archived *sessions.Tombstones) past {
 
 // isNew reports whether the cluster has never had the address and key, so that none of their counters has a reading.
 func (p *past) isNew() bool {
-	return !p.stored && len(p.endedOthers) == 0 && p.recent == nil && p.archived == nil
+	return !p.stored && len(p.liveOthers)+len(p.endedOthers) == 0 && p.recent == nil && p.archived == nil
 }
 
 // put adds sessions, brings ended ones back, and changes live ones.
@@ -54,11 +54,14 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		p := l.pastOf(m, archived)
 		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
 		keep.Interval = !l.third() || p.live && !flagged(put.SetInterval, i)
+		twin := l.level > entry.First && len(p.liveOthers) > 0
+		if twin {
+			result.Conflicts = append(result.Conflicts, sessions.Conflict(m.DevEui, l.sessions.At(p.liveOthers[0])))
+		}
 		switch {
 		case l.level == entry.First:
 			legacy{l.parts}.put(m, &p, keep)
-		case len(p.liveOthers) > 0:
-			result.Conflicts = append(result.Conflicts, sessions.Conflict(m.DevEui, l.sessions.At(p.liveOthers[0])))
+		case twin && (!m.InUse || !l.fourth()):
 			if !p.live {
 				result.Refs = append(result.Refs, record.RefOf(m))
 			}
@@ -101,6 +104,9 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 		l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	}
 	l.start(r, m, kind, keep.Header)
+	if len(p.liveOthers) > 0 {
+		l.sessions.NoteTwin(r)
+	}
 	if p.isNew() && l.kept.Counts().Waiting > 0 {
 		if l.third() {
 			l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)

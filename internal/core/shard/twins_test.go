@@ -48,6 +48,31 @@ func TestALiveTwinIsRefused(t *testing.T) {
 	}
 }
 
+func TestATwinInUseStopsBothUntilOneIsRemoved(t *testing.T) {
+	r := newRig(t)
+	leftover, right := twins()
+	leftover.InUse = true
+	r.put(right)
+	r.send(right, 10)
+	r.put(leftover)
+	r.put(right)
+	r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: leftover.refs()}})
+	r.wait(sessions.Grace + time.Hour)
+	if got := r.send(right, 10, 11, 12); len(got) > 0 {
+		t.Fatalf("delivered %v beside a twin", got)
+	}
+	r.remove(leftover)
+	r.run(15 * time.Second)
+	r.wantCounters(right, 10, 11, 12)
+	r.checkFollower()
+
+	r = (&rig{t: t, thirdLevel: true}).start()
+	r.put(right)
+	if r.put(leftover); r.describe(leftover) != nil {
+		t.Error("a replica of the last release would have refused the twin")
+	}
+}
+
 func TestAnEndedTwinHandsItsCountersOn(t *testing.T) {
 	for name, between := range map[string]func(*rig){
 		"at once":            func(*rig) {},

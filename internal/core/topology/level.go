@@ -35,6 +35,8 @@ var lackedBelow = [Level + 1][]string{
 		"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
 	},
 	Fourth: {
+		"A meter goes on delivering when sync finds another device with its address and network key.",
+		"A device that is disabled for over three days loses the settings that no rule of sync gives.",
 		"After a restore or an accepted loss, a subscription whose registration was lost gets its readings again.",
 		"A node's failure lets a subscription run another 4,096 readings ahead, and a name whose registration failed part way can still be used.",
 	},

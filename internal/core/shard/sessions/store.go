@@ -136,10 +136,11 @@ func (s *Store) NoteUse(r table.Row) {
 }
 
 // NextExpired takes a session whose Grace is over, which the caller must end.
-func (s *Store) NextExpired(clock time.Duration) (table.Row, bool) {
+// It may spare those in a key conflict, since the twin would get their kept frames, which only an operator may decide.
+func (s *Store) NextExpired(clock time.Duration, spareTwins bool) (table.Row, bool) {
 	for len(s.expiries) > 0 && s.expiries[0].at <= clock {
 		r := s.expiries[0].session
-		if s.expiries = s.expiries[1:]; s.At(r).ReadingsWhileReplaced() == 0 {
+		if s.expiries = s.expiries[1:]; s.At(r).ReadingsWhileReplaced() == 0 && (!spareTwins || !s.At(r).Is(record.KeyConflict)) {
 			return r, true
 		}
 		s.edit(r).SetReadingsWhileReplaced(0)
