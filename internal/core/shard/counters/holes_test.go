@@ -2,6 +2,7 @@ package counters
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,5 +76,40 @@ func TestNeitherABacklogNorARetransmissionShowsAReset(t *testing.T) {
 	other[len(other)-1]++
 	if got := w.WhyNot(known, &Frame{FCnt: 1, PHY: other}); got != api.Reason_REASON_COUNTER_RESET {
 		t.Errorf("another reading is %v", got)
+	}
+}
+
+// BenchmarkTenDays gives a 48th of 27M meters a frame every 15 minutes, of which a tenth are lost.
+// It reports the time for each, the memory of the open counters, and how many of those from a week ago are closed.
+func BenchmarkTenDays(b *testing.B) {
+	const meters, rounds, week = 27_000_000 / 48, 10 * 96, 7 * 96
+	for name, begin := range map[string]func(Limits) *world{"level 3": newThirdLevelWorld, "level 4": newWorld} {
+		b.Run(name, func(b *testing.B) {
+			w, rng := begin(Limits{}), rand.New(rand.NewPCG(1, 2))
+			first := func(r table.Row) uint32 { return uint32(r) * 7919 % 100_000 }
+			for r := range table.Row(meters) {
+				w.add(first(r))
+			}
+			var lost []table.Row
+			f := Frame{PHY: phyOf(0)}
+			b.ResetTimer()
+			for round := range uint32(rounds) {
+				w.clock += 15 * time.Minute
+				for r := range table.Row(meters) {
+					if f.FCnt = first(r) + round; rng.IntN(10) > 0 {
+						w.Take(r, &f, w.clock)
+					} else if round == rounds-week {
+						lost = append(lost, r)
+					}
+				}
+				w.Tables().Capture().Release() // as a checkpoint would, which forgets what has changed
+				table.Tables{w.rows}.Capture().Release()
+			}
+			closed := len(slices.DeleteFunc(slices.Clone(lost), func(r table.Row) bool { return w.State(r, first(r)+rounds-week) == Open }))
+			const indexBytes = 6
+			b.ReportMetric(float64(b.Elapsed())/(0.9*meters*rounds), "ns/frame")
+			b.ReportMetric(float64(w.holes.Rows()*ringBytes+w.gaps.Rows()*(gapBytes+indexBytes))/meters, "B/session")
+			b.ReportMetric(100*float64(closed)/float64(len(lost)), "%closed")
+		})
 	}
 }
