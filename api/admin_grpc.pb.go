@@ -48,7 +48,7 @@ type AdminClient interface {
 	// dated when a node reads it, which a paused node may do late.
 	GetTicket(ctx context.Context, in *GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
-	// start a new session; the one before it is accepted for 24 hours more.
+	// start a new session; the one before it is accepted for seven days more.
 	// Putting a known session again never reopens a delivered counter.
 	PutMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*PutMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
@@ -238,7 +238,7 @@ type AdminServer interface {
 	// dated when a node reads it, which a paused node may do late.
 	GetTicket(context.Context, *GetTicketRequest) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
-	// start a new session; the one before it is accepted for 24 hours more.
+	// start a new session; the one before it is accepted for seven days more.
 	// Putting a known session again never reopens a delivered counter.
 	PutMeters(context.Context, *PutMetersRequest) (*PutMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
