@@ -15,13 +15,13 @@ func TestASplitSaysWhyItMustWait(t *testing.T) {
 		"catching up":            func(n *api.NodeStatus) { n.Replicas[0].Ready = false },
 		"still moving":           func(n *api.NodeStatus) { n.Replicas[0].Voters = []uint32{1, 2, 4} },
 		"shard 0 on node 2":      func(n *api.NodeStatus) { n.Replicas = nil },
-		"needs 440 MB of memory": func(n *api.NodeStatus) { n.SpareMemoryBytes = SpareMemory(4<<30, 3<<30) },
+		"needs 644 MB of memory": func(n *api.NodeStatus) { n.SpareMemoryBytes = SpareMemory(4<<30, 3<<30) },
 		"has 512 MB free":        func(n *api.NodeStatus) { n.DiskFreeBytes = 512 << 20 },
 	} {
 		nodes := []uint32{3, 1, 2}
 		cluster := &api.ClusterStatus{Topology: &api.Topology{Shards: []*api.Placement{{Nodes: nodes}, {Nodes: nodes, State: api.ShardState_SHARD_STATE_SPLITTING}}}}
 		for id := range uint32(3) {
-			cluster.Nodes = append(cluster.Nodes, &api.NodeStatus{Id: id + 1, DiskFreeBytes: 1 << 30, DiskTotalBytes: 1 << 34, Replicas: []*api.ReplicaStatus{
+			cluster.Nodes = append(cluster.Nodes, &api.NodeStatus{Id: id + 1, DiskFreeBytes: 2 << 30, DiskTotalBytes: 1 << 34, Replicas: []*api.ReplicaStatus{
 				{Ready: true, Voters: []uint32{1, 2, 3}, Totals: &api.ShardTotals{Sessions: 2_250_000}},
 			}})
 		}
