@@ -130,7 +130,7 @@ func (g *Group) Status() Status {
 	expired := g.process.Awake()-time.Duration(g.statusAt.Load()) > timing.StatusLasts
 	s := *g.status.Load()
 	if expired && len(s.Voters) > 0 {
-		s.Leader, s.Outgoing, s.Leading, s.Current, s.Ready = 0, 0, false, false, false
+		s.Leader, s.Outgoing, s.Leading, s.Current, s.Informed, s.Ready = 0, 0, false, false, false, false
 		s.Waiting = "blocked: this replica has done nothing for over a second, as when its disk takes no writes"
 	}
 	return s
@@ -295,6 +295,9 @@ func (g *Group) tick() {
 }
 
 func (g *Group) publish() {
+	if last := time.Duration(g.statusAt.Load()); last > 0 && g.process.Awake()-last > timing.StatusLasts {
+		g.core.WasBlocked()
+	}
 	now := g.core.Status()
 	was := g.status.Swap(&now)
 	g.statusAt.Store(int64(g.process.Awake()))

@@ -13,6 +13,9 @@ type absence struct {
 // After an absence of longAbsence, the first messages may be old ones that were held up. The rest follow within heldUpFor.
 const longAbsence, heldUpFor = second, second / 2
 
+// WasBlocked says that the replica has had no turn for a while, which its ticks cannot show.
+func (c *Core) WasBlocked() { c.absence = absence{away: longAbsence} }
+
 func (c *Core) tickAbsence() {
 	a := &c.absence
 	switch {

@@ -32,6 +32,5 @@ func (p *pauses) recent(process loop.Process) bool {
 
 // mayAnswer reports whether the replica knows enough to give records to a reader. An erasure does not wait long for one that is cut off either.
 func (s *Shard) mayAnswer() bool {
-	status := s.Replica.Status()
-	return !s.env.pauses.recent(s.env.Process) && status.Current && status.Informed
+	return !s.env.pauses.recent(s.env.Process) && s.Replica.Status().Informed
 }
