@@ -1,0 +1,11 @@
+# A waiting MQTT forwarder published an erased meter's readings
+
+**Found** by a tester, which was a model, while it tested the forwarders on 94be405.
+
+**How it showed.** The broker had no subscriber, a meter was erased, and its readings were published 15 s later.
+
+**Cause.** The forwarder kept readings in memory for as long as its target failed.
+
+**Fix.** It [gives them back](bug-unsent-listed-in-doubt.md) at each failure, and fetches them afresh. It still keeps a refused reading behind which the broker has taken later ones, and those that wait behind its pace.
+
+**Test.** `TestAForwarderThatLosesItsBrokerGivesBackTheUnsentAndCanBeReplaced` shows that it holds nothing. Only the tester's script erases a meter meanwhile.
