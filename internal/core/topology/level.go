@@ -35,6 +35,9 @@ var lackedBelow = [Level + 1][]string{
 		"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
 	},
 	Fourth: {
+		"A frame from a station's backlog can be called too old after 128 readings, and a replaced session ends after a day even if it is in use.",
+		"The frames of a suspended session wait for the operator even when its second key follows, and a pending session misses changes of its meter's settings.",
+		"Erasing a meter that was removed and added again can miss the reports at its oldest addresses.",
 		"A meter goes on delivering when sync finds another device with its address and network key.",
 		"A device that is disabled for over three days loses the settings that no rule of sync gives.",
 		"After a restore or an accepted loss, a subscription whose registration was lost gets its readings again.",

@@ -1,0 +1,14 @@
+# A session that was in use ended
+
+**Who found it.** Both were documented limits (L8 and L9). A tester, which was a model, showed it on real processes of 94be405, while it tested the known bugs.
+
+**How it showed.** A stale export made a dead session current. The live one ended a day later, and no import brought it back. A frame that a station held for over a day across a rejoin was lost in the same way.
+
+**The cause.** A home shard takes any unknown session for the newest, and a replaced one ended after 24 hours whatever it did.
+
+**The fix.** At level 4 a replaced session lasts seven days, and as long again whenever it has had a new reading in that time. So a displacement loses nothing. A put of such a session makes it current again, if it has had two new readings and was heard on a later day than the current one.
+One reading is no evidence, since the last uplink may race the join. A wrong choice is undone in the same way.
+
+**The cost.** A rejoin's old rows stay for ten days, where they stayed for four. Whoever has a replaced session's keys can keep it alive, so a meter whose keys have leaked must be removed before it gets new ones. A displaced meter that is silent for a whole week still needs removing and importing.
+
+**The test.** `shard.TestAReplacedSessionLastsWhileItIsHeard`, `shard.TestASessionThatWasReplacedBeforeTheUpgradeGetsTheLongerGrace` and `registry.TestADisplacedSessionThatIsInUseBecomesCurrentAgain`. `TestASupersededSessionEndsAfterItsGrace` now sends an older counter within the grace, and the simulation's grace is a week.
