@@ -125,6 +125,7 @@ func TestAnotherMetersLengthStopsNoRepairOfALoneCopy(t *testing.T) {
 func TestTheCopiesThatAShortFrameWasRebuiltFromHaveItsVerdict(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		r.lengths.Store(&frame.Lengths{2})
+		r.sf = 7
 		for range 50 {
 			sent := r.sendFull(2, frame.Uplink{})
 			a, b := r.hear(1, r.garble(sent, 4, 9)), r.hear(2, r.garble(sent, len(sent)-6, len(sent)-1))

@@ -101,7 +101,7 @@ func forgetTables(readingLen int) {
 	}
 }
 
-// With the equations of a usual frame, one in some dozens of these has a likely solution that is wrong.
+// With the equations of a usual frame, some of these have a likely solution that is wrong.
 func TestExplicitFramesOfAUsualSizeAreSpliced(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		r.lengths.Store(&frame.Lengths{37})

@@ -125,6 +125,7 @@ func TestARemovedMetersDamagedFrameHasNoWrongLength(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.leader.SparseBelow, m.ReadingBytes = 100, 11
 	r.put(m)
+	r.put(newMeter(2, frame.Lean, 0)) // which keeps the prefix in use
 	r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
 	for _, lengths := range []frame.Lengths{{11}, {40}} {
 		report := damaged(r.heardAt(m, 11, 0))
