@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -36,11 +37,32 @@ func (h *hesitant) RemoveMeters(context.Context, *api.RemoveMetersRequest) (*api
 	return &api.RemoveMetersResponse{Removed: 1}, nil
 }
 
+// adminOf returns a client that is given the first of some nodes, which share one service and name each other.
+func adminOf(t *testing.T, service api.AdminServer, patience time.Duration, identities ...string) *Client {
+	feed := &fakeFeed{topology: &api.Topology{Version: 1}}
+	for _, identity := range identities {
+		node := newFakeNode(t)
+		feed.topology.Nodes = append(feed.topology.Nodes, &api.Node{Address: node.address()})
+		defer node.serveGRPCAs(identity, func(s *grpc.Server) {
+			api.RegisterAdminServer(s, service)
+			api.RegisterFeedServer(s, feed)
+		})
+	}
+	c := must(New(credentialFor("admin:a"), Options{Servers: []string{feed.topology.Nodes[0].Address}, Patience: patience}))
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestNoKeysGoToANodeOnItsOwnWord(t *testing.T) {
+	service := new(hesitant)
+	c := adminOf(t, service, time.Second, "node:4", "node:4") // it poses as its own second opinion
+	if _, err := c.PutMeters(deadline(t), &api.Meter{}); err == nil || service.calls.Load() > 0 {
+		t.Errorf("it was sent keys %d times: %v", service.calls.Load(), err)
+	}
+}
+
 func TestWhatAbortedTriesDidIsCounted(t *testing.T) {
-	node := newFakeNode(t)
-	node.serveGRPC(func(s *grpc.Server) { api.RegisterAdminServer(s, new(hesitant)) })
-	c := must(New(credentialFor("admin:a", node), Options{}))
-	defer c.Close()
+	c := adminOf(t, new(hesitant), DefaultPatience, "node:1", "node:2")
 	if r := must(c.PutMeters(deadline(t), &api.Meter{})); r.Added != 5 || r.Rekeyed != 2 || r.Known != 2 {
 		t.Errorf("the totals are %v", r)
 	}

@@ -34,6 +34,7 @@ type channel struct {
 	*grpc.ClientConn
 	credential *Credential
 	node       atomic.Pointer[x509.Certificate] // as of its last opinion
+	opined     atomic.Pointer[time.Time]        // when it gave that
 	server     string
 	calls      atomic.Int32
 	heard      atomic.Bool // since the watchdog last looked

@@ -62,6 +62,7 @@ type Client struct {
 
 	consulting sync.Mutex // taken before mu
 	consulted  time.Time
+	hearing    sync.Mutex // held while a node's word is saved
 
 	ticket    atomic.Pointer[api.ConsumerTicket]
 	ticketing chan struct{} // full while a call is taking a new one
@@ -89,7 +90,11 @@ func New(credential *Credential, options Options) (*Client, error) {
 }
 
 // Close ends all calls and connections.
-func (c *Client) Close() { c.cancel() }
+func (c *Client) Close() {
+	c.hearing.Lock() // so that nothing is written beside the credential afterwards
+	defer c.hearing.Unlock()
+	c.cancel()
+}
 
 // Topology returns the cluster's layout, no older than any returned before.
 // The caller must not change it.
@@ -116,6 +121,11 @@ func call[Response any](ctx context.Context, c *Client, method string, request a
 	failures := map[string]error{}
 	for round := 0; ; round++ {
 		c.consult()
+		if method == api.Admin_PutMeters_FullMethodName {
+			if err := c.corroborate(ctx); err != nil {
+				return nil, err
+			}
+		}
 		for _, server := range c.servers() {
 			response := new(Response)
 			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error {

@@ -88,8 +88,10 @@ func (c pausable) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (n *fakeNode) serveGRPC(register func(*grpc.Server)) {
-	server := grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{}), grpc.Creds(credentials.NewTLS(credentialFor("node:1").ServerTLS())))
+func (n *fakeNode) serveGRPC(register func(*grpc.Server)) { n.serveGRPCAs("node:1", register) }
+
+func (n *fakeNode) serveGRPCAs(identity string, register func(*grpc.Server)) {
+	server := grpc.NewServer(grpc.ForceServerCodecV2(api.Codec{}), grpc.Creds(credentials.NewTLS(credentialFor(identity).ServerTLS())))
 	register(server)
 	context.AfterFunc(n.dead, server.Stop)
 	go server.Serve(n) //nolint:errcheck // it ends when the node dies

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/x509"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -71,10 +72,13 @@ func (c *Client) ask(server string) (answer opinion) {
 		defer cancel()
 		var node peer.Peer
 		t, err := api.NewFeedClient(ch).GetTopology(ctx, &api.GetTopologyRequest{}, grpc.Peer(&node))
-		if err == nil {
+		c.hearing.Lock()
+		defer c.hearing.Unlock()
+		if err == nil && c.ctx.Err() == nil {
 			answer = opinion{certificateOf(node.AuthInfo), t}
-			ch.node.Store(answer.from)
 			hear(c.credential, answer.from, topology.Barred(t), c.options.Servers, topology.Addresses(t))
+			ch.node.Store(answer.from)
+			ch.opined.Store(new(time.Now()))
 		}
 		return err
 	})
@@ -108,6 +112,53 @@ func (c *Client) consult() {
 		case <-timeout:
 			return
 		}
+	}
+}
+
+// corroborated reports whether two nodes that are not barred have lately given their opinions.
+func (c *Client) corroborated() bool {
+	c.mu.Lock()
+	channels := slices.Collect(maps.Values(c.channels))
+	c.mu.Unlock()
+	nodes := map[string]bool{}
+	for _, ch := range channels {
+		if at := ch.opined.Load(); at != nil && time.Since(*at) < 2*clientAsksEvery && c.credential.Trusts(ch.node.Load()) == nil {
+			nodes[ch.node.Load().Subject.CommonName] = true
+		}
+	}
+	return len(nodes) >= 2
+}
+
+// corroborate must succeed before keys are sent. consult goes on with one node's word, and that node may
+// have been removed. Nothing is stored without a second node anyway, so this looks for one beyond Options.Servers.
+func (c *Client) corroborate(ctx context.Context) error {
+	if c.corroborated() {
+		return nil
+	}
+	for giveUp := time.Now().Add(c.options.Patience); ; {
+		top, err := c.Topology(ctx)
+		if err != nil {
+			return err
+		}
+		servers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.known(), topology.Addresses(top)))))
+		answers := make(chan opinion, len(servers))
+		for _, server := range servers {
+			go func() { answers <- c.ask(server) }()
+		}
+		for range servers {
+			select {
+			case <-answers:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if c.corroborated() {
+				return nil
+			}
+		}
+		if time.Now().After(giveUp) {
+			return refusal{status.New(codes.Unavailable, "no keys were sent, since only one node answers, and no other confirms that it is still in the cluster")}
+		}
+		sleep(ctx, hedgeAfter)
 	}
 }
 

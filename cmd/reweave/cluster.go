@@ -177,12 +177,25 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Restarted %d of %d groups.\n", len(forced), len(groups))
 		top, err := admin.Topology(ctx)
-		if err != nil || !slices.Contains(forced, uint32(topology.MetadataGroup(top))) {
+		if err != nil {
 			return err
 		}
-		fmt.Println("Recent revocations and removals may have been lost. Repeat those that were made with another credential file than this one.")
-		return c.repeatRecorded(ctx, admin)
+		if slices.Contains(forced, uint32(topology.MetadataGroup(top))) {
+			fmt.Println("Recent revocations and removals may have been lost. Repeat those that were made with another credential file than this one.")
+			if err := c.repeatRecorded(ctx, admin); err != nil {
+				return err
+			}
+		}
+		rest := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return slices.Contains(forced, group) })
+		left, err := provision.RestartOnceReplaced(ctx, admin, rest)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Restarted %d of %d groups.\n", len(groups)-len(left), len(groups))
+		if len(left) > 0 {
+			fmt.Printf("The groups %v need new nodes first. Replace a lost node, and run this again.\n", left)
+		}
+		return nil
 	})
 }

@@ -102,6 +102,8 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 			t.Errorf("tail %s gave the counters %s", reader, got)
 		}
 	}
+	// Shard 9 might have come from a split that the restore undid.
+	s.check(s.admin.Confirm(s.ctx, "billing", client.Cursors{0: 0, 9: 5}))
 	var doubted uint64
 	for _, span := range must(s.admin.GetConsumer(s.ctx, "billing")).InDoubt {
 		doubted += span.To - span.From

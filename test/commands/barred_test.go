@@ -2,10 +2,12 @@ package commands_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -13,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -86,4 +89,26 @@ func TestClientsTrustNoRemovedNode(t *testing.T) {
 	if n := former.entrusted.Load(); n > 0 {
 		t.Errorf("the removed node was given keys or reports %d times", n)
 	}
+}
+
+func TestAStationTakesNoAcknowledgementFromARemovedNodeAlone(t *testing.T) {
+	t.Parallel()
+	authority, listener, former := must(pki.NewAuthority()), must(net.Listen("tcp", "127.0.0.1:0")), &formerNode{}
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(must(authority.Issue(pki.NodeIdentity(4), nil, time.Hour)).ServerTLS("h2"))), grpc.ForceServerCodecV2(api.Codec{}))
+	api.RegisterStationServer(server, former)
+	go server.Serve(listener) //nolint:errcheck // it ends with the test
+	defer server.Stop()
+	station := must(client.NewStation(must(authority.Issue(pki.StationIdentity(1), []string{listener.Addr().String()}, time.Hour)), client.StationOptions{Transport: client.GRPC}))
+	defer station.Close()
+	knownbug.Expect(t, "V2-removed-node-believed", func() error {
+		if err := station.Offer(newMeter(1, 0).report(1), time.Time{}); err != nil {
+			t.Fatal(err)
+		}
+		for giveUp := time.Now().Add(await.Patience); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
+			if former.entrusted.Load() > 0 {
+				return errors.New("a node that no other has confirmed was given a report")
+			}
+		}
+		return nil
+	})
 }

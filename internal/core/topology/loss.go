@@ -9,11 +9,12 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-// MetadataLost reports whether no node that answers has a replica of the metadata group, or is to have one.
-func MetadataLost(cluster *api.ClusterStatus) bool {
-	isMetadata := func(r *api.ReplicaStatus) bool { return int(r.Group) == MetadataGroup(cluster.Topology) }
-	return !slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
-		return n.Error == "" && (slices.ContainsFunc(n.Replicas, isMetadata) || slices.Contains(cluster.Topology.Metadata.Nodes, n.Id))
+// Lost reports whether no node that answers has a replica of a group, or is to have one.
+func Lost(cluster *api.ClusterStatus, group int) bool {
+	placement := Groups(cluster.Topology)[group]
+	ofGroup := func(r *api.ReplicaStatus) bool { return int(r.Group) == group }
+	return placement.State != pending && !slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
+		return n.Error == "" && (slices.Contains(placement.Nodes, n.Id) || slices.ContainsFunc(n.Replicas, ofGroup))
 	})
 }
 

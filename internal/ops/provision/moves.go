@@ -123,8 +123,10 @@ func WaitingGroups(status *api.ClusterStatus) map[uint32]string {
 			waiting[group] = r.Waiting
 		}
 	}
-	if topology.MetadataLost(status) {
-		waiting[uint32(topology.MetadataGroup(status.Topology))] = "no node that answers has a replica of it"
+	for group := range topology.Groups(status.Topology) {
+		if topology.Lost(status, group) {
+			waiting[uint32(group)] = "no node that answers has a replica of it"
+		}
 	}
 	return waiting
 }

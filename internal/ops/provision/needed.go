@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -75,4 +76,30 @@ func (g *groupView) add(status *api.ClusterStatus, node uint32, r *api.ReplicaSt
 	if r.Leader == node && 2*len(silent) < len(r.Voters) {
 		g.serves, g.alone = true, len(r.Voters) == 1
 	}
+}
+
+// RestartOnceReplaced accepts the loss of groups that had no replica to restart from. The cluster gives such a group
+// empty ones once it has marked its nodes dead. It returns those that still wait when that cannot be, or takes too long.
+func RestartOnceReplaced(ctx context.Context, admin *client.Client, groups []uint32) (left []uint32, _ error) {
+	const patience = 90 * time.Second // longer than the default of serve --dead-after
+	for giveUp := time.Now().Add(patience); len(groups) > 0; time.Sleep(2 * time.Second) {
+		status, err := admin.GetStatus(ctx, &api.StatusRequest{})
+		if err != nil {
+			return nil, err
+		}
+		groups = slices.DeleteFunc(groups, func(group uint32) bool {
+			return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
+				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Group == group && r.Leader == n.Id })
+			})
+		})
+		answering := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return n.Error != "" })
+		voters := slices.DeleteFunc(slices.Clone(status.Topology.Metadata.Nodes), func(id uint32) bool { return !answers(status, id) })
+		if len(groups) == 0 || len(answering) < topology.Replicas || len(voters) < 2 || time.Now().After(giveUp) {
+			break
+		}
+		if _, err := admin.AcceptLoss(ctx, groups...); err != nil {
+			return nil, err
+		}
+	}
+	return groups, nil
 }

@@ -82,7 +82,7 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 		}
 	}
 	cluster, response := s.clusterStatus(ctx, &api.StatusRequest{}), &api.AcceptLossResponse{}
-	if slices.Contains(r.Groups, uint32(topology.MetadataGroup(cluster.Topology))) && topology.MetadataLost(cluster) {
+	if metadata := topology.MetadataGroup(cluster.Topology); slices.Contains(r.Groups, uint32(metadata)) && topology.Lost(cluster, metadata) {
 		var err error
 		if cluster, err = s.regrowMetadata(ctx, cluster); err != nil {
 			return nil, err

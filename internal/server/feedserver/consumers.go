@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -86,8 +87,12 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 	if err := checkName(ctx, name); err != nil {
 		return err
 	}
+	// A consumer keeps its cursors of the shards that a restore has undone, and they are owed nothing.
+	var existing []T
 	for _, item := range items {
-		if err := s.cfg.CheckShard(ctx, item.GetShard()); err != nil {
+		if err := s.cfg.CheckShard(ctx, item.GetShard()); err == nil {
+			existing = append(existing, item)
+		} else if status.Code(err) != codes.InvalidArgument || topology.RestoreOf(s.cfg.Topology()) == 0 {
 			return err
 		}
 	}
@@ -95,7 +100,7 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 	if err != nil {
 		return err
 	}
-	_, err = control.Scatter(ctx, shards, items, func(item T) int { return int(item.GetShard()) }, build)
+	_, err = control.Scatter(ctx, shards, existing, func(item T) int { return int(item.GetShard()) }, build)
 	return err
 }
 
