@@ -105,7 +105,10 @@ var bugs = []bug{
 	{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.wanted(lacked)", "im.wanted(nil)"}}},
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
-	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "mustSync(s.file)", ""}}},
+	{"a load that the system refuses counts as damage", "TestTheSameRefusalAtEveryNodesStartLosesNothing", []edit{{"replica/load.go", "case vfs.Refused(why):", "case false:"}}},
+	{"a replica is dropped though its successors are damaged", "TestAFormerMemberKeepsTheLastGoodCopy", []edit{{"server/steering/drop.go", "damaged || r.GetDamaged()", "false"}}},
+	{"a snapshot deletes what its sender has lost", "TestASnapshotTakesAwayNoUnconfirmedReading", []edit{{"store/feed/image.go", "f.open.first() > needed", "needed == 1<<63"}}},
+	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "mustSync(s.file)\n\tl.written.end", "l.written.end"}}},
 }
 
 var answersEarly = edit{"replica/consensus/ready.go", "c.held[n].after < end", "c.held[n].after <= end"}
