@@ -27,14 +27,25 @@ func nameOfSession(eui uint64, s *api.SessionInfo) name {
 	return name{eui, s.DevAddr, record.ShortID(s.Session)}
 }
 
+// A shard looks at all of a meter's sessions, and all at an address, for each one that it stores. A call
+// past these limits is a mistake, such as a column that was filled down, and would hold every replica up for seconds.
+const mostOfOneMeter, mostAtOneAddress = 64, 1024
+
 // check says what is wrong with a call's meters, whatever is stored.
 func (g Registry) check(meters []*api.Meter) error {
 	if err := checkCount(len(meters)); err != nil {
 		return err
 	}
+	ofMeter, atAddress := make(map[uint64]int, len(meters)), make(map[uint32]int, len(meters))
 	for _, m := range meters {
 		if err := checkMeter(m); err != nil {
 			return invalid(m, err)
+		}
+		if ofMeter[m.DevEui]++; ofMeter[m.DevEui] > mostOfOneMeter {
+			return invalid(m, fmt.Errorf("one call has over %d sessions with this EUI", mostOfOneMeter))
+		}
+		if atAddress[m.DevAddr]++; atAddress[m.DevAddr] > mostAtOneAddress {
+			return invalid(m, fmt.Errorf("one call has over %d sessions at its address, %s", mostAtOneAddress, frame.DevAddr(m.DevAddr)))
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -231,4 +232,23 @@ func TestAnAbortedCallSaysWhatItDid(t *testing.T) {
 			rt.Fatalf("%d were added, %d re-keyed and %d removed", added, rekeyed, removed)
 		}
 	})
+}
+
+func TestACallThatWouldHoldOthersUpIsRefusedAndChangesNothing(t *testing.T) {
+	for name, meter := range map[string]func(i int) *api.Meter{
+		"one EUI": func(i int) *api.Meter { return joined(1, uint32(i)) },
+		"one address": func(i int) *api.Meter {
+			return with(joined(uint64(1+i), 0), &api.Meter{DevAddr: 7, NwkSKey: fmt.Appendf(nil, "%16d", i)})
+		},
+		"Latin-1": func(i int) *api.Meter { return with(joined(uint64(1+i), 0), &api.Meter{Type: new("Wasserz\xe4hler")}) },
+	} {
+		c, g := newCluster(1)
+		request := &api.PutMetersRequest{}
+		for i := range mostAtOneAddress + 1 {
+			request.Meters = append(request.Meters, meter(i))
+		}
+		if _, err := g.PutMeters(t.Context(), request); status.Code(err) != codes.InvalidArgument || c.states[0].Totals().Sessions > 0 {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +25,8 @@ func checkMeter(m *api.Meter) error {
 		return errors.New("unknown profile")
 	case m.Fport > math.MaxUint8:
 		return errors.New("fport is over 255")
+	case !utf8.ValidString(m.GetType()): // consumers' libraries and databases would refuse every message with it
+		return errors.New("a type must be UTF-8")
 	case len(m.GetType()) > sessions.MaxTypeBytes || strings.ContainsFunc(m.GetType(), unicode.IsControl):
 		return fmt.Errorf("a type is one line of at most %d bytes", sessions.MaxTypeBytes)
 	case m.ReadingBytes > frame.MaxReadingLen:

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -17,6 +18,9 @@ import (
 
 // ChangeTopology implements api.AdminServer.
 func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
+	if _, err := proto.Marshal(change); err != nil { // unlike the API's codec, this refuses text that is not UTF-8
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	if err := s.checkSplit(ctx, change); err != nil {
 		return nil, err
 	}
