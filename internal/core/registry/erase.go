@@ -15,11 +15,29 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	if err := g.requireLevel(ctx, topology.Third, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
 		return nil, err
 	}
+	if err := checkCount(len(r.DevEuis)); err != nil {
+		return nil, err
+	}
+	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
+	if err := g.reserve(ctx, euis); err != nil {
+		return nil, err
+	}
 	removed, err := g.RemoveMeters(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return removed, withProgress(g.withhold(ctx, slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))), removed)
+	return removed, withProgress(g.withhold(ctx, euis), removed)
+}
+
+// reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none.
+// Below the fourth level that would take their room twice.
+func (g Registry) reserve(ctx context.Context, euis []uint64) error {
+	if g.Reached != nil {
+		if reached, err := g.Reached(ctx, topology.Fourth); err != nil || !reached {
+			return err
+		}
+	}
+	return g.eraseInEach(ctx, euis, nil)
 }
 
 func (g Registry) withhold(ctx context.Context, euis []uint64) error {
@@ -33,7 +51,11 @@ func (g Registry) withhold(ctx context.Context, euis []uint64) error {
 			sessions[number] = append(sessions[number], ref)
 		}
 	}
-	_, err = g.Shards.InEach(ctx, func(number int) *control.Command {
+	return g.eraseInEach(ctx, euis, sessions)
+}
+
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, sessions map[int][]*control.SessionRef) error {
+	_, err := g.Shards.InEach(ctx, func(number int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: sessions[number]}}}
 	})
 	return err

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
@@ -74,7 +76,8 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 	if err != nil {
 		return nil, err
 	}
-	return out.Answers[0].Result, nil
+	result := out.Answers[0].Result
+	return result, status.Error(codes.Code(result.Code), result.Error)
 }
 
 func joined(eui uint64, join uint32) *api.Meter {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/frame"
@@ -21,17 +23,22 @@ func (p *parts) ends() erased.Ends {
 
 // erase withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
 func (l *lifecycle) erase(e *control.Erase) *control.Result {
-	if l.erased.Len()+len(e.GetDevEuis()) > erased.Most {
+	rest, addrs := l.erased, map[uint64][]frame.DevAddr{}
+	if l.fourth() { // a repeat takes the place of its meter's earlier erasure
+		rest, addrs = l.erased.Without(e.GetDevEuis())
+	}
+	if rest.Len()+len(e.GetDevEuis()) > erased.Most {
 		return errTooManyErasures
 	}
-	addrs := map[uint64][]frame.DevAddr{}
 	for _, ref := range e.GetSessions() {
-		addrs[ref.GetDevEui()] = append(addrs[ref.GetDevEui()], frame.DevAddr(ref.GetDevAddr()))
+		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.fourth() || !slices.Contains(addrs[eui], addr) {
+			addrs[eui] = append(addrs[eui], addr)
+		}
 		if r, ok := l.sessions.LookUp(ref); ok && l.fourth() {
 			l.sessions.KeepAtMost(r, l.clock+sessions.KeepEnded) // its row has the EUI
 		}
 	}
-	l.erased = l.erased.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
+	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
 	l.resolveErasures()
 	return &control.Result{}
 }

@@ -197,3 +197,14 @@ func TestALateCopyBringsNoErasedFrameBack(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedErasureStillCoversTheFirstOnesAddresses(t *testing.T) {
+	r, gone := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(gone)
+	r.offer(damaged(r.heard(gone, 0, 0)))
+	r.run(time.Minute)
+	r.erase(gone)
+	r.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{gone.DevEui}}}})
+	r.wantWithheld(nil, []int{0})
+	r.checkFollower()
+}

@@ -114,6 +114,22 @@ func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, c
 	return next
 }
 
+// Without returns the list without some meters' erasures, and the addresses that those had. With must follow, for the same meters and addresses.
+func (l *List) Without(euis []uint64) (_ *List, addrs map[uint64][]frame.DevAddr) {
+	again := make(map[uint64]bool, len(euis))
+	for _, eui := range euis {
+		again[eui] = true
+	}
+	rest, addrs := l.clone(), map[uint64][]frame.DevAddr{}
+	rest.erasures = slices.DeleteFunc(rest.erasures, func(e erasure) bool {
+		if again[e.eui] && len(e.addrs) > 0 {
+			addrs[e.eui] = append(addrs[e.eui], e.addrs...)
+		}
+		return again[e.eui]
+	})
+	return rest, addrs
+}
+
 // Unresolved reports whether Resolved may have work.
 func (l *List) Unresolved() bool {
 	return len(l.erasures) > 0 && l.erasures[len(l.erasures)-1].Verdicts == open
