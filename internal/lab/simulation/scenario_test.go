@@ -148,12 +148,15 @@ func TestStalledConsumerFillsAllDisks(t *testing.T) {
 	})
 }
 
+// It dies as the put returns, or already at the entry that stores the keys, since the put's later steps give it time to try the frames.
 func TestLeaderDiesAsLateKeysArrive(t *testing.T) {
-	scenario(t, 25, threeNodes, func(c *cluster) {
-		for range 3 {
+	scenario(t, 25, func(s *shape) { threeNodes(s); s.compareEvery, s.fleetSize = 1, 500 }, func(c *cluster) {
+		for round := range 4 {
 			leader, m := c.leader(), c.meters[c.IntN(len(c.meters))]
+			sessions := func() uint64 { return c.replicas.latest[0].totals.Sessions }
+			before := sessions()
 			c.rejoin(m, c.upTo(6*time.Second))
-			c.Run(patience, func() bool { return !m.unknown })
+			c.Run(patience, func() bool { return !m.unknown || round > 0 && sessions() > before })
 			leader.kill()
 			c.wait(time.Second)
 			c.heal()
