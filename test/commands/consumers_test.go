@@ -202,3 +202,16 @@ func TestClientsOutliveAPausedAndAKilledNode(t *testing.T) {
 	tr.round()
 	tr.expectNoDoubt()
 }
+
+func TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne(t *testing.T) {
+	s := newSite(t)
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(10)...)
+	holder, received := s.client(s.Admin), 0
+	err := holder.NewSubscription("billing", client.SubscribeOptions{ManualConfirm: true}).Run(s.ctx, func(b *api.ReadingBatch) error {
+		if received += len(b.Readings); received == 10 {
+			holder.Close() // so that it can tell the cluster nothing
+		}
+		return nil
+	})
+	await.Until(s, fmt.Sprint("the readings of a holder that ended with: ", err), func() bool { return len(s.lines("consumers replay billing")) == 10 })
+}
