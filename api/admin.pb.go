@@ -2188,8 +2188,10 @@ type Holder struct {
 	Serial         string `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	Connected      bool   `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
 	LastSeenUnixMs int64  `protobuf:"varint,5,opt,name=last_seen_unix_ms,json=lastSeenUnixMs,proto3" json:"last_seen_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When its latest credential ends, or 0 if that is not known.
+	ExpiresUnix   int64 `protobuf:"varint,6,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holder) Reset() {
@@ -2253,6 +2255,13 @@ func (x *Holder) GetConnected() bool {
 func (x *Holder) GetLastSeenUnixMs() int64 {
 	if x != nil {
 		return x.LastSeenUnixMs
+	}
+	return 0
+}
+
+func (x *Holder) GetExpiresUnix() int64 {
+	if x != nil {
+		return x.ExpiresUnix
 	}
 	return 0
 }
@@ -3678,13 +3687,14 @@ const file_admin_proto_rawDesc = "" +
 	"\bown_step\x18\x01 \x01(\rR\aownStep\x12\x1f\n" +
 	"\vnewest_step\x18\x02 \x01(\rR\n" +
 	"newestStep\x12,\n" +
-	"\aholders\x18\x03 \x03(\v2\x12.reweave.v1.HolderR\aholders\"\x99\x01\n" +
+	"\aholders\x18\x03 \x03(\v2\x12.reweave.v1.HolderR\aholders\"\xbc\x01\n" +
 	"\x06Holder\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
-	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\"\x93\x04\n" +
+	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\x12!\n" +
+	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\x93\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +

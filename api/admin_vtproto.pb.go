@@ -2001,6 +2001,11 @@ func (m *Holder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiresUnix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresUnix))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LastSeenUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSeenUnixMs))
 		i--
@@ -3988,6 +3993,9 @@ func (m *Holder) SizeVT() (n int) {
 	}
 	if m.LastSeenUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSeenUnixMs))
+	}
+	if m.ExpiresUnix != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresUnix))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9134,6 +9142,25 @@ func (m *Holder) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSeenUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresUnix", wireType)
+			}
+			m.ExpiresUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresUnix |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,8 +8,6 @@
 
 **Fix.** It makes a second fork well below the cursor, and does both for every era in which the witness has a reading, so a third restore knows the first one's cursors too.
 
-The same mistake lay in splits. A child knew only its parent's last era, so it refused the cursor of a child that an earlier restored cluster had had under the same number. From level 4 it knows them all.
-
 **Left.** With no witness, a restore cannot know of an earlier one. It refuses that one's cursors, which is the safe answer.
 
-**Tests.** `TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore` and `TestAChildTakesTheCursorOfOneThatAnEarlierRestoreHad`.
+**Test.** `TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore`.

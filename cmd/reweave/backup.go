@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -188,6 +189,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	}
 	if made.Resent > 0 {
 		fmt.Printf("They lack %s of the backup, which every reader with stored cursors will get, even if it has had them.\n", english.Plural(int(made.Resent), "reading", ""))
+	}
+	for _, eui := range made.Torn {
+		fmt.Printf("Meter %s was being registered while the backup ran: import it again.\n", frame.EUI64(eui))
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
 	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")

@@ -18,6 +18,13 @@ groups:
           summary: "Readings are at risk, or being lost: {{ $labels.kind }}. reweave status says what to do."
 
       # The rest look at trends, and at what the nodes cannot see.
+      - alert: ReweaveNoNodeAnswers
+        # Every rule that goes by what the nodes say is silent then.
+        expr: max(up{job="reweave"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers, so no reading is being delivered.
       - alert: ReweaveNoReadings
         expr: sum(rate(reweave_readings_total[30m])) == 0
         for: 30m

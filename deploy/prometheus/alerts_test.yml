@@ -65,6 +65,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ReweaveDegraded"}', value: 1}
           - {labels: '{alertname="ReweaveDataAtRisk"}', value: 1}
+          - {labels: '{alertname="ReweaveNoNodeAnswers"}', value: 1}
           - {labels: '{alertname="ReweaveNoReadings"}', value: 1}
           - {labels: '{alertname="ReweaveDeadlineMissed"}', value: 1}
           - {labels: '{alertname="ReweaveRiskOverBudget"}', value: 1}

@@ -23,14 +23,7 @@ func TestANewerBackupAfterAnOlderOneLosesNoReading(t *testing.T) {
 	targets := [][]string{{"postgres", db.url}, {"kafka", broker.ListenAddrs()[0], "--user", "ops"}}
 	witnesses := [][]string{{"--postgres", db.url}, append([]string{"--kafka"}, targets[1][1:]...)}
 	both := append(witnesses[0], witnesses[1]...)
-	send := func(fcnt uint32) {
-		station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
-		defer station.Close()
-		for meter := range uint32(meters) {
-			check(station.Offer(&api.Report{Id: uint64(fcnt*meters + meter), Frame: onAir(meter, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
-		}
-		check(station.Flush(t.Context()))
-	}
+	send := func(fcnt uint32) { c.sendRound(meters, fcnt) }
 	forwardUpTo := func(want int) {
 		t.Helper()
 		for _, target := range targets {
@@ -69,4 +62,39 @@ func TestANewerBackupAfterAnOlderOneLosesNoReading(t *testing.T) {
 	c.restore(newer, append(both, "--accept-repeats")...)
 	send(4)
 	forwardUpTo(4 * meters)
+}
+
+func TestARestoreAsksNothingOfShardsThatAnEarlierOneUndid(t *testing.T) {
+	t.Parallel()
+	const meters = 100
+	c, db := startCluster(t), startPostgres(t)
+	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	forward := func(fcnt uint32) {
+		defer c.forward("postgres", db.url).Kill()
+		c.sendRound(meters, fcnt)
+		await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM reweave_readings") == int(fcnt*meters) })
+		await.Until(t, "their confirmation", func() bool { return c.unconfirmed("postgres") == 0 })
+	}
+	c.register(meters)
+	c.reweave("backup", first)
+	c.reweave("cluster", "split")
+	forward(1)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.restore(first, "--postgres", db.url)
+	forward(2)
+	c.reweave("backup", second)
+	db.count("WITH gone AS (DELETE FROM reweave_readings RETURNING 1) SELECT count(*) FROM gone")
+	run(t, binary, "restore", second, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url)
+}
+
+// sendRound returns once a reading of each meter is acknowledged.
+func (c *cluster) sendRound(meters, fcnt uint32) {
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
+	defer station.Close()
+	for meter := range meters {
+		check(station.Offer(&api.Report{Id: uint64(fcnt*meters + meter), Frame: onAir(meter, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
+	}
+	check(station.Flush(c.t.Context()))
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,12 @@ func (a *auditLog) record(ctx context.Context, method string, request any, outco
 		return
 	}
 	a.naming(ctx, id, cert).Info("admin call", append([]any{"call", path.Base(method), "outcome", outcome}, subjectOf(request)...)...)
+	// These must be repeated after a restore, so the log has every one, in lines that a log collector takes whole.
+	if r, ok := request.(*api.RemoveMetersRequest); ok && len(r.DevEuis) > mostNamed && len(r.DevEuis) <= api.MaxMetersPerCall {
+		for more := range slices.Chunk(r.DevEuis[mostNamed:], 500) {
+			a.naming(ctx, id, cert).Info("admin call", "call", path.Base(method), "outcome", outcome, "more_dev_euis", spelled(len(more), func(i int) uint64 { return more[i] }))
+		}
+	}
 }
 
 func (a *auditLog) repeats(serial, method string) bool {
@@ -85,15 +92,21 @@ func (a *auditLog) repeats(serial, method string) bool {
 	return seen
 }
 
+const mostNamed = 16
+
+func spelled(count int, eui func(int) uint64) []string {
+	named := make([]string, count)
+	for i := range named {
+		named[i] = frame.EUI64(eui(i)).String()
+	}
+	return named
+}
+
 // subjectOf says what a request is about. It gives only what it names here, so no key can reach the log.
 func subjectOf(request any) []any {
-	const mostNamed, mostBytes = 16, 1024
+	const mostBytes = 1024
 	meters := func(count int, eui func(int) uint64) []any {
-		named := make([]string, min(count, mostNamed))
-		for i := range named {
-			named[i] = frame.EUI64(eui(i)).String()
-		}
-		return []any{"meters", count, "dev_euis", named}
+		return []any{"meters", count, "dev_euis", spelled(min(count, mostNamed), eui)}
 	}
 	cut := func(text string) string { return text[:min(len(text), mostBytes)] }
 	switch r := request.(type) {

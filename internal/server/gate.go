@@ -137,7 +137,7 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 	leave := func(time.Time) {}
 	// Nodes tell of their own credentials.
 	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node {
-		leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), LastSeenUnixMs: time.Now().UnixMilli()})
+		leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
 	}
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
 	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() }), leave}

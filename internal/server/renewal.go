@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 func (s *server) Describe(request *api.StatusRequest, status *api.NodeStatus) {
 	own := s.Credential.Certificate()
 	status.CertificateExpiresUnix = own.NotAfter.Unix()
-	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.tooOld.alerts())
+	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.absentRenewalAlerts(), s.tooOld.alerts())
 	s.roster.NoteStep(request.AuthorityStep)
 	if request.Detail {
 		status.Credentials = &api.Credentials{OwnStep: pki.StepOf(own)}
@@ -32,6 +33,20 @@ func (s *server) renewalAlerts() []string {
 	id, _ := pki.IdentityOf(first) // it was let in
 	return []string{fmt.Sprintf("Credentials end within 30 days on %d of its connections, first that of %s on %s. "+
 		"Run `reweave credential renew` on them, and restart their holders.", len(ending), id, first.NotAfter.Format(time.DateOnly))}
+}
+
+// absentRenewalAlerts is for holders that connect only now and then. It lasts past the credential's end.
+func (s *server) absentRenewalAlerts() []string {
+	now, revoked := time.Now(), s.topology().Revoked
+	ending := slices.DeleteFunc(s.roster.Occasional(now), func(h *api.Holder) bool {
+		return h.ExpiresUnix == 0 || h.ExpiresUnix > now.Add(pki.RenewBefore).Unix() || pki.HolderRevoked(revoked, h)
+	})
+	if len(ending) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(ending, func(a, b *api.Holder) int { return cmp.Compare(a.ExpiresUnix, b.ExpiresUnix) })
+	return []string{fmt.Sprintf("Credentials end within 30 days for %d that have lately connected, first that of %s on %s. "+
+		"Run `reweave credential renew` on them, or revoke those that are retired.", len(ending), first.Identity, time.Unix(first.ExpiresUnix, 0).UTC().Format(time.DateOnly))}
 }
 
 // ending returns the certificates of open connections that are due for renewal.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -165,6 +166,11 @@ func TestAdminCallsAreLoggedAndGetNoKey(t *testing.T) {
 	s := newSite(t)
 	fleet := s.register(2)
 	s.run("meters remove 70b3d57ed0000001")
+	erase := "meters erase"
+	for number := range 40 {
+		erase += fmt.Sprintf(" %016x", newMeter(100+number, 0).eui)
+	}
+	s.run(erase)
 	s.run("credential revoke station " + gateway)
 	if _, err := s.client(s.credential("consumer:billing")).GetStatus(s.ctx, &api.StatusRequest{}); err == nil {
 		t.Error("a consumer got the status")
@@ -184,6 +190,7 @@ func TestAdminCallsAreLoggedAndGetNoKey(t *testing.T) {
 	for _, want := range [][]string{
 		{`"call":"PutMeters"`, `"by":"admin:admin"`, `"from":"127.`, `"outcome":"OK"`, `"meters":2`},
 		{`"call":"RemoveMeters"`, "70b3d57ed0000001"},
+		{`"call":"EraseMeters"`, fmt.Sprintf("%016x", newMeter(139, 0).eui)},
 		{`"call":"ChangeTopology"`, "station:" + gateway},
 		{`"call":"GetStatus"`, `"by":"consumer:billing"`, "PermissionDenied"},
 		{`"call":"Export"`, "PermissionDenied"},

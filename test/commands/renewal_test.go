@@ -113,6 +113,16 @@ func TestACredentialThatIsEndingRaisesAnAlert(t *testing.T) {
 	})
 }
 
+func TestTheCredentialOfANightlyJobRaisesAnAlertUntilItIsRenewed(t *testing.T) {
+	s := newSite(t)
+	s.run("credential issue consumer billing --days 1")
+	s.run("tail --no-follow --credential consumer-billing.pem")
+	await.Until(s, "an alert, with no connection open", func() bool { return strings.Contains(s.alerts(), "lately connected, first that of consumer:billing") })
+	s.run("credential renew consumer-billing.pem")
+	s.run("tail --no-follow --credential consumer-billing.pem")
+	await.Until(s, "the alert to end", func() bool { return s.alerts() == "" })
+}
+
 func TestAWrongNetworkServerAddressIsRefused(t *testing.T) {
 	s := newSite(t)
 	s.refused("forward network-server "+semtechtest.Listen(t).LocalAddr().String(), "was not registered")

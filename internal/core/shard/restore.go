@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"iter"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -33,6 +36,27 @@ func (s *State) Reopen() (end uint64) {
 		}
 	}
 	return s.readingForks.Offset(s.totals.Readings())
+}
+
+// Listings yields the sessions that the shard lists as their meters' home.
+func (s *State) Listings() iter.Seq[*control.SessionRef] { return s.directory.All() }
+
+// LiveSessions yields those that it stores, and that have not ended.
+func (s *State) LiveSessions() iter.Seq[*control.SessionRef] {
+	return func(yield func(*control.SessionRef) bool) {
+		for r := range table.Row(s.sessions.Rows()) {
+			if m := s.sessions.At(r); m.Live() && !yield(&control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}) {
+				return
+			}
+		}
+	}
+}
+
+// End ends sessions, as the removal of their meters does.
+func (s *State) End(refs []*control.SessionRef) {
+	if len(refs) > 0 {
+		s.lifecycle.execute(&control.Command{Op: &control.Command_End{End: &control.SessionRefs{Refs: refs}}})
+	}
 }
 
 // Close keeps a counter from being delivered again. A session that began after the

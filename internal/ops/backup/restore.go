@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -61,6 +62,8 @@ type Restored struct {
 	Witnessed uint64
 	// Resent counts the readings of the backup that readers get again, because a witness lacks them.
 	Resent uint64
+	// Torn lists the meters whose sessions were being stored while the backup ran, and have been ended.
+	Torn []uint64
 }
 
 // Restore fills a new or empty directory with the files of a cluster on nodes at
@@ -69,7 +72,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	if len(places) == 0 {
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
-	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}}
+	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}, listings: listings{maphash.MakeSeed(), map[uint32][]uint64{}}}
 	now := time.Now().Truncate(time.Second)
 	// This second names the restore, so no other may begin in it.
 	defer func() { time.Sleep(min(time.Until(now.Add(time.Second)), time.Second)) }()
@@ -112,6 +115,7 @@ type restorer struct {
 	witnesses Witnesses
 	nodes     map[uint32]hosted.Restorer
 	shards    *shardmap.Map
+	listings  listings
 	// later has, for each live shard, those that were split from it after the backup.
 	later map[uint32][]laterShard
 	// laterEra is the newest of theirs. A split may give their numbers again, in any shard, and must then begin in a newer one.

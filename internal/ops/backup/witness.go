@@ -83,6 +83,7 @@ func (r *restorer) ask(ctx context.Context, w Witness, number uint32, from uint6
 func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, number uint32) (era uint64, err error) {
 	state := replica.State()
 	end, resume := state.Reopen(), replica.End()
+	r.endUnlisted(state, number)
 	closeCounter := func(_ uint64, d shard.Delivery) {
 		if r.shardOf(d.Addr) == number {
 			state.Close(d)

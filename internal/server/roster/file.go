@@ -61,7 +61,7 @@ func (r *Roster) Save(now time.Time) error {
 	stored := &api.NodeStatus{
 		EarlierReports: r.all.reports, EarlierS: r.all.seconds, StoppedUnixMs: now.UnixMilli(),
 		Stations:    r.listStations(func(uint64, *station) bool { return true }),
-		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(*holder) bool { return true })},
+		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(string, *holder) bool { return true })},
 	}
 	r.news, r.file.savedAt = false, now
 	r.mu.Unlock()

@@ -10,10 +10,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 // Memory is how long a station or a holder stays on the roster after it was last heard.
@@ -56,6 +58,7 @@ type holding struct {
 
 type holder struct {
 	serial      string
+	expiresUnix int64
 	lastMs      int64
 	connections int
 	elsewhere   bool
@@ -95,7 +98,7 @@ func (r *Roster) mergeHolder(told *api.Holder) *holder {
 		r.holders[key] = h
 	}
 	if told.LastSeenUnixMs >= h.lastMs {
-		h.serial, h.lastMs = told.Serial, told.LastSeenUnixMs
+		h.serial, h.expiresUnix, h.lastMs = told.Serial, told.ExpiresUnix, told.LastSeenUnixMs
 	}
 	r.mergeStep(told.Step)
 	return h
@@ -182,8 +185,25 @@ func (r *Roster) Describe(status *api.NodeStatus, now time.Time) {
 
 	r.mergeStep(status.Credentials.OwnStep)
 	status.Credentials.NewestStep = r.newestStep
-	// Before the first rotation nobody can be behind.
-	status.Credentials.Holders = r.listHolders(now, func(h *holder) bool { return r.newestStep > 0 && (h.connections > 0 || !h.elsewhere) })
+	// Before the first rotation nobody can be behind, and only Occasional needs to hear of renewals.
+	status.Credentials.Holders = r.listHolders(now, func(identity string, h *holder) bool {
+		return (r.newestStep > 0 || isOccasional(identity)) && (h.connections > 0 || !h.elsewhere)
+	})
+}
+
+// isOccasional is false for a station, which is connected whenever it runs.
+func isOccasional(identity string) bool { return !strings.HasPrefix(identity, string(pki.Station)+":") }
+
+// Occasional returns the last credential seen of each consumer and admin that has no connection here, such as a nightly job.
+func (r *Roster) Occasional(now time.Time) []*api.Holder {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := r.listHolders(now, func(identity string, _ *holder) bool { return isOccasional(identity) })
+	slices.SortStableFunc(all, func(a, b *api.Holder) int {
+		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.LastSeenUnixMs, a.LastSeenUnixMs))
+	})
+	latest := slices.CompactFunc(all, func(a, b *api.Holder) bool { return a.Identity == b.Identity })
+	return slices.DeleteFunc(latest, (*api.Holder).GetConnected)
 }
 
 func (r *Roster) listStations(wanted func(uint64, *station) bool) (list []*api.StationStatus) {
@@ -196,13 +216,13 @@ func (r *Roster) listStations(wanted func(uint64, *station) bool) (list []*api.S
 	return list
 }
 
-func (r *Roster) listHolders(now time.Time, wanted func(*holder) bool) (list []*api.Holder) {
+func (r *Roster) listHolders(now time.Time, wanted func(string, *holder) bool) (list []*api.Holder) {
 	for key, h := range r.holders {
 		if h.connections > 0 {
 			h.lastMs = max(h.lastMs, now.UnixMilli())
 		}
-		if wanted(h) {
-			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: h.serial, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
+		if wanted(key.identity, h) {
+			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: h.serial, ExpiresUnix: h.expiresUnix, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
 		}
 	}
 	slices.SortFunc(list, func(a, b *api.Holder) int {
