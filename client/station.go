@@ -85,7 +85,11 @@ type Station struct {
 	fresh, late, backlog queue
 	withheld             queue // fresh, but their lots are closed
 	refused              retries
-	spare                queue // for reuse
+	// A withdrawn report stays in flight until its node answers or its link ends. Answers name only
+	// ids, and come in any order, so a new report with its id is a namesake until then, and is not sent.
+	withdrawn map[uint64]*pending
+	namesakes queue
+	spare     queue // for reuse
 
 	liveThrottle, backlogThrottle throttle
 	closed                        closing
@@ -133,6 +137,7 @@ func newStation(credential *Credential, options StationOptions) *Station {
 		credential:      credential,
 		options:         options,
 		reports:         map[uint64]*pending{},
+		withdrawn:       map[uint64]*pending{},
 		liveThrottle:    throttle{window: firstWindow},
 		backlogThrottle: throttle{window: firstWindow},
 		alarm:           time.NewTimer(0),
@@ -149,6 +154,9 @@ func newStation(credential *Credential, options StationOptions) *Station {
 func (s *Station) Offer(report *api.Report, heard time.Time) error {
 	if n := len(report.Frame); n == 0 || n > api.MaxFrameBytes {
 		return fmt.Errorf("a frame has 1 to %d bytes, not %d", api.MaxFrameBytes, n)
+	}
+	if n := report.SizeVT(); n > maxReportBytes {
+		return fmt.Errorf("a report has %d bytes, and its radio may have at most %d", n, api.MaxRadioBytes)
 	}
 	now := time.Now()
 	if heard.IsZero() {
@@ -178,7 +186,11 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 	p.id, p.heard, p.refusedSince, p.wire = report.Id, heard, time.Time{}, p.wire[:0].withElement(report)
 	p.lot = api.LotOf(report.Frame)
 	s.reports[p.id] = p
-	s.requeue(p, now)
+	if s.withdrawn[p.id] != nil {
+		s.namesakes.push(p)
+	} else {
+		s.requeue(p, now)
+	}
 	if !backlog {
 		s.heardLive++
 	}
@@ -189,15 +201,25 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 }
 
 // Withdraw stops offering a report, and says whether it was pending. A node
-// may have stored it all the same.
+// may have stored it all the same, but no callback is told of that. Its id may be used again at once.
 func (s *Station) Withdraw(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.announce()
-	if s.liveWaiting()+s.backlog.size > 0 {
-		s.wakeBy(time.Now().Add(s.options.Linger)) // it may have been filling a window
+	p := s.reports[id]
+	if p == nil {
+		return false
 	}
-	return s.forget(id)
+	if p.sent {
+		delete(s.reports, id)
+		s.withdrawn[id] = p
+	} else {
+		s.forget(p)
+	}
+	if s.liveWaiting()+s.backlog.size > 0 {
+		s.wakeBy(time.Now().Add(s.options.Linger)) // backlog may have been waiting behind it
+	}
+	return true
 }
 
 // SetPosition tells the cluster where the station stands, with the next report.
@@ -270,18 +292,38 @@ func (s *Station) announce() {
 	}
 }
 
-func (s *Station) forget(id uint64) bool {
+func (s *Station) forget(p *pending) {
+	delete(s.reports, p.id)
+	s.recycle(p)
+}
+
+func (s *Station) recycle(p *pending) {
 	const maxSpare = 256 // a burst's memory is given back
-	p := s.reports[id]
-	if p == nil {
-		return false
-	}
-	delete(s.reports, id)
 	p.unlink()
+	p.sent = false
 	if s.spare.size < maxSpare {
 		s.spare.push(p)
 	}
-	return true
+}
+
+// land notes that l owes no more answer for an id. It returns the report that the answer is for, which
+// is still in l's queue, or nil if that has been withdrawn or was never sent there.
+func (s *Station) land(l *link, id uint64, now time.Time) *pending {
+	if old := s.withdrawn[id]; old != nil && l.carries(old) {
+		delete(s.withdrawn, id)
+		s.recycle(old)
+		if namesake := s.reports[id]; namesake != nil {
+			s.requeue(namesake, now)
+			s.wakeBy(now)
+		}
+		return nil
+	}
+	p := s.reports[id]
+	if p == nil || !l.carries(p) {
+		return nil
+	}
+	p.sent = false
+	return p
 }
 
 // wakeBy makes sure that the sender runs no later than at.

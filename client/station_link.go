@@ -31,6 +31,7 @@ type link struct {
 	ready     sync.Once // tells OnConnection
 
 	live, backlog queue // in flight
+	answers       pace
 	position      *api.Position
 
 	// The watchdog is not reset by each receipt: it wakes about twice a second,
@@ -59,6 +60,8 @@ func (l *link) allowance(now time.Time) time.Duration {
 }
 
 func (l *link) inFlight() int { return l.live.size + l.backlog.size }
+
+func (l *link) carries(p *pending) bool { return p.in == &l.live || p.in == &l.backlog }
 
 // doubtAfter is the silence at which a healthy node has missed its beat. One that is doubted already gets less.
 func (l *link) doubtAfter() time.Duration {
@@ -210,6 +213,13 @@ func (s *Station) receive(l *link) {
 		s.standby = nil
 		s.wantStandby()
 	}
+	for _, q := range []*queue{&l.live, &l.backlog} {
+		for p := q.head; p != nil; {
+			next := p.next
+			s.land(l, p.id, now)
+			p = next
+		}
+	}
 	s.fresh.prepend(&l.live)
 	s.backlog.prepend(&l.backlog)
 	current := l == s.link
@@ -282,13 +292,13 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	if r.ClosedLots > 0 {
 		l.strainedUntil = now.Add(strainLasts)
 	}
-	acked := r.Acked[:0]
+	acked, inFlight := r.Acked[:0], l.inFlight()
 	// Live reports that are merely lingering have their alarm set already.
 	throttled, waiting := s.liveRoom(l) < s.liveWaiting(), s.liveWaiting()
 	for _, id := range r.Acked {
-		if p := s.reports[id]; p != nil {
+		if p := s.land(l, id, now); p != nil {
 			s.relent(l, p, now)
-			s.forget(id)
+			s.forget(p)
 			acked = append(acked, id)
 			s.stalls = 0
 		}
@@ -296,6 +306,7 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	for _, refusal := range r.Refused {
 		s.refuse(l, refusal, now)
 	}
+	l.answers.add(inFlight-l.inFlight(), now)
 	if throttled || s.liveWaiting() > waiting {
 		s.wakeBy(later(now, s.liveThrottle.hold))
 	}
@@ -321,7 +332,9 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	}
 	if s.options.OnRefusal != nil {
 		for _, refusal := range r.Refused {
-			s.options.OnRefusal(refusal)
+			if len(refusal.Ids) > 0 {
+				s.options.OnRefusal(refusal)
+			}
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // lotRig drives a station by hand on a fake clock. Each report's id is its lot.
@@ -85,5 +87,21 @@ func TestAStationThatHoldsAllItsReportsBackAsksAgain(t *testing.T) {
 			r.expectSent()
 		}
 		r.expectSent(200)
+	})
+}
+
+func TestBacklogMovesInALastingOverload(t *testing.T) {
+	onLotRig(t, func(r lotRig) {
+		knownbug.Expect(r.t, "no-deadline-for-acknowledgements", func() error {
+			r.offer(time.Hour, 2)
+			for end := time.Now().Add(10 * time.Minute); time.Now().Before(end); time.Sleep(freshFor / 2) {
+				r.settle(r.link, &api.Receipt{ClosedLots: 1})
+				var b batch
+				if r.nextBatch(&b, time.Now()); len(b.ids) > 0 {
+					return nil
+				}
+			}
+			return errors.New("with one lot closed, a report was not sent in ten minutes")
+		})
 	})
 }

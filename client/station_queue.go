@@ -13,6 +13,7 @@ type pending struct {
 	wire  encoded // as an element of ReportBatch.reports
 	heard time.Time
 	lot   api.Lot
+	sent  bool // and its link owes an answer
 
 	refusedSince, retryAt time.Time
 

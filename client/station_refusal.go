@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -144,21 +145,25 @@ func (s *Station) hasten(from int, now time.Time) {
 }
 
 // refuse sets reports aside, and holds back the others that the node would
-// refuse for the same reason.
+// refuse for the same reason. It leaves in r only the reports that were pending.
 func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
+	liveInFlight, backlogInFlight := l.live.size, l.backlog.size
+	r.Ids = slices.DeleteFunc(r.Ids, func(id uint64) bool { return s.land(l, id, now) == nil })
 	if r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED {
 		for _, id := range r.Ids {
-			s.forget(id)
+			if p := s.reports[id]; p != nil {
+				s.forget(p)
+			}
 		}
 		return
 	}
 	wait := time.Duration(max(r.RetryAfterMs, 1)) * time.Millisecond
 	limited := r.Reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 	overloaded := r.Reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED && l == s.link
-	some, live, liveInFlight, backlogInFlight := false, false, l.live.size, l.backlog.size
+	some, live := false, false
 	for _, id := range r.Ids {
 		switch p := s.reports[id]; {
-		case p == nil || p.in != &l.live && p.in != &l.backlog:
+		case !l.carries(p): // the node has named it twice
 		case overloaded && p.lot.IsClosed(s.closed.lots): // it waits for its lot, and the others need not
 			s.requeue(p, now)
 		default:

@@ -11,6 +11,8 @@ const (
 	// maxBatch is far under the protocol's limit, since a node can answer only
 	// whole messages, and a long one on a thin uplink would look like silence.
 	maxBatch = 128
+	// maxReportBytes is far more than a sound report has, and keeps any batch within the protocol's limit.
+	maxReportBytes = api.MaxBatchBytes / maxBatch / 2
 	// backlogWindow bounds the backlog in flight, and so how much of it a live
 	// report can find ahead of it in the socket.
 	backlogWindow = 1024
@@ -86,7 +88,7 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	case live > 0:
 		b.fill(&s.late, &l.live, min(live, maxBatch), anyLot, liveSpread, now)
 	case s.backlogRoom(l) > 0 && !now.Before(s.backlogThrottle.hold):
-		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), maxBatch), anyLot, backlogSpread, now)
+		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), l.answers.batch(now)), anyLot, backlogSpread, now)
 	}
 	if len(b.ids) > 0 {
 		b.trailer.Position, b.trailer.HeardMore = nil, 0
@@ -129,7 +131,7 @@ func (s *Station) backlogRoom(l *link) int {
 	if s.closed.lots > 0 || s.liveRoom(l) < s.liveWaiting() {
 		return 0 // live reports wait for their lots or their window, and go first
 	}
-	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), backlogWindow-l.backlog.size)
+	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), l.answers.window()-l.backlog.size)
 }
 
 // fill takes reports whose lot is at most last, of which from must have one.
@@ -141,6 +143,7 @@ func (b *batch) fill(from, to *queue, limit int, last api.Lot, spread time.Durat
 		b.wire, b.ids = append(b.wire, p.wire...), append(b.ids, p.id)
 		next := p.next.drawn(last)
 		to.push(p)
+		p.sent = true
 		p = next
 	}
 }

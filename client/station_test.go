@@ -281,3 +281,10 @@ func TestAReportCostsNoAllocation(t *testing.T) {
 		t.Errorf("%v allocations; %d sent, %d pending", n, len(b.ids), s.Pending())
 	}
 }
+
+func TestOfferRefusesAReportThatWouldSpoilItsBatch(t *testing.T) {
+	s := newStation(nil, StationOptions{})
+	if err := s.Offer(&api.Report{Frame: []byte{1}, Radio: make([]byte, api.MaxBatchBytes/maxBatch)}, time.Time{}); err == nil || s.Pending() > 0 {
+		t.Error("it was taken")
+	}
+}
