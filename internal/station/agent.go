@@ -22,7 +22,7 @@ import (
 
 const (
 	totalsEvery = 5 * time.Minute
-	// heardQueue datagrams wait for an outbox whose spool is still being opened.
+	// heardQueue datagrams wait for an outbox that is busy.
 	heardQueue = 1024
 	// serverSpool is the directory, within the spool's, for the network server's frames.
 	serverSpool = "network-server"
@@ -106,14 +106,10 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs an outbox until the inlet's queue is closed.
 func (in inlet) serve(dir string, limit int64, liveRoom int, connect Connect, log *slog.Logger) error {
-	store, err := spool.Open(dir, limit, time.Now())
-	if err != nil {
+	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return spool.Open(dir, limit, now) }, liveRoom, in.counts, log)
+	var err error
+	if out.uplink, err = connect(out.answered); err != nil {
 		return err
-	}
-	out := newOutbox(store, liveRoom, in.counts, log)
-	out.uplink, err = connect(out.answered)
-	if err != nil {
-		return errors.Join(err, store.Close(time.Now()))
 	}
 	return out.run(in.queue)
 }

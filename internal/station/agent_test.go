@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -18,12 +20,13 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // fakeUplink holds what it is offered until the test answers.
 type fakeUplink struct {
-	answered func([]uint64, bool)
+	answered func([]uint64, Answer)
 
 	mu       sync.Mutex
 	pending  map[uint64]offer
@@ -74,7 +77,7 @@ func (u *fakeUplink) offers() (offers []offer) {
 func (u *fakeUplink) ack(offers ...offer) {
 	for _, o := range offers {
 		u.Withdraw(o.report.Id)
-		u.answered([]uint64{o.report.Id}, true)
+		u.answered([]uint64{o.report.Id}, Acked)
 	}
 }
 
@@ -93,7 +96,7 @@ func start(t *testing.T, config Config) rig {
 	queued, flushLog := QueueLog(cmp.Or(config.Log, slog.New(slog.NewTextHandler(&log, nil))))
 	config.Forwarder, config.Gateway, config.Log = semtechtest.Listen(t), eui, queued
 	config.Triage.Lengths, config.SpoolBytes = frame.Lengths{frame.DefaultReadingLen}, 1<<20
-	config.Connect = func(answered func([]uint64, bool)) (Uplink, error) {
+	config.Connect = func(answered func([]uint64, Answer)) (Uplink, error) {
 		uplink.answered = answered
 		return uplink, nil
 	}
@@ -241,4 +244,54 @@ func TestUnacknowledgedReportsOutliveTheAgent(t *testing.T) {
 	if len(again) != 1 || !proto.Equal(again[0].report, first.report) || time.Since(again[0].heard) <= liveFor {
 		t.Errorf("offered %v, want %v as backlog", again, first)
 	}
+}
+
+func TestAnAgentWithNoSpoolRelaysAndReports(t *testing.T) {
+	file, server := filepath.Join(t.TempDir(), "file"), semtechtest.NewNetworkServer(t)
+	if err := os.WriteFile(file, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r := start(t, Config{SpoolDir: filepath.Join(file, "spool"), NetworkServer: server.Address()})
+	r.Push(heardAs(onAir(t, frame.Plain, 0x26000001), 1))
+	r.await(t, 1)
+	await.Until(t, "the passed frame", func() bool { return len(server.Record().Uplinks) > 0 })
+	requireLogged(t, r.stop(), "trouble with the spool", "turned_away=1 ")
+}
+
+func TestAnExpiredCredentialIsWaitedOut(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	node, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	path := filepath.Join(t.TempDir(), "station.pem")
+	issue := func(life time.Duration) {
+		credential, err := authority.Issue(pki.StationIdentity(eui), []string{node.Addr().String()}, life)
+		if err == nil {
+			err = credential.Save(path)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	issue(-time.Hour)
+	credential, err := client.LoadCredential(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	uplink, err := Cluster(credential, nil, new(Learned), slog.New(slog.DiscardHandler))(func([]uint64, Answer) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer uplink.Close()
+	report := &api.Report{Frame: []byte{1}}
+	if uplink.Offer(report, time.Now()) == nil {
+		t.Error("it takes a report that it cannot send")
+	}
+	issue(time.Hour)
+	await.Until(t, "the renewal to be seen", func() bool { return uplink.Offer(report, time.Now()) == nil })
 }

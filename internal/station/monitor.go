@@ -46,6 +46,9 @@ func (m monitor) Problem() (err error) {
 	if m.counts.cluster.stalled.Load() {
 		err = errors.New("reports wait in the spool for the cluster")
 	}
+	if m.counts.cluster.noSpool.Load() || m.counts.server.noSpool.Load() {
+		err = errors.Join(err, errors.New("the spool cannot be opened"))
+	}
 	if time.Since(time.Unix(m.counts.heardUnix.Load(), 0)) > forwarderSilence {
 		err = errors.Join(err, errors.New("the packet forwarder is silent"))
 	}

@@ -24,6 +24,11 @@ const (
 	// station in 6 minutes, leaves a thin uplink room for live reports, and is
 	// less than `reweave forward` may send to a network server for one gateway.
 	backlogPerTick = 50
+	// Backlog that has been refused for so long makes room for other backlog. If that has been refused
+	// too, it waits longer, or a shard's outage would have its reports sent round at full speed.
+	yieldAfter, rotateAfter = 3 * time.Second, 15 * time.Second
+	// retryEvery is how often a spool that cannot be opened, or an expired credential, is looked at again.
+	retryEvery = time.Second
 	// firstIDs leaves a run as many again, below the 2^35 that keeps a report small.
 	firstIDs = 1 << 34
 )
@@ -36,9 +41,20 @@ type Uplink interface {
 	Close()
 }
 
-// Connect starts an uplink that calls answered with the reports that have been
-// acknowledged, or rejected for good.
-type Connect func(answered func(ids []uint64, acked bool)) (Uplink, error)
+// Answer is what an uplink has heard of a report.
+type Answer int
+
+const (
+	// Acked means that the report has arrived.
+	Acked Answer = iota
+	// Rejected means that it never will.
+	Rejected
+	// Refused means that the uplink goes on offering the report, and that others may fare better.
+	Refused
+)
+
+// Connect starts an uplink that calls answered.
+type Connect func(answered func(ids []uint64, answer Answer)) (Uplink, error)
 
 // outbox decides which of the spool's reports the uplink holds. New reports go
 // at once. Those unanswered after liveFor return to the spool, and come back as
@@ -53,9 +69,14 @@ type outbox struct {
 	log                    *slog.Logger
 	diskTrouble, lost, bad *complaint
 
-	disk  sync.Mutex // guards spool and handles, and is taken before mu
-	spool *spool.Spool
-	wake  chan struct{} // there is work for write
+	disk    sync.Mutex // guards the next five and handles, and is taken before mu
+	open    func(now time.Time) (*spool.Spool, error)
+	spool   *spool.Spool // nil until it has been opened
+	openAt  time.Time
+	notOurs bool
+	clockAt time.Time     // when the wall clock was last compared with the monotonic one
+	wake    chan struct{} // there is work for write
+	fatal   chan error
 
 	mu        sync.Mutex
 	nextID    uint64
@@ -72,6 +93,9 @@ type pending struct {
 	spool.Entry
 	place    place
 	answered bool
+	// Backlog is refusedSince the first step after it was refused.
+	refused      bool
+	refusedSince time.Time
 }
 
 type place int
@@ -82,21 +106,27 @@ const (
 	withSpool
 )
 
-func newOutbox(store *spool.Spool, liveRoom int, counts *outboxCounters, log *slog.Logger) *outbox {
-	return &outbox{liveRoom: liveRoom, counts: counts, log: log, spool: store, wake: make(chan struct{}, 1),
+func newOutbox(open func(time.Time) (*spool.Spool, error), liveRoom int, counts *outboxCounters, log *slog.Logger) *outbox {
+	return &outbox{liveRoom: liveRoom, counts: counts, log: log, open: open, wake: make(chan struct{}, 1), fatal: make(chan error, 1),
 		diskTrouble: newComplaint(), lost: newComplaint(), bad: newComplaint(),
 		nextID: rand.Uint64N(firstIDs), live: map[uint64]*pending{}, backlog: map[uint64]*pending{}}
 }
 
-// run works until in is closed, and then closes the uplink and the spool.
-func (o *outbox) run(in <-chan heard) error {
+// run works until in is closed or the spool proves to be another's, and then closes the uplink and the spool.
+func (o *outbox) run(in <-chan heard) (err error) {
 	stop := make(chan struct{})
 	var tasks sync.WaitGroup
-	tasks.Go(func() { each(o.wake, stop, o.write) })
+	o.nudge() // to open the spool
+	tasks.Go(func() { each(o.wake, stop, func() { o.write(time.Now()) }) })
 	tasks.Go(func() { each(time.Tick(tick), stop, func() { o.complainOfDisk(spool.Sync(o.tidy(time.Now()))) }) })
 	tasks.Go(func() { each(time.Tick(tick), stop, func() { o.step(time.Now()) }) })
-	for h := range in {
-		o.add(h)
+	for more := true; more && err == nil; {
+		var h heard
+		select {
+		case h, more = <-in:
+			o.add(h)
+		case err = <-o.fatal:
+		}
 	}
 	close(stop)
 	tasks.Wait()
@@ -104,8 +134,10 @@ func (o *outbox) run(in <-chan heard) error {
 	for _, p := range o.live {
 		o.finish(p)
 	}
-	o.write()
-	return o.spool.Close(time.Now())
+	if o.write(time.Now()); o.spool == nil {
+		return err
+	}
+	return errors.Join(err, o.spool.Close(time.Now()))
 }
 
 // each calls work at every signal, until stop is closed.
@@ -172,7 +204,7 @@ func (o *outbox) complainOfDisk(err error) {
 	}
 }
 
-func (o *outbox) answered(ids []uint64, acked bool) {
+func (o *outbox) answered(ids []uint64, answer Answer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, id := range ids {
@@ -180,16 +212,21 @@ func (o *outbox) answered(ids []uint64, acked bool) {
 		if _, ok := from[id]; !ok {
 			from = o.backlog
 		}
-		if p, ok := from[id]; ok { // or else it was withdrawn just now
-			delete(from, id)
-			p.answered = true
-			o.finish(p)
-			if acked {
-				o.counts.acked.Add(1)
-			} else {
-				o.bad.log(o.log, slog.LevelError, "the cluster rejects reports as malformed", "rejected", o.counts.rejected.Add(1))
-			}
+		p, ok := from[id]
+		switch {
+		case !ok: // it was withdrawn just now
+			continue
+		case answer == Refused:
+			p.refused = true
+			continue
+		case answer == Acked:
+			o.counts.acked.Add(1)
+		default:
+			o.bad.log(o.log, slog.LevelError, "giving up reports that are rejected as malformed", "rejected", o.counts.rejected.Add(1))
 		}
+		delete(from, id)
+		p.answered = true
+		o.finish(p)
 	}
 }
 
@@ -210,20 +247,48 @@ func (o *outbox) forgetAnswered() {
 	o.unwritten = slices.DeleteFunc(o.unwritten, func(p *pending) bool { return p.answered })
 }
 
+// openSpool needs disk. While it hangs, reports wait as for any stalled disk.
+func (o *outbox) openSpool(now time.Time) {
+	if o.spool != nil || now.Before(o.openAt) || o.notOurs {
+		return
+	}
+	var err error
+	o.spool, err = o.open(now)
+	o.openAt, o.clockAt = now.Add(retryEvery), now
+	o.counts.noSpool.Store(o.spool == nil)
+	if o.notOurs = errors.Is(err, spool.ErrNotOurs); o.notOurs {
+		o.fatal <- err
+	} else {
+		o.complainOfDisk(err)
+	}
+}
+
 // write brings the spool up to date.
-func (o *outbox) write() {
+func (o *outbox) write(now time.Time) {
 	o.disk.Lock()
 	defer o.disk.Unlock()
+	o.openSpool(now)
 	unwritten, finished := o.takeWork()
+	if o.spool == nil { // as with any failed disk
+		for _, p := range finished {
+			if !p.answered {
+				o.countLost()
+			}
+		}
+		return
+	}
 	for _, p := range unwritten {
 		var err error
 		p.Handle, err = o.spool.Append(p.Report, p.Heard)
 		o.complainOfDisk(err)
 	}
 	for _, p := range finished {
-		if p.answered {
+		switch {
+		case p.answered:
 			o.spool.Settle(p.Handle)
-		} else if !o.spool.Park(p.Handle) {
+		case !p.refusedSince.IsZero():
+			o.spool.Defer(p.Handle, now)
+		case !o.spool.Park(p.Handle):
 			o.countLost()
 		}
 	}
@@ -232,9 +297,16 @@ func (o *outbox) write() {
 // tidy is the disk's work of one tick. It returns the paths to sync, which is
 // too slow to hold up writing for.
 func (o *outbox) tidy(now time.Time) []string {
-	o.write()
+	o.write(now)
 	o.disk.Lock()
 	defer o.disk.Unlock()
+	if o.spool == nil {
+		return nil
+	}
+	if jump := now.Round(0).Sub(o.clockAt.Round(0)) - now.Sub(o.clockAt); jump.Abs() > time.Second {
+		o.redate(jump)
+	}
+	o.clockAt = now
 	toSync, err := o.spool.Tidy(now)
 	o.complainOfDisk(err)
 	o.counts.spoolBytes.Store(o.spool.Used())
@@ -243,7 +315,7 @@ func (o *outbox) tidy(now time.Time) []string {
 	o.mu.Unlock()
 	var entries []spool.Entry
 	if runningLow {
-		entries, err = o.spool.Backlog()
+		entries, err = o.spool.Backlog(now)
 		o.complainOfDisk(err)
 	}
 	o.mu.Lock()
@@ -254,6 +326,23 @@ func (o *outbox) tidy(now time.Time) []string {
 		o.log.Info("the backlog is cleared")
 	}
 	return toSync
+}
+
+// redate returns the backlog to the spool after a jump of the wall clock, by which some of it was dated. It needs disk.
+func (o *outbox) redate(jump time.Duration) {
+	o.spool.ClockJumped(jump)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for id, p := range o.backlog {
+		if o.uplink.Withdraw(id) {
+			delete(o.backlog, id)
+			o.spool.Park(p.Handle)
+		}
+	}
+	for _, e := range o.loaded {
+		o.spool.Park(e.Handle)
+	}
+	o.loaded = nil
 }
 
 // step is the rest of a tick's work.
@@ -267,6 +356,7 @@ func (o *outbox) step(now time.Time) {
 		o.forgetAnswered()
 	}
 	o.expire(now)
+	o.deferRefused(now)
 	o.offerBacklog()
 }
 
@@ -290,13 +380,32 @@ func (o *outbox) expire(now time.Time) {
 	}
 }
 
+// deferRefused keeps the backlog of a shard that is waiting from taking every place.
+func (o *outbox) deferRefused(now time.Time) {
+	patience := yieldAfter
+	if len(o.loaded) > 0 && o.loaded[0].WasDeferred() {
+		patience = rotateAfter
+	}
+	crowded := len(o.loaded) > 0 && len(o.backlog) > maxBacklog-backlogPerTick
+	for id, p := range o.backlog {
+		switch {
+		case !p.refused:
+		case p.refusedSince.IsZero():
+			p.refusedSince = now
+		case crowded && now.Sub(p.refusedSince) >= patience && o.uplink.Withdraw(id):
+			delete(o.backlog, id)
+			o.finish(p)
+		}
+	}
+}
+
 func (o *outbox) offerBacklog() {
 	for range min(backlogPerTick, maxBacklog-len(o.backlog), len(o.loaded)) {
 		e := o.loaded[0]
+		o.counts.stalled.Store(true)
 		if o.uplink.Offer(e.Report, e.Heard) != nil {
 			return // for now, as when an id from an earlier run is in use
 		}
 		o.backlog[e.Report.Id], o.loaded = &pending{Entry: e, place: withSpool}, o.loaded[1:]
-		o.counts.stalled.Store(true)
 	}
 }

@@ -2,12 +2,16 @@ package station
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/station/spool"
 )
 
@@ -31,7 +35,7 @@ func newBench(t *testing.T, limit int64) *bench {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close(b.now) })
-	b.outbox = newOutbox(store, maxLive, new(outboxCounters), slog.New(slog.NewTextHandler(&b.log, nil)))
+	b.outbox = newOutbox(func(time.Time) (*spool.Spool, error) { return store, nil }, maxLive, new(outboxCounters), slog.New(slog.NewTextHandler(&b.log, nil)))
 	b.link = &fakeUplink{answered: b.answered, pending: map[uint64]offer{}}
 	b.uplink = b.link
 	return b
@@ -126,4 +130,121 @@ func TestFailedDiskDoesNotStopLiveReports(t *testing.T) {
 	}
 	b.pass(t, time.Minute, time.Second)
 	requireLogged(t, b.log.String(), "trouble with the spool")
+}
+
+func TestTheBacklogOfAWaitingShardHoldsUpNoOther(t *testing.T) {
+	b := newBench(t, 256<<20)
+	b.pass(t, 4*time.Minute, 0)
+	// run has each third of the reports stand for a shard, and returns how many of each are missing.
+	run := func(d time.Duration, waiting ...uint32) (missing [3]int) {
+		for end := b.now.Add(d); b.now.Before(end); b.now = b.now.Add(tick) {
+			b.tidy(b.now)
+			b.step(b.now)
+			for _, o := range b.link.pending {
+				if slices.Contains(waiting, o.report.Tmst%3) {
+					b.answered([]uint64{o.report.Id}, Refused)
+				} else {
+					b.acked[o.report.Tmst]++
+					b.link.ack(o)
+				}
+			}
+		}
+		for n := range b.heard {
+			missing[n%3] += 1 - b.acked[uint32(n)]
+		}
+		return missing
+	}
+	if missing := run(time.Minute, 1, 2); missing[0] != 0 {
+		t.Errorf("with two shards waiting, the shards lack %v", missing)
+	}
+	if missing := run(4*time.Minute, 2); missing[1] != 0 {
+		t.Errorf("with one waiting, they lack %v", missing)
+	}
+	if missing := run(time.Minute); missing != [3]int{} || b.counts.stalled.Load() {
+		t.Errorf("at last they lack %v", missing)
+	}
+}
+
+func TestASpoolThatCannotBeOpenedIsTriedAgain(t *testing.T) {
+	b := newBench(t, 1<<20)
+	open := b.open
+	b.open = func(time.Time) (*spool.Spool, error) { return nil, os.ErrPermission }
+	b.pass(t, time.Minute, time.Second)
+	requireLogged(t, b.log.String(), "trouble with the spool")
+	b.open = open
+	b.pass(t, 2*retryEvery, time.Second)
+	b.pass(t, time.Minute, 0)
+	b.pass(t, time.Minute, time.Hour)
+	if len(b.acked) != len(b.heard) {
+		t.Errorf("%d heard, %d acknowledged", len(b.heard), len(b.acked))
+	}
+}
+
+func TestReportsFlowWhileTheSpoolIsBeingOpened(t *testing.T) {
+	b, hang, in, done := newBench(t, 1<<20), make(chan struct{}), make(chan heard), make(chan error)
+	open := b.open
+	b.open = func(now time.Time) (*spool.Spool, error) { <-hang; return open(now) }
+	go func() { done <- b.run(in) }()
+	for range 2 { // the second is taken once the first has been offered
+		in <- heard{reports: []*api.Report{{Frame: []byte{1}}}, at: time.Now()}
+	}
+	if len(b.link.offers()) == 0 {
+		t.Error("nothing was offered")
+	}
+	close(hang)
+	close(in)
+	if err := <-done; err != nil || b.spool.Used() == 0 {
+		t.Errorf("%d bytes were spooled: %v", b.spool.Used(), err)
+	}
+}
+
+func TestAnotherAgentsSpoolEndsTheOutbox(t *testing.T) {
+	b := newBench(t, 1<<20)
+	b.open = func(now time.Time) (*spool.Spool, error) { return spool.Open(b.dir, 1<<20, now) }
+	if err := b.run(nil); !errors.Is(err, spool.ErrNotOurs) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// restart has the agent start again after a pause, with its clock wrong by so much. It returns once backlog is on offer.
+func (b *bench) restart(t *testing.T, pause, wrongBy time.Duration) {
+	if err := b.spool.Close(b.now); err != nil {
+		t.Fatal(err)
+	}
+	b.now = b.now.Add(pause + wrongBy)
+	b.outbox = newOutbox(func(now time.Time) (*spool.Spool, error) { return spool.Open(b.dir, 1<<20, now) }, maxLive, new(outboxCounters), b.outbox.log)
+	b.link = &fakeUplink{answered: b.answered, pending: map[uint64]offer{}}
+	b.uplink = b.link
+	b.tidy(b.now)
+	b.step(b.now)
+	t.Cleanup(func() { b.spool.Close(b.now) })
+}
+
+// waited is how long the oldest report on offer is said to have waited.
+func (b *bench) waited() time.Duration {
+	return b.now.Sub(b.link.offers()[0].heard).Round(time.Minute)
+}
+
+func TestAClockThatIsSetAfterTheStartDatesTheBacklog(t *testing.T) {
+	const year = 8760 * time.Hour
+	b := newBench(t, 1<<20)
+	b.pass(t, 5*time.Second, 0)
+	b.restart(t, 3*time.Hour, -50*year)
+	b.redate(50 * year)
+	b.tidy(b.now)
+	b.step(b.now)
+	if b.waited() != 3*time.Hour {
+		t.Errorf("the first report is said to have waited %v", b.waited())
+	}
+}
+
+func TestReportsOfARunWhoseClockWasWrongAreDatedRight(t *testing.T) {
+	knownbug.Expect(t, "spooled-by-a-wrong-clock", func() error {
+		b := newBench(t, 1<<20)
+		b.pass(t, 5*time.Second, 0)
+		if b.restart(t, time.Hour, 24*time.Hour); b.waited() != time.Hour { // the first run's clock was a day behind
+			return fmt.Errorf("a report that waited for an hour is said to have waited %v", b.waited())
+		}
+		return nil
+	})
 }

@@ -31,11 +31,11 @@ func toResend(gateway uint64, u semtech.Uplink) *api.Report {
 // resender is the Uplink of that outbox, which withdraws nothing.
 type resender struct {
 	*semtech.Pusher
-	answered func(ids []uint64, acked bool)
+	answered func(ids []uint64, answer Answer)
 }
 
 func networkServer(address string, gateway uint64, log *slog.Logger) Connect {
-	return func(answered func([]uint64, bool)) (Uplink, error) {
+	return func(answered func([]uint64, Answer)) (Uplink, error) {
 		return resender{semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: serverPatience, ProbeAs: gateway, Log: log}), answered}, nil
 	}
 }
@@ -51,7 +51,7 @@ func (r resender) Offer(report *api.Report, _ time.Time) error {
 	}
 	d, err := semtech.Parse(report.Frame)
 	if err == nil {
-		r.Push(d.Gateway, resent{string(d.JSON), func() { r.answered([]uint64{report.Id}, true) }})
+		r.Push(d.Gateway, resent{string(d.JSON), func(answer Answer) { r.answered([]uint64{report.Id}, answer) }})
 	}
 	return err
 }
@@ -59,14 +59,15 @@ func (r resender) Offer(report *api.Report, _ time.Time) error {
 func (resender) Withdraw(uint64) bool      { return false }
 func (resender) SetPosition(*api.Position) {}
 
-// resent is a semtech.Outbound that is tried without end.
+// resent is a semtech.Outbound that is tried until the server takes or refuses it.
 type resent struct {
-	rxpk  string
-	acked func()
+	rxpk     string
+	answered func(Answer)
 }
 
 func (f resent) RXPK() string        { return f.rxpk }
-func (f resent) Acked()              { f.acked() }
+func (f resent) Acked()              { f.answered(Acked) }
+func (f resent) Refused()            { f.answered(Rejected) }
 func (resent) Wanted(time.Time) bool { return true }
 func (resent) Sent(time.Time)        {}
 func (resent) Ignored()              {}

@@ -1,8 +1,11 @@
 package station
 
 import (
+	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -25,15 +28,19 @@ func (l *Learned) lengths() frame.Lengths {
 // any, replace the credential's.
 func Cluster(credential *client.Credential, servers []string, learned *Learned, log *slog.Logger) Connect {
 	refused, failed := newComplaint(), newComplaint()
-	return func(answered func(ids []uint64, acked bool)) (Uplink, error) {
-		station, err := client.NewStation(credential, client.StationOptions{
+	return func(answered func(ids []uint64, answer Answer)) (Uplink, error) {
+		options := client.StationOptions{
 			Servers:    servers,
 			MaxPending: 2 * (maxLive + maxBacklog), // the outbox's own bounds come first
-			OnAck:      func(ids []uint64) { answered(ids, true) },
+			OnAck:      func(ids []uint64) { answered(ids, Acked) },
 			OnRefusal: func(r *api.Refusal) {
 				refused.log(log, slog.LevelWarn, "the cluster refuses reports", "reason", r.Reason, "detail", r.Detail)
-				if r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED {
-					answered(r.Ids, false)
+				switch r.Reason {
+				case api.RefusalReason_REFUSAL_REASON_MALFORMED:
+					answered(r.Ids, Rejected)
+				case api.RefusalReason_REFUSAL_REASON_STATION_LIMIT, api.RefusalReason_REFUSAL_REASON_OVERLOADED: // as any others would be
+				default:
+					answered(r.Ids, Refused)
 				}
 			},
 			OnConnection: func(server string, err error) {
@@ -43,8 +50,67 @@ func Cluster(credential *client.Credential, servers []string, learned *Learned, 
 					log.Info("connected", "node", server)
 				}
 			},
-		})
-		learned.from.Store(station)
-		return station, err
+		}
+		connect := func() (*client.Station, error) {
+			station, err := client.NewStation(credential, options)
+			learned.from.Store(station)
+			return station, err
+		}
+		if time.Now().After(credential.Certificate().NotAfter) {
+			return awaitRenewal(connect, log), nil
+		}
+		return connect()
+	}
+}
+
+var errExpired = errors.New("the credential has expired")
+
+// renewal is the Uplink of an agent whose credential had expired at its start, if only by a
+// wrong clock. It takes no report, so that all are spooled, until it has been able to connect.
+type renewal struct {
+	station atomic.Pointer[client.Station]
+	stop    chan struct{}
+	trying  sync.WaitGroup
+}
+
+func awaitRenewal(connect func() (*client.Station, error), log *slog.Logger) *renewal {
+	r, expired := &renewal{stop: make(chan struct{})}, newComplaint()
+	try := func() {
+		if r.station.Load() != nil {
+			return
+		}
+		station, err := connect()
+		if r.station.Store(station); err != nil {
+			expired.log(log, slog.LevelError, "cannot connect to the cluster; relaying and spooling meanwhile", "error", err)
+		}
+	}
+	try()
+	r.trying.Go(func() { each(time.Tick(retryEvery), r.stop, try) })
+	return r
+}
+
+func (r *renewal) Offer(report *api.Report, heard time.Time) error {
+	if station := r.station.Load(); station != nil {
+		return station.Offer(report, heard)
+	}
+	return errExpired
+}
+
+func (r *renewal) Withdraw(id uint64) bool {
+	station := r.station.Load()
+	return station != nil && station.Withdraw(id)
+}
+
+func (r *renewal) SetPosition(position *api.Position) {
+	if station := r.station.Load(); station != nil { // or else the gateway's next status has it again
+		station.SetPosition(position)
+	}
+}
+
+func (r *renewal) Close() {
+	close(r.stop)
+	r.trying.Wait()
+	if station := r.station.Load(); station != nil {
+		station.Close()
 	}
 }

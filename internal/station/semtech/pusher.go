@@ -24,6 +24,11 @@ const (
 	slowResend = 2 * time.Second
 	// reviewEvery is how often overdue datagrams are looked for.
 	reviewEvery = 25 * time.Millisecond
+	// A datagram gets a strike each time that the server passes over it, and answers a later one of
+	// its gateway. Loss does that too, so a frame has many tries before it is given up.
+	splitAfter, stripAfter, giveUpAfter = 2, 5, 12
+	// maxSuspects keeps a gateway whose frames are all refused from taking every token.
+	maxSuspects = 64
 	probeToken  = 0
 	tokens      = 1<<16 - 1
 )
@@ -39,6 +44,8 @@ type Outbound interface {
 	// Ignored is called at most once, if the server answers others but not this
 	// frame's gateway. The frame is still tried while it is wanted.
 	Ignored()
+	// Refused means that the frame is given up: the server answers its gateway, but not this frame in any form.
+	Refused()
 }
 
 // PusherConfig says where and how a Pusher sends.
@@ -52,7 +59,9 @@ type PusherConfig struct {
 
 // Pusher sends frames to a network server in gateways' names, until each is
 // acknowledged. Every gateway has a queue of its own, so one that gets no
-// answer holds up no other.
+// answer holds up no other. A server does not answer a datagram that it cannot
+// parse. That holds up nothing either: its frames are tried singly, and then
+// without their optional members.
 //
 // It never sends PULL_DATA. Servers send a gateway's downlinks to wherever its
 // last PULL_DATA came from, and that must stay the agent's relay.
@@ -81,15 +90,19 @@ type Pusher struct {
 
 type queued struct {
 	Outbound
-	gateway uint64
-	told    bool // that it is ignored
+	gateway  uint64
+	told     bool   // that it is ignored
+	stripped string // goes in place of its RXPK, if set
 }
 
 type gateway struct {
 	eui      uint64
 	queue    []queued
 	isReady  bool
-	inFlight int
+	inFlight int       // datagrams that have no strike
+	suspects int       // those that have
+	probe    *flight   // nil if none is unanswered
+	heardAt  time.Time // the server has answered something that was sent no sooner
 	sentAt   time.Time
 	judgedAt time.Time
 	late     bool // a datagram has been overdue, and none answered since
@@ -98,7 +111,7 @@ type gateway struct {
 
 func (g *gateway) ignored() bool { return g.passOver >= 2 }
 
-// flight is a datagram that awaits its answer.
+// flight is a datagram that awaits its answer. A gateway's probe has no frames.
 type flight struct {
 	gateway *gateway
 	frames  []queued
@@ -106,6 +119,9 @@ type flight struct {
 	number  uint64
 	tries   int
 	sentAt  time.Time
+	firstAt time.Time
+	strikes int
+	trialAt time.Time // of its first try since the last strike
 }
 
 // NewPusher starts a pusher. Close it after use.
@@ -218,7 +234,7 @@ func tellIgnored(frames []queued) {
 }
 
 func (g *gateway) canSend() bool {
-	return len(g.queue) > 0 && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
+	return len(g.queue) > 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
 }
 
 // consider puts a gateway in line, if it has something to send and room for it.
@@ -255,22 +271,29 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 	if len(d.frames) == 0 {
 		return
 	}
-	for p.token++; p.token == probeToken || p.unanswered[p.token] != nil; {
-		p.token++
-	}
 	if !g.late { // or else gateways that get no answers could fill the window
 		p.sent++
 		d.number = p.sent
 	}
-	d.token, p.unanswered[p.token] = p.token, d
 	g.inFlight++
+	p.enrol(d, now)
 	p.send(d, now)
+}
+
+// enrol gives a datagram its token, of which one must be free.
+func (p *Pusher) enrol(d *flight, now time.Time) {
+	for p.token++; p.token == probeToken || p.unanswered[p.token] != nil; {
+		p.token++
+	}
+	d.token, d.firstAt, d.trialAt, p.unanswered[p.token] = p.token, now, now, d
 }
 
 func (p *Pusher) send(d *flight, now time.Time) {
 	rxpks := make([]string, len(d.frames))
 	for i, f := range d.frames {
-		rxpks[i] = f.RXPK()
+		if rxpks[i] = f.stripped; f.stripped == "" {
+			rxpks[i] = f.RXPK()
+		}
 		f.Sent(now)
 	}
 	d.tries, d.sentAt, d.gateway.sentAt = d.tries+1, now, now
@@ -286,32 +309,55 @@ func (p *Pusher) acked(token uint16) {
 		f.Acked()
 	}
 	p.passed, d.gateway.late, d.gateway.passOver = max(p.passed, d.number), false, 0
+	if d.firstAt.After(d.gateway.heardAt) {
+		d.gateway.heardAt = d.firstAt
+	}
 	p.retire(d)
 }
 
 func (p *Pusher) retire(d *flight) {
 	delete(p.unanswered, d.token)
-	d.gateway.inFlight--
-	p.consider(d.gateway)
+	g := d.gateway
+	switch {
+	case d == g.probe:
+		g.probe = nil
+	case d.strikes > 0:
+		g.suspects--
+	default:
+		g.inFlight--
+	}
+	if g.probe != nil && g.inFlight+g.suspects == 0 {
+		p.retire(g.probe)
+	}
+	p.consider(g)
 }
 
 func (p *Pusher) resendOverdue(now time.Time) {
 	var overdue []*flight
 	for _, d := range p.unanswered {
-		if waited := now.Sub(d.sentAt); waited >= p.ResendAfter && (d.tries < quickTries || waited >= slowResend) {
+		if waited := now.Sub(d.sentAt); d != d.gateway.probe && waited >= p.ResendAfter && (d.tries < quickTries || waited >= slowResend || d.passedOver()) {
 			overdue = append(overdue, d)
 		}
 	}
 	slices.SortFunc(overdue, func(a, b *flight) int { return a.sentAt.Compare(b.sentAt) })
 	unwanted := func(f queued) bool { return !f.Wanted(now) }
-	for _, d := range overdue[:min(len(overdue), window)] {
+	room := window
+	for _, d := range overdue {
+		if room == 0 {
+			break
+		}
 		g := d.gateway
 		p.passed = max(p.passed, d.number)
 		if now.Sub(g.sentAt) < gatewaySpacing {
 			continue
 		}
-		p.judge(g, d, now)
+		room--
 		d.frames = slices.DeleteFunc(d.frames, unwanted)
+		if d.passedOver() && len(d.frames) > 0 {
+			p.strike(d, now)
+		} else {
+			p.judge(g, d, now)
+		}
 		if g.ignored() {
 			g.queue = slices.DeleteFunc(g.queue, unwanted)
 			tellIgnored(d.frames)
@@ -322,6 +368,7 @@ func (p *Pusher) resendOverdue(now time.Time) {
 			continue
 		}
 		p.send(d, now)
+		p.probeAs(g, now)
 		p.Probe()
 	}
 }

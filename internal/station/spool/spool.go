@@ -3,9 +3,9 @@
 // Invariants:
 //  1. Append has handed its record to the kernel when it returns, so it
 //     survives the death of the process.
-//  2. A segment is deleted only when each of its reports is settled or unreadable.
-//     Settling writes nothing; after a restart, a surviving segment is offered
-//     again whole, which is harmless.
+//  2. A segment is deleted only when each of its reports is settled or damaged.
+//     An error in reading it shows no damage. Settling writes nothing; after a
+//     restart, a surviving segment is offered again whole, which is harmless.
 //  3. Only the run that made a segment appends to it, and never after a failed
 //     write, so nothing is ever written behind a torn record.
 //
@@ -36,10 +36,16 @@ const (
 	// Linux keeps dirty pages in memory.
 	segmentLife = 15 * time.Second
 	lingering   = 5 * time.Second
+	// A segment rests for longer after each failed read, so that files which always fail leave turns for the others.
+	longestRest = 10 * time.Minute
 )
 
-// ErrFull means that the spool has reached its limit.
-var ErrFull = errors.New("the spool is full")
+var (
+	// ErrFull means that the spool has reached its limit.
+	ErrFull = errors.New("the spool is full")
+	// ErrNotOurs means that Open must not take the directory, however sound its disk.
+	ErrNotOurs = errors.New("this agent cannot take the spool")
+)
 
 // Entry is a report that the caller holds.
 type Entry struct {
@@ -48,28 +54,41 @@ type Entry struct {
 	Handle
 }
 
-// Handle is all that the caller need keep of an entry, to Settle or Park it once.
+// Handle is all that the caller need keep of an entry, to Settle, Park or Defer it once.
 type Handle struct {
-	id  uint64
-	seg *segment // nil if the report is not on disk
+	id       uint64
+	seg      *segment // nil if the report is not on disk
+	backlog  bool     // it is from Backlog
+	deferred bool
 }
+
+// WasDeferred reports whether the entry is from a segment that has had a turn already.
+func (h Handle) WasDeferred() bool { return h.deferred }
 
 type segment struct {
 	path  string
 	bytes int64
-	// held counts entries that the caller has. The other unsettled reports are
-	// parked: all of them if whole, or else those at firstID plus each set bit.
-	held    int
-	whole   bool
-	parked  big.Int
-	firstID uint64
+	// held counts entries that the caller has, and heldBacklog those of them from Backlog. The other
+	// unsettled reports are parked: those at firstID plus each set bit, and if unread, all after the first `read`.
+	held, heldBacklog int
+	unread            bool
+	read              int
+	parked            big.Int
+	firstID           uint64
+
+	deferredAt time.Time     // zero unless it waits behind the others
+	readAt     time.Time     // after a failed read, when to try again
+	rest       time.Duration // after the next one
 
 	made     time.Time // zero if an earlier run made it
 	progress bool      // some report in it has been settled
 	dirty    time.Time // since when it has had unsynced records, or zero
 }
 
-func (g *segment) hasParked() bool { return g.whole || g.parked.Sign() != 0 }
+func (g *segment) hasParked() bool { return g.unread || g.parked.Sign() != 0 }
+
+// lingers reports whether a report in it has missed its prompt answer.
+func (g *segment) lingers() bool { return g.hasParked() || g.heldBacklog > 0 }
 
 // Spool is a directory of segments. It is not safe for concurrent use.
 type Spool struct {
@@ -77,8 +96,9 @@ type Spool struct {
 	limit, used int64
 	lock        *flock.Flock
 	opened      time.Time
-	segments    []*segment // oldest first
-	active      *os.File   // the last segment, or nil
+	jumped      time.Duration // the wall clock, since then
+	segments    []*segment    // oldest first
+	active      *os.File      // the last segment, or nil
 	nextSegment uint64
 }
 
@@ -91,7 +111,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
-		return nil, fmt.Errorf("another agent is using the spool in %s", dir)
+		return nil, fmt.Errorf("%w: another agent is using the spool in %s", ErrNotOurs, dir)
 	}
 	if err := s.inherit(); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
@@ -111,14 +131,18 @@ func (s *Spool) inherit() error {
 			continue
 		}
 		if suffix != segmentSuffix {
-			return fmt.Errorf("%s is in the format of a later version of reweave", path)
+			return fmt.Errorf("%w: %s is in the format of a later version of reweave", ErrNotOurs, path)
 		}
-		info, err := file.Info()
-		if err != nil {
-			return err
+		// A file that gives errors counts as a full one, and Backlog reports it.
+		g := &segment{path: path, bytes: segmentBytes + recordHeader + maxReportBytes, unread: true}
+		if info, err := file.Info(); err == nil {
+			g.bytes = info.Size()
+			if s.opened.Sub(info.ModTime()).Abs() < time.Minute {
+				g.dirty = s.opened // a run that was killed has not synced it
+			}
 		}
-		s.segments = append(s.segments, &segment{path: path, bytes: info.Size(), whole: true})
-		s.used += onDisk(info.Size())
+		s.segments = append(s.segments, g)
+		s.used += onDisk(g.bytes)
 		s.nextSegment = number + 1
 	}
 	return nil
@@ -144,7 +168,7 @@ func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 	if g.bytes >= segmentBytes {
 		s.seal()
 	}
-	return Handle{report.Id, g}, nil
+	return Handle{id: report.Id, seg: g}, nil
 }
 
 func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
@@ -183,55 +207,95 @@ func (s *Spool) seal() {
 	}
 }
 
+func (h Handle) release() {
+	h.seg.held--
+	if h.backlog {
+		h.seg.heldBacklog--
+	}
+}
+
 // Settle says that a report needs no more sending.
 func (s *Spool) Settle(e Handle) {
 	if e.seg != nil {
-		e.seg.held--
+		e.release()
 		e.seg.progress = true
 	}
 }
 
-// Park takes back an entry from Append, for Backlog to return later. It gives
-// false if the report is not on disk, and so is lost.
+// Park takes back an entry, for Backlog to return later. It gives false if the
+// report is not on disk, and so is lost.
 func (s *Spool) Park(e Handle) bool {
-	if e.seg == nil {
+	g := e.seg
+	if g == nil {
 		return false
 	}
-	e.seg.held--
-	e.seg.parked.SetBit(&e.seg.parked, int(e.id-e.seg.firstID), 1)
+	e.release()
+	if index := e.id - g.firstID; index < segmentBytes {
+		g.parked.SetBit(&g.parked, int(index), 1)
+	} else { // Append writes no such file, but one may be inherited
+		g.unread, g.read = true, 0
+	}
 	return true
+}
+
+// Defer parks an entry from Backlog, and puts its segment behind all the others.
+func (s *Spool) Defer(e Handle, now time.Time) {
+	s.Park(e)
+	e.seg.deferredAt = now
 }
 
 // HasBacklog reports whether any report is parked.
 func (s *Spool) HasBacklog() bool { return slices.ContainsFunc(s.segments, (*segment).hasParked) }
 
-// Backlog returns the parked reports of the oldest segment that has any. They
-// must be settled, not parked again. An error names what could not be read,
-// and may come with entries.
-func (s *Spool) Backlog() ([]Entry, error) {
-	i := slices.IndexFunc(s.segments, (*segment).hasParked)
-	if i < 0 {
-		return nil, nil
-	}
-	g := s.segments[i]
-	data, err := os.ReadFile(g.path)
-	records, damaged := scan(data)
-	var entries []Entry
-	for _, r := range records {
-		if index := r.report.Id - g.firstID; g.whole || index < segmentBytes && g.parked.Bit(int(index)) == 1 {
-			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Handle{r.report.Id, g}})
+// nextInLine is the oldest segment with parked reports, or else the one that was deferred first.
+func (s *Spool) nextInLine(now time.Time) (next *segment) {
+	for _, g := range s.segments {
+		if g.hasParked() && !now.Before(g.readAt) && (next == nil || g.deferredAt.Before(next.deferredAt)) {
+			next = g
 		}
 	}
-	g.held += len(entries)
-	g.whole, g.parked = false, big.Int{}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		g.held++ // never settled: the file stays, for the next run to try
+	return next
+}
+
+// Backlog returns the parked reports of the segment that is next in line. An
+// error names what could not be read, and may come with entries. What a failed
+// read did not reach stays parked.
+func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
+	g := s.nextInLine(now)
+	if g == nil {
+		return nil, nil
 	}
+	data, err := os.ReadFile(g.path)
+	records, damaged := scan(data)
+	if g.made.IsZero() && g.held == 0 && g.parked.Sign() == 0 && len(records) > 0 {
+		g.firstID = records[0].report.Id
+	}
+	var entries []Entry
+	for i, r := range records {
+		index := r.report.Id - g.firstID
+		parked := index < segmentBytes && g.parked.Bit(int(index)) == 1
+		if parked {
+			g.parked.SetBit(&g.parked, int(index), 0)
+		}
+		if parked || g.unread && i >= g.read {
+			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Handle{r.report.Id, g, true, !g.deferredAt.IsZero()}})
+		}
+	}
+	g.held, g.heldBacklog, g.read = g.held+len(entries), g.heldBacklog+len(entries), max(g.read, len(records))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		g.readAt, g.rest = now.Add(g.rest), min(2*g.rest+time.Second, longestRest)
+		return entries, err
+	}
+	g.unread, g.parked, g.deferredAt, g.rest = false, big.Int{}, time.Time{}, 0
 	if err == nil && damaged > 0 {
 		err = fmt.Errorf("%s: %d bytes are torn or damaged", g.path, damaged)
 	}
 	return entries, err
 }
+
+// ClockJumped has Backlog date an earlier run's reports by the wall clock as it is now.
+// A gateway often starts its agent before it has set its clock.
+func (s *Spool) ClockJumped(by time.Duration) { s.jumped += by }
 
 // heardAt puts a stored time on the monotonic clock. Within one run that is
 // exact. Across a restart only the wall clock is left, and a gateway's may have
@@ -242,7 +306,7 @@ func (s *Spool) heardAt(g *segment, unixMs int64) time.Time {
 	if !g.made.IsZero() {
 		return g.made.Add(time.Duration(unixMs-g.made.UnixMilli()) * time.Millisecond)
 	}
-	ageMs := s.opened.UnixMilli() - unixMs
+	ageMs := s.opened.Add(s.jumped).UnixMilli() - unixMs
 	if ageMs <= api.BacklogAfterMs || ageMs >= 1<<32 {
 		ageMs = api.BacklogAfterMs + 1
 	}
@@ -265,7 +329,7 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 			}
 			s.used -= onDisk(g.bytes)
 			continue
-		case g.hasParked() && !g.dirty.IsZero() && now.Sub(g.dirty) >= lingering:
+		case g.lingers() && !g.dirty.IsZero() && now.Sub(g.dirty) >= lingering:
 			g.dirty = time.Time{}
 			toSync = append(toSync, g.path)
 		}

@@ -53,7 +53,7 @@ func crash(s *Spool) {
 
 func drain(s *Spool) (entries []Entry, err error) {
 	for range len(s.segments) {
-		more, failed := s.Backlog()
+		more, failed := s.Backlog(start)
 		entries, err = append(entries, more...), errors.Join(err, failed)
 	}
 	return entries, err
@@ -114,8 +114,13 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 					}
 				}
 			},
+			"defer": func(t *rapid.T) {
+				for _, e := range some(t, &backlog) {
+					s.Defer(e.Handle, now)
+				}
+			},
 			"load": func(t *rapid.T) {
-				entries, err := s.Backlog()
+				entries, err := s.Backlog(now)
 				backlog = append(backlog, entries...)
 				if err != nil {
 					t.Fatal(err)
@@ -260,4 +265,47 @@ func FuzzScan(f *testing.F) {
 			t.Fatal("junk cost the record before it")
 		}
 	})
+}
+
+func TestAFailedReadIsTriedAgainAndHoldsUpNoOtherSegment(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 1<<20, start)
+	defer crash(s)
+	for n := range uint32(2) {
+		entries, _ := appendAll(s, []*api.Report{numbered(n)}, start)
+		s.Park(entries[0].Handle)
+		s.seal()
+	}
+	first := segmentFiles(dir)[0]
+	if err := errors.Join(os.Rename(first, first+".away"), os.Mkdir(first, 0o700)); err != nil { // a directory opens, and fails each read
+		t.Fatal(err)
+	}
+	var got []Entry
+	for range 10 {
+		entries, _ := s.Backlog(start)
+		got = append(got, entries...)
+	}
+	if len(got) != 1 || got[0].Report.Tmst != 1 || !s.HasBacklog() {
+		t.Fatalf("while a file fails: got %v, and backlog is left: %t", got, s.HasBacklog())
+	}
+	if err := errors.Join(os.Remove(first), os.Rename(first+".away", first)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := s.Backlog(start.Add(time.Minute)); err != nil || len(got) != 1 || got[0].Report.Tmst != 0 {
+		t.Errorf("afterwards: got %v, %v", got, err)
+	}
+}
+
+func TestBacklogInTheCallersHandsIsSynced(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 1<<20, start)
+	defer crash(s)
+	entries, _ := appendAll(s, []*api.Report{numbered(1)}, start)
+	s.Park(entries[0].Handle)
+	if _, err := drain(s); err != nil {
+		t.Fatal(err)
+	}
+	if paths, _ := s.Tidy(start.Add(lingering)); len(paths) == 0 || paths[0] != segmentFiles(dir)[0] {
+		t.Errorf("it syncs %v", paths)
+	}
 }

@@ -4,6 +4,7 @@
 package semtechtest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -138,6 +139,12 @@ type Record struct {
 // ReceiveDelay is how long after an uplink the server's answer goes on air.
 const ReceiveDelay = 5_000_000 // microseconds
 
+// A NetworkServer cannot parse a datagram with either of these, and does not answer it.
+const (
+	OddMember = `"rsig":[{"ftime":-1}]`
+	OddTmst   = 0xfffffffe
+)
+
 // NetworkServer behaves as ChirpStack's gateway bridge and The Things Stack do:
 // it takes PUSH_DATA from any address, and sends a gateway's downlinks to the
 // source of its last PULL_DATA. It answers each join request and confirmed
@@ -244,6 +251,9 @@ func (s *NetworkServer) push(d []byte, gateway uint64, from *net.UDPAddr) error 
 	}
 	if err := json.Unmarshal(d[12:], &body); err != nil {
 		return err
+	}
+	if bytes.Contains(d[12:], []byte(OddMember)) || slices.ContainsFunc(body.Rxpk, func(p Packet) bool { return p.Tmst == OddTmst }) {
+		return nil
 	}
 	s.send([]byte{2, d[1], d[2], 1}, from)
 	if body.Stat != nil {

@@ -1,0 +1,78 @@
+package semtech
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"fernmoor.example/reweave/api"
+)
+
+// A server parses a datagram before it answers, so one odd value makes it as silent as an outage
+// does. An empty datagram in the same gateway's name tells the two apart.
+
+// probeAs follows a resend.
+func (p *Pusher) probeAs(g *gateway, now time.Time) {
+	if g.probe == nil && len(p.unanswered) < tokens {
+		g.probe = &flight{gateway: g}
+		p.enrol(g.probe, now)
+	}
+	if g.probe != nil {
+		p.send(g.probe, now)
+	}
+}
+
+func (d *flight) passedOver() bool { return !d.gateway.heardAt.Before(d.trialAt) }
+
+// strike prepares the next try of a datagram that was passed over. It leaves it no frames, if there is to be none.
+func (p *Pusher) strike(d *flight, now time.Time) {
+	g := d.gateway
+	if d.strikes == 0 {
+		g.inFlight, g.suspects = g.inFlight-1, g.suspects+1
+		p.consider(g)
+	}
+	d.strikes, d.trialAt = d.strikes+1, now
+	switch f := &d.frames[0]; {
+	case len(d.frames) > 1:
+		if d.strikes >= splitAfter && len(p.unanswered)+len(d.frames) <= tokens {
+			p.split(d, now)
+		}
+	case d.strikes >= giveUpAfter:
+		f.Refused()
+		d.frames = nil
+	case d.strikes >= stripAfter && f.stripped == "":
+		f.stripped = strip(f.RXPK())
+	}
+}
+
+// split leaves a datagram its first frame, and makes one of each other frame, which is overdue at once.
+// A late answer to the whole cannot be told from one to the first frame, so the others are sent again even then.
+func (p *Pusher) split(d *flight, now time.Time) {
+	for _, f := range d.frames[1:] {
+		single := &flight{gateway: d.gateway, frames: []queued{f}, strikes: 1, sentAt: d.sentAt}
+		d.gateway.suspects++
+		p.enrol(single, now)
+		single.trialAt = d.gateway.heardAt // so that being overdue is not held against the gateway
+	}
+	d.frames, d.strikes = d.frames[:1], 1
+}
+
+// strip leaves an rxpk the members that a server needs, in their usual forms.
+func strip(rxpk string) string {
+	object := gjson.Parse(rxpk)
+	report, err := parseRXPK(object)
+	if err != nil {
+		return rxpk
+	}
+	var modulation []string
+	eachOther(object, func(name, member string, _ gjson.Result) {
+		if report.DataRate == 0 && slices.Contains(ofModulation, name) {
+			modulation = append(modulation, member)
+		}
+	})
+	radio := report.DecodeRadio()
+	report.Radio, _ = (&api.Radio{Chan: radio.Chan, Rfch: radio.Rfch, Other: strings.Join(modulation, ",")}).MarshalVT() // it has no field that can fail
+	return RXPK(report)
+}

@@ -1,0 +1,78 @@
+package semtech
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+type testFrame struct {
+	rxpk           string
+	acked, refused atomic.Int32
+}
+
+func (f *testFrame) RXPK() string        { return f.rxpk }
+func (*testFrame) Wanted(time.Time) bool { return true }
+func (*testFrame) Sent(time.Time)        {}
+func (*testFrame) Ignored()              {}
+func (f *testFrame) Acked()              { f.acked.Add(1) }
+func (f *testFrame) Refused()            { f.refused.Add(1) }
+
+func frameAt(tmst uint32, member string) *testFrame {
+	return &testFrame{rxpk: fmt.Sprintf(`{"tmst":%d,"freq":868.1,"stat":1,"modu":"LORA","datr":"SF9BW125","codr":"4/5","rssi":-90,%s,"size":1,"data":"QA=="}`, tmst, member)}
+}
+
+func startPusher(t *testing.T) (*Pusher, *semtechtest.NetworkServer) {
+	server := semtechtest.NewNetworkServer(t)
+	p := NewPusher(PusherConfig{Address: server.Address(), ResendAfter: 50 * time.Millisecond, Log: slog.New(slog.DiscardHandler)})
+	t.Cleanup(p.Close)
+	return p, server
+}
+
+func TestAFrameThatTheServerCannotParseHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	p, server := startPusher(t)
+	odd, hopeless := frameAt(1000, semtechtest.OddMember), frameAt(semtechtest.OddTmst, `"chan":1`)
+	frames := []*testFrame{frameAt(0, `"chan":1`), odd, hopeless}
+	for tmst := range uint32(100) {
+		frames = append(frames, frameAt(tmst+1, `"chan":1`))
+	}
+	for i, f := range frames {
+		if p.Push(7, f); i == 10 { // the first share a datagram with the odd ones, and the rest come behind it
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	await.Until(t, "an end to each frame", func() bool {
+		return !slices.ContainsFunc(frames, func(f *testFrame) bool { return f.acked.Load()+f.refused.Load() == 0 })
+	})
+	for i, f := range frames {
+		if (f.refused.Load() > 0) != (f == hopeless) || f.acked.Load()+f.refused.Load() != 1 {
+			t.Errorf("frame %d was acknowledged %d times, and refused %d", i, f.acked.Load(), f.refused.Load())
+		}
+	}
+	if !slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool {
+		return u.Tmst == 1000 && u.Freq == 868.1 && u.Datr == "SF9BW125" && u.Codr == "4/5" && u.RSSI == -90 && u.Stat == 1 && u.Data[0] == 0x40
+	}) {
+		t.Error("the odd frame did not come with its usual members")
+	}
+}
+
+func TestAnIgnoredGatewaysFrameIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	p, server := startPusher(t)
+	server.Ignore(7)
+	f := frameAt(1, `"chan":1`)
+	p.Push(7, f)
+	await.Until(t, "some tries", func() bool { return server.Record().Unheard >= 5 })
+	server.Ignore()
+	await.Until(t, "the answer", func() bool { return f.acked.Load() > 0 })
+	if f.refused.Load() > 0 {
+		t.Error("it was given up")
+	}
+}
