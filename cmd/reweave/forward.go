@@ -95,7 +95,7 @@ func (c *forwardNetworkServerCmd) Run(ctx context.Context) error {
 	defer server.Close()
 	return c.run(ctx, "network-server", func(ctx context.Context, from forward.Source) error {
 		if c.Replay {
-			return forward.Replay(ctx, from, server)
+			return server.Replay(ctx, from)
 		}
 		return server.Run(ctx, from)
 	})

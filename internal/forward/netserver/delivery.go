@@ -1,6 +1,7 @@
 package netserver
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -18,32 +19,77 @@ const (
 	maxSetAside = 1 << 17
 )
 
-// delivery follows one transmission's copies through the pusher, on whose
-// goroutine all this runs. One acknowledged copy delivers the reading.
+// delivery follows one transmission's copies through the pusher. One
+// acknowledged copy delivers the reading.
 type delivery struct {
 	server    *Server
 	item      *forward.Item
-	expires   time.Time // zero for a reading, which is tried without end
-	firstSent time.Time
-	hopeful   int // copies whose gateways are not ignored
+	expires   time.Time // zero for a reading, which is tried until the server takes or refuses it
+	firstSent time.Time // the pusher's goroutine owns it
+
+	// The server's fates guards the rest.
+	stations []uint64 // in whose names it goes
+	tried    int      // copies that have not been refused
+	hopeful  int      // those of them whose gateways are not ignored
+	complete bool     // no more copies are to be looked for
 }
 
 // outbound is one copy, and a semtech.Outbound.
 type outbound struct {
 	*delivery
-	gateway uint64
-	rxpk    string
-	sent    bool
+	gateway       uint64
+	rxpk          string
+	sent, ignored bool
 }
 
 func (s *Server) push(t transmission, now time.Time) {
-	d := &delivery{server: s, item: t.item, hopeful: len(t.copies)}
+	d := &delivery{server: s, item: t.item, complete: t.gathered}
 	if t.item == nil { // with no answer by then, the meter tries again
 		d.item, d.expires = new(forward.Item), now.Add(copiesWithin)
 	}
-	for _, c := range t.copies {
-		s.pusher.Push(c.station, &outbound{delivery: d, gateway: c.station, rxpk: semtech.RXPKOf(t.phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report)})
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	d.push(t.phyPayload, t.copies)
+}
+
+// push needs the server's fates, as do the next two.
+func (d *delivery) push(phyPayload []byte, copies []heard) {
+	for _, c := range copies {
+		if !slices.Contains(d.stations, c.station) {
+			d.stations, d.tried, d.hopeful = append(d.stations, c.station), d.tried+1, d.hopeful+1
+			d.server.pusher.Push(c.station, &outbound{delivery: d, gateway: c.station, rxpk: semtech.RXPKOf(phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report)})
+		}
 	}
+}
+
+func (d *delivery) setFate(fate forward.Fate) {
+	if d.item.Fate() == forward.SetAside {
+		d.server.setAside--
+	}
+	if fate == forward.SetAside {
+		d.server.setAside++
+	}
+	d.item.SetFate(fate)
+}
+
+// review stops a reading from holding up others, if none of its copies is likely to be taken.
+func (d *delivery) review() {
+	s, fate := d.server, d.item.Fate()
+	if d.hopeful > 0 || !d.expires.IsZero() || fate == forward.Delivered || fate == forward.Unsure {
+		return
+	}
+	if d.tried == 0 || fate != forward.SetAside && s.setAside >= maxSetAside {
+		d.setFate(forward.Unsure)
+		return
+	}
+	if !d.complete && s.stranded != nil {
+		d.complete = true
+		s.stranded.add(d)
+		if d.item.Replay { // which waits for no reading that is set aside
+			return
+		}
+	}
+	d.setFate(forward.SetAside)
 }
 
 func (f *outbound) RXPK() string { return f.rxpk }
@@ -64,19 +110,20 @@ func (f *outbound) Sent(now time.Time) {
 	if f.firstSent.IsZero() {
 		f.firstSent = now
 	}
+	f.server.fates.Lock()
 	if f.item.Fate() == forward.Unsent {
-		f.item.SetFate(forward.Sent)
+		f.setFate(forward.Sent)
 	}
+	f.server.fates.Unlock()
 	if s := f.server; now.Sub(f.firstSent) > time.Second && !s.pusher.AnsweredSince(now.Add(-probeFor)) {
 		s.downNote.Do(func() { s.log.Warn("the network server does not answer; trying again", "address", s.pusher.Address) })
 	}
 }
 
 func (f *outbound) Acked() {
-	if f.item.Fate() == forward.SetAside {
-		f.server.setAside--
-	}
-	f.item.SetFate(forward.Delivered)
+	f.server.fates.Lock()
+	defer f.server.fates.Unlock()
+	f.setFate(forward.Delivered)
 }
 
 func (f *outbound) Ignored() {
@@ -85,13 +132,23 @@ func (f *outbound) Ignored() {
 		s.log.Warn("the network server answers other gateways but not this one; readings that only it heard wait, and are listed as in doubt",
 			"gateway", frame.EUI64(f.gateway))
 	})
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	f.ignored = true
 	f.hopeful--
-	switch {
-	case f.hopeful > 0 || !f.expires.IsZero() || f.item.Fate() == forward.Delivered:
-	case s.setAside < maxSetAside:
-		s.setAside++
-		f.item.SetFate(forward.SetAside)
-	default:
-		f.item.SetFate(forward.Unsure)
+	f.review()
+}
+
+func (f *outbound) Refused() {
+	s := f.server
+	s.refusedNote.Do(func() {
+		s.log.Warn("the network server answers this gateway, but not one of its frames; unless another gateway heard it, that reading is listed as in doubt",
+			"gateway", frame.EUI64(f.gateway))
+	})
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	if f.tried--; !f.ignored {
+		f.hopeful--
 	}
+	f.review()
 }

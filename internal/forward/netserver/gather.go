@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// gatherFor is a network server's usual deduplication window of 200 ms, and
-	// the time that a verdict may take longer than a reading to come.
-	gatherFor = 300 * time.Millisecond
+	// Copies that are reported within copiesWindow of the first go with it.
+	// Their verdicts may take verdictLag longer than a reading to come.
+	copiesWindow, verdictLag = 300 * time.Millisecond, 200 * time.Millisecond
+	gatherFor                = copiesWindow + verdictLag
 	// lingerFor is how long copies wait for a reading that is held up.
 	lingerFor = 3 * time.Second
 	// maxCopies bounds the memory that one frame can take.
@@ -24,6 +25,8 @@ type transmission struct {
 	phyPayload []byte
 	copies     []heard
 	item       *forward.Item // nil for a retransmission
+	// gathered means that the audit feed was being read when its copies came.
+	gathered bool
 }
 
 // gathering is what has come of one frame, from both feeds.
@@ -89,7 +92,7 @@ func (t *gatherer) addVerdict(shard uint32, v *api.Verdict, now time.Time) {
 // addReading takes a lean or strong reading.
 func (t *gatherer) addReading(p *forward.Item, now time.Time) {
 	r := p.Reading
-	g := &gathering{uplink: uplink{meter{r.DevEui, r.Session}, r.Fcnt}}
+	g := &gathering{uplink: uplinkOf(r)}
 	if !p.Replay && !isStale(r.TimeUnixMs, now) { // or else no other copy is waited for
 		g = t.gathering(g.uplink, p.Shard, now)
 	}
@@ -132,6 +135,7 @@ func (t *gatherer) closeReading(g *gathering, now time.Time) {
 	// only its last copy is sure to be of the one that can still be answered.
 	r := g.item.Reading
 	last := r.Receptions[len(r.Receptions)-1]
+	g.gathered = len(g.copies) > 0
 	g.copies = bestCopies(heardBy(last.Station, last.Report, r.TimeUnixMs), g.copies)
 	if r.Confirmed && !isStale(r.TimeUnixMs, now) {
 		for _, c := range g.copies {

@@ -60,6 +60,11 @@ func TestWhichCopiesGoToTheServer(t *testing.T) {
 			s.again(10, reception(c, 30, tuned, -70))
 			s.again(10, reception(c, 30, tuned, -70))
 		}, [][]uint32{{11, 30, 20}}},
+		"one that was reported in time, and whose verdict lags": {func(s *scene) {
+			s.first(reception(a, 10, tuned, -100))
+			s.wait(400 * time.Millisecond)
+			s.addVerdict(0, verdict(10, reception(b, 20, tuned, -50), s.now.Add(-110*time.Millisecond), false), s.now)
+		}, [][]uint32{{20, 10}}},
 		"not one that is too late": {func(s *scene) {
 			s.first(reception(a, 10, tuned, -100))
 			s.wait(2 * time.Second)

@@ -34,9 +34,13 @@ type Server struct {
 	pusher                           *semtech.Pusher
 	log                              *slog.Logger
 	staleNote, downNote, ignoredNote rate.Sometimes
+	refusedNote, searchNote          rate.Sometimes
 	alive                            context.Context
 	stop                             context.CancelFunc
-	setAside                         int // readings; only deliveries use it
+
+	fates    sync.Mutex
+	setAside int       // readings
+	stranded *stranded // nil if there is no audit feed to search
 
 	mu       sync.Mutex
 	gatherer *gatherer
@@ -51,6 +55,7 @@ func New(address string, log *slog.Logger) (*Server, error) {
 	s := &Server{log: log, gatherer: newGatherer(),
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
+	s.refusedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute
 	s.alive, s.stop = context.WithCancel(context.Background())
 	go func() {
 		for ticks := time.Tick(flushEvery); s.alive.Err() == nil; <-ticks {
@@ -73,6 +78,7 @@ func (s *Server) Alive() context.Context { return s.alive }
 // retransmissions are no deliveries: they come from the newest end of the audit
 // feed, and are never stored or replayed.
 func (s *Server) Run(ctx context.Context, from forward.Source) error {
+	defer s.searchIn(from.Client.ReadVerdicts)()
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return (&forward.Subscriber{Source: from, Target: s, Behind: s.behind}).Run(ctx) })
 	both.Go(func() error {
@@ -86,6 +92,12 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 		return nil
 	})
 	return both.Wait()
+}
+
+// Replay is forward.Replay to this server.
+func (s *Server) Replay(ctx context.Context, from forward.Source) error {
+	defer s.searchIn(from.Client.ReadVerdicts)()
+	return forward.Replay(ctx, from, s)
 }
 
 func (s *Server) behind(shard uint32, readings uint64) {
