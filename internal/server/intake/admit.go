@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"hash/maphash"
 	"math"
 	"sync"
 	"time"
@@ -23,29 +22,12 @@ type station struct {
 	mu            sync.Mutex
 	live, backlog admit.Bucket
 	heard         admit.Bucket
-	lastFrame     uint64 // its hash
-	repeats       int    // of that frame, in a row
+	recent        recentFrames
 	position      *api.Position
 
 	reports, damaged, refused uint64
 	lastReportMs              int64
 	lastBacklogMs             int64
-}
-
-var frameSeed = maphash.MakeSeed()
-
-// cost prices a report. A forwarder that loops one message is held to a few a
-// second, which slows that station and no other.
-func (st *station) cost(r *api.Report, rate float64) float64 {
-	const tolerated, loopsPerSecond = 32, 20
-	if hash := maphash.Bytes(frameSeed, r.Frame); hash != st.lastFrame {
-		st.lastFrame, st.repeats = hash, 0
-	}
-	st.repeats++
-	if st.repeats > tolerated {
-		return max(1, rate/loopsPerSecond)
-	}
-	return 1
 }
 
 // admit queues a batch's reports for their shards, or refuses them.
@@ -92,7 +74,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 		}
 		if reason == taken {
 			kind = record.KindOf(in.cfg.Format, in.lengths.Load().Lengths, r)
-			cost := st.cost(r, rate)
+			cost := st.recent.cost(r.Frame, now, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
 				reason = in.queue(shards, s, ahead, kind, r, heardAt)

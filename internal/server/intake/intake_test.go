@@ -310,3 +310,27 @@ func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
 		})
 	}
 }
+
+func TestALoopOfSeveralFramesIsSlowed(t *testing.T) {
+	for _, frames := range []int{2, 8, 16} {
+		r := newRig(t, 5000)
+		loop := r.batch(1000, 0)
+		for i, report := range loop.Reports {
+			report.Frame = loop.Reports[i%frames].Frame
+		}
+		if answers := r.offer(r.connect(1), loop); answers[taken] > frames*tolerated+100 {
+			t.Errorf("a loop of %d frames got %v", frames, answers)
+		}
+	}
+}
+
+func TestResendsAtTheAskedPaceAreNoLoop(t *testing.T) {
+	var recent recentFrames
+	for now := time.Duration(0); now < time.Minute; now += retryAfter[api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE] / 2 {
+		for frame := range byte(10) {
+			if cost := recent.cost([]byte{frame}, now, 5000); cost != 1 {
+				t.Fatalf("after %v a resend costs %v", now, cost)
+			}
+		}
+	}
+}
