@@ -73,7 +73,7 @@ type Judge struct {
 	disk     slowness
 	full     time.Duration // for how long its disk still counts as full
 	distance distance
-	crowded  time.Duration // for how long it has had too many stations
+	crowding crowding
 	peers    map[uint32]Peer
 }
 

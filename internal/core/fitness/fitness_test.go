@@ -249,3 +249,21 @@ func TestANodeThatIsSlowToStartHandsOverToOneThatIsReady(t *testing.T) {
 		t.Error("it keeps its groups")
 	}
 }
+
+func TestStationsThatCannotReachANewNodeAreSoonLeftInPeace(t *testing.T) {
+	r := newRig()
+	r.Stations, r.Alive = 450, map[uint32]*control.Beacon{2: {Open: true, Stations: 450}, 3: {Open: true}}
+	moves := func(d time.Duration) (count int) {
+		for end := r.now + d; r.now < end; {
+			count += min(r.look().MoveStations, 1) // and the other old node sends as many back
+		}
+		return count
+	}
+	if first, second := moves(time.Hour), moves(time.Hour); first > 15 || second > 1 {
+		t.Errorf("it moved stations %d times in the first hour, and %d in the second", first, second)
+	}
+	r.Alive[3].Stations = 30
+	if moves(time.Second) == 0 {
+		t.Error("it moves none, although the new node now gets some")
+	}
+}

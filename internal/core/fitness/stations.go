@@ -86,30 +86,50 @@ func (d *door) judge(o *Observations, passed time.Duration) Door {
 	return Open
 }
 
+// crowding is what a node remembers while it has too many stations.
+type crowding struct {
+	lasted time.Duration // less the waits after its moves
+	wait   time.Duration // after the last move
+	// open and lacking are the open nodes, and the fewest stations that those under their share have lacked.
+	open, lacking int
+}
+
 // excessStations moves stations, a few at a time, from a node that has far more
-// than its share: as when another has just come back.
+// than its share: as when another has just come back. Stations with a fixed list of
+// servers may be unable to reach that one, so the waits double while it gains none.
 func (j *Judge) excessStations(o *Observations, passed time.Duration) int {
-	const patience, step = 3 * time.Second, 500 * time.Millisecond
+	const patience, step, longest = 3 * time.Second, 500 * time.Millisecond, time.Hour
 	if j.distance.far() {
 		return o.Stations // the door stays open, for a station that can reach no other node
 	}
+	c := &j.crowding
 	all, open := o.Stations, 1
 	for _, peer := range o.Alive {
 		if peer.Open {
 			if peer.Unfit {
-				j.crowded = 0
+				*c = crowding{}
 			}
 			all, open = all+int(peer.Stations), open+1
 		}
 	}
-	excess := o.Stations - all/open
-	j.crowded += passed
-	if excess <= 4+all/open/10 {
-		j.crowded = 0
+	share, lacking := all/open, 0
+	for _, peer := range o.Alive {
+		if peer.Open {
+			lacking += max(share-int(peer.Stations), 0)
+		}
 	}
-	if j.crowded < patience {
+	excess := o.Stations - share
+	if excess <= 4+share/10 {
+		*c = crowding{}
 		return 0
 	}
-	j.crowded -= step
+	if open != c.open || lacking < c.lacking {
+		*c = crowding{lasted: max(c.lasted, min(c.lasted+c.wait, patience-step)), open: open, lacking: lacking}
+	}
+	if c.lasted += passed; c.lasted < patience {
+		return 0
+	}
+	c.wait = min(max(2*c.wait, step), longest)
+	c.lasted -= c.wait
 	return excess / 4
 }
