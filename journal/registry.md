@@ -68,5 +68,4 @@ the join, and a node killed: each of the 1,600 readings is delivered once (`test
 
 ## Left open
 
-- If two new sessions of one meter are put at the same moment, the earlier may stay accepted until the next put.
-- A client that sends no ticket is dated when a node reads its call, which a paused node may do late.
+Two sessions that are put at once, and calls with no ticket, have [an entry of their own](bug-L14-calls-out-of-order.md). So has [the end of the old session](bug-L8-export-displaces-session.md).

@@ -1,0 +1,14 @@
+# Calls on one meter crossed
+
+**Who found it.** It was known from the journal (L14), at 94be405, and a review by a model traced it.
+
+**How it showed.** Two sessions that were put at once could both stay current. A call with no ticket could be applied by a paused node after a later call.
+
+**The cause.** One put could mark the other's session as replaced before that was stored. A call with no ticket is dated when a node reads it.
+
+**The fix.** A put reads the meter's list again once it has stored its sessions, and marks those that have been overtaken. That costs one more command for each home shard. Enrolling again would have done too, but could list a meter that had just been removed.
+
+**What remains.** A call with no ticket that was held up looks like a fresh one, and can still undo a later call. Waiting after a pause, for the caller's cancellation to arrive, was considered and not built: a node notices only pauses of over a second, and the simulation showed the bug with one of 0.3 s.
+Only refusing all such calls would close it, and that breaks programs that follow the API. The Go client and every command take tickets.
+
+**The test.** `registry.TestOfTwoSessionsThatArePutAtOnceOneIsReplaced`. `simulation.TestACallWithNoTicketThatWasHeldUpUndoesNothing` is an expected failure.
