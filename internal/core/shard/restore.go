@@ -79,7 +79,7 @@ func (s *State) Close(d Delivery) {
 
 func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 	if p.isOpen(r, fcnt) {
-		p.accounts.CountPassed(r, fcnt, 0) // a later reading takes such a loss back
+		p.accounts.CountWitnessed(r, fcnt)
 		p.accounts.Schedule.AssumeOnTime(r, fcnt+1)
 		p.accounts.BeforeSlide(r, fcnt+1)
 	}

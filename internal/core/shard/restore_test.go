@@ -82,3 +82,16 @@ func TestARestoreClosesTheKeptFramesThatWereOwed(t *testing.T) {
 	r.run(time.Second)
 	r.wantCounters(m, 2, 3)
 }
+
+func TestARestoreCountsNoLateReadingAsLost(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Strong, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	r.state.Reopen()
+	for _, fcnt := range []uint32{6, 1, 2, 4, 5, 5} {
+		r.state.Close(deliveryOf(m, fcnt))
+	}
+	if lost := r.state.Totals().Tally().Lost; lost != 1 {
+		t.Errorf("%d readings count as lost, and only counter 3 never came", lost)
+	}
+}

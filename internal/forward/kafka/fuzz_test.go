@@ -39,7 +39,7 @@ func FuzzStoredRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value []byte) {
 		s := &Stored{scratch: t.TempDir(), shards: map[uint32]*shardFile{}}
 		defer s.Close()
-		if s.add(&kgo.Record{Value: value}) != nil {
+		if s.add(&kgo.Record{Value: value}) != nil || value == nil {
 			return
 		}
 		var r reading
@@ -51,4 +51,12 @@ func FuzzStoredRecord(f *testing.F) {
 			t.Fatalf("%s came back as %v: %v", value, got, err)
 		}
 	})
+}
+
+func TestARestorePassesOverATombstone(t *testing.T) {
+	s := &Stored{scratch: t.TempDir(), shards: map[uint32]*shardFile{}}
+	defer s.Close()
+	if err := s.add(&kgo.Record{Key: []byte("70b3d57ed0000001")}); err != nil || len(s.shards) > 0 {
+		t.Errorf("it made %d files: %v", len(s.shards), err)
+	}
 }

@@ -125,6 +125,9 @@ func (t *Topic) readCommitted(ctx context.Context, topic string, since time.Time
 }
 
 func (s *Stored) add(record *kgo.Record) error {
+	if record.Value == nil { // a tombstone, with which the topic's owner erases a meter
+		return nil
+	}
 	var r reading
 	if json.Unmarshal(record.Value, &r) != nil || r.Session == 0 {
 		return fmt.Errorf("record %d of partition %d is no reading", record.Offset, record.Partition)

@@ -1,0 +1,21 @@
+package stats
+
+import (
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// CountWitnessed must come before a restore closes an open counter that has had a reading since the backup.
+// It counts the gap that this shows, or the loss that it takes back.
+func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
+	m := record.Session(as.sessions.Rows.At(r))
+	if _, inWindow := lowestDelivered(m); fcnt >= m.Next() || !inWindow {
+		as.CountPassed(r, fcnt, 0)
+		return
+	}
+	o := origin{deviceType: as.typeOf(m)}
+	if days := as.types.days; len(days) > 0 {
+		o.day = days[len(days)-1]
+	}
+	as.countGap(r, m, fcnt, o)
+}
