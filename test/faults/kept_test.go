@@ -14,12 +14,12 @@ import (
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
-// kept returns how many frames wait, and were dropped, in a node's replicas.
-func (n *node) kept() (waiting, dropped uint64) {
+// kept returns how many frames wait in a node's replicas.
+func (n *node) kept() (waiting uint64) {
 	for _, replica := range n.in(n.rig.status()).GetReplicas() {
-		waiting, dropped = waiting+replica.Totals.GetKeptWaiting(), dropped+replica.Totals.GetKeptDropped()
+		waiting += replica.Totals.GetKeptWaiting()
 	}
-	return waiting, dropped
+	return waiting
 }
 
 // TestLateKeys keeps frames through checkpoints, a power cut and a new disk on
@@ -52,7 +52,7 @@ func TestLateKeys(t *testing.T) {
 			r.awaitReady(r.nodes...)
 		})
 		for _, n := range r.nodes {
-			if got, _ := n.kept(); got < meters*frames {
+			if got := n.kept(); got < meters*frames {
 				r.Errorf("node %d keeps %d frames of %d", n.id, got, meters*frames)
 			}
 		}
@@ -69,7 +69,7 @@ func TestLateKeys(t *testing.T) {
 		victim.start()
 		r.awaitReady(victim)
 		r.await("no frame to wait", audit.Deadline, func() bool {
-			left, _ := victim.kept()
+			left := victim.kept()
 			return left == 0
 		})
 	})
@@ -112,7 +112,7 @@ func TestLateLengthsAndDamagedKeptFrames(t *testing.T) {
 	}
 }
 
-func TestKeptFramesAlertBeforeAnyIsDropped(t *testing.T) {
+func TestKeptFramesAlertBeforeAnyIsRefused(t *testing.T) {
 	run(t, setup{rate: -1, shards: 1, serveFlags: []string{"--kept-bytes", "100000"}}, func(r *rig) {
 		flooding, other := r.handStation(), r.handStation()
 		unrelated, late := r.unregisteredMeter(frame.Lean), r.unregisteredMeter(frame.Lean)
@@ -126,22 +126,27 @@ func TestKeptFramesAlertBeforeAnyIsDropped(t *testing.T) {
 		}
 		flood := func(from, to uint32) {
 			for fcnt := from; fcnt < to; fcnt++ {
-				flooding.hear(unrelated.sendStale(fcnt))
+				flooding.hear(unrelated.sendEarly(fcnt))
 			}
-			r.must(flooding.client.Flush(r.ctx))
 		}
 		flood(0, 300)
-		r.await("the warning", patience, alerted("dropped first"))
-		if _, dropped := r.nodes[0].kept(); dropped > 0 {
-			r.Errorf("%d frames were dropped before the warning", dropped)
-		}
-		flood(300, 1500)
-		r.await("the alert", patience, alerted("have been dropped"))
+		r.must(flooding.client.Flush(r.ctx))
+		r.await("the warning", patience, alerted("refused first"))
+		flood(300, 800)
+		r.await("the alert", patience, alerted("are being refused"))
 
 		h := late.sendEarly(0)
 		r.wantVerdict(api.Reason_REASON_UNKNOWN_METER, other.hear(h))
 		r.register(0, late)
 		r.history.Settleable(time.Now(), h.origin)
 		late.wantDelivered(0)
+
+		r.register(0, unrelated)
+		r.must(flooding.client.Flush(r.ctx))
+		var all []uint32
+		for fcnt := range uint32(800) {
+			all = append(all, fcnt)
+		}
+		unrelated.wantDelivered(all...)
 	})
 }

@@ -405,38 +405,24 @@ func TestKeptFramesExpireAfter72HoursOfAnIdleShard(t *testing.T) {
 	r.wantCounters(m, 1)
 }
 
-func TestOnlyTheFleetsRangesAreKept(t *testing.T) {
-	r := newRig(t)
-	r.put(newMeter(1, frame.Lean, 0))
-	foreign, early := newMeter(2, frame.Plain, 0), newMeter(3, frame.Plain, 0)
-	foreign.session.Addr, early.session.Addr, early.DevAddr = 0x78000001, 0x10000001, 0x10000001
-	r.offer(r.heard(foreign, 0, 0))
-	r.offer(r.heard(early, 0, 0))
-	r.run(time.Second)
-	r.put(early) // the first of a new range
-	r.run(timing.HoldAtMost)
-	r.wantCounters(early, 0)
-	if k := r.state.Kept(); k.Waiting != 0 || k.End != 1 {
-		t.Errorf("%+v", k)
-	}
-}
-
 func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
 	const room, flood = 100_000, 3000
 	r, forged, honest := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.leader.KeptRoom = room
+	refused := 0
+	forge := func(fcnt uint32) { refused += r.refusals(record.AppendReport(nil, r.heard(forged, fcnt, 0), 1, 0)) }
 	for fcnt := range uint32(flood) {
-		r.offerFrom(1, r.heard(forged, fcnt, 0))
+		forge(fcnt)
 	}
-	if k := r.state.Kept(); k.Bytes > room/2 || k.Bytes < room/2-200 || k.Waiting+k.Dropped != flood || k.Heaviest != 1 || k.Claimed() < room-400 {
+	if k := r.state.Kept(); k.Bytes > room/2 || k.Bytes < room/2-200 || int(k.Waiting)+refused != flood || k.Heaviest != 1 || k.Claimed() < room-400 {
 		t.Fatalf("%+v", k)
 	}
-	if held := r.state.held.Count(); held != r.leader.MaxHeld/4 || held+len(r.verdicts) != flood {
+	if held := r.state.held.Count(); held != r.leader.MaxHeld/4 || held+len(r.verdicts)+refused != flood {
 		t.Errorf("%d are held beside damaged copies, and %d judged", held, len(r.verdicts))
 	}
 	for fcnt := range uint32(200) {
 		r.offerFrom(2, r.heard(honest, fcnt, 0))
-		r.offerFrom(1, r.heard(forged, flood+fcnt, 0))
+		forge(flood + fcnt)
 	}
 	r.put(honest)
 	r.run(time.Second)

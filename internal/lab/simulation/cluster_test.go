@@ -72,6 +72,7 @@ type shape struct {
 	logSizedFor int64
 	// These are as in node.Config.
 	keptBytes                 uint64
+	keptBytesRaised           bool
 	recentBytes, waitingBytes int
 	sweeping                  leader.Sweeping
 	limits                    shard.Limits
@@ -259,6 +260,27 @@ func (c *cluster) settle() {
 	c.third, c.final = c.topology().Level >= topology.Third, c.topology().Level == topology.Level
 }
 
+// raiseKeptBytes does what status advises, so that the frames which found no room are taken at last.
+func (c *cluster) raiseKeptBytes() {
+	if c.keptBytes == 0 {
+		return
+	}
+	c.keptBytesRaised = true
+	for _, m := range c.active() {
+		m.shutDown()
+		m.start()
+		c.settle()
+	}
+}
+
+// keptRoom returns the --kept-bytes of a node that starts now.
+func (c *cluster) keptRoom() uint64 {
+	if c.keptBytesRaised {
+		return 0
+	}
+	return c.keptBytes
+}
+
 // run starts the cluster and its load, plays a script, and returns what went wrong.
 func (c *cluster) run(script func()) (err error) {
 	var stop context.CancelFunc
@@ -283,6 +305,7 @@ func (c *cluster) run(script func()) (err error) {
 	script()
 	c.heal()
 	c.settle()
+	c.raiseKeptBytes()
 	c.drain()
 
 	c.clients.After(0, stop)
@@ -379,7 +402,7 @@ func (c *cluster) drain() {
 				return false
 			}
 			c.excuseAtTheEnd()
-			c.excuseWhatFoundNoRoom()
+			c.excuseForgottenCounters()
 			return c.history.Pending().Readings < owed
 		})
 	}

@@ -149,7 +149,7 @@ func (m *machine) start() {
 	l.Skew = c.leapt + m.skew
 	m.life, m.off = l, false
 	cfg := node.Config{
-		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptBytes, DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
+		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptRoom(), DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
 		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Sweeping: c.sweeping, Limits: c.limits,
 		WaitingBytes: c.waitingBytes, WithoutModels: !c.predictable, Inspect: l.inspect,
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },

@@ -180,7 +180,7 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 		c.transmit(m)
 		loop.Sleep(c.ctx, c.clients, late)
 		c.register(m)
-		// A frame that finds no room comes only with a later copy. A plain one that finds it only after its keys have come needs a second.
+		// A frame that finds no room is refused. A plain one that is taken only after its keys have come needs a second.
 		if c.keptBytes == 0 {
 			for _, origin := range m.early {
 				c.history.Settleable(c.wall(), origin)

@@ -148,20 +148,12 @@ func (c *cluster) anySpoilt() bool {
 	return slices.ContainsFunc(c.machines, func(m *machine) bool { return m.spoilt })
 }
 
-// givenUp returns the kept frames that found no room, and the open counters that did.
-func (r *replicas) givenUp() (dropped, forgotten uint64) {
-	for _, latest := range r.latest {
-		dropped += latest.totals.KeptDropped
-	}
-	return dropped, r.forgotten
-}
-
 // seeTotals counts what only the shards can tell of.
 func (c *cluster) seeTotals() {
 	for _, latest := range c.replicas.latest {
 		t := latest.totals
 		for event, n := range map[string]uint64{
-			"kept frame: is delivered": t.KeptDelivered, "kept frame: expires": t.KeptExpired, "kept frame: finds no room": t.KeptDropped,
+			"kept frame: is delivered": t.KeptDelivered, "kept frame: expires": t.KeptExpired,
 			"counter: loses its place": c.replicas.forgotten,
 		} {
 			if n > 0 {

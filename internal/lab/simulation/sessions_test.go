@@ -205,7 +205,7 @@ func (c *cluster) afterPut(s *session) {
 	s.disturbed = s.disturbed || !s.listedRightly()
 	if s.listedRightly() && !s.wide() {
 		for _, tx := range s.inOrder {
-			if tx.owed() && c.keptBytes == 0 { // one that has expired or found no room comes only with a later copy
+			if tx.owed() { // one that has expired comes only with a later copy
 				c.history.Settleable(c.wall(), tx.origin)
 			}
 		}
@@ -405,27 +405,15 @@ func (c *cluster) sendSecondFrames() {
 	}
 }
 
-// excuseWhatFoundNoRoom forgoes the readings that the shards' totals admit to having given up, and no more.
-func (c *cluster) excuseWhatFoundNoRoom() {
-	dropped, forgotten := c.replicas.givenUp()
-	var owed []*transmission
+// excuseForgottenCounters forgoes the readings far behind their meters', if the shards admit to having closed any counter for want of room.
+func (c *cluster) excuseForgottenCounters() {
 	sure := uint64(ringCounters)
 	if c.level != 0 {
 		sure = windowCounters
 	}
 	for _, s := range c.sessions {
-		if forgotten > 0 {
+		if c.replicas.forgotten > 0 {
 			c.forgoWhere("its counter lost its place", s, func(tx *transmission) bool { return uint64(tx.fcnt)+sure < s.top })
-		}
-		owed = append(owed, s.inOrder...)
-	}
-	owed = slices.DeleteFunc(owed, func(tx *transmission) bool { return !tx.owed() })
-	if dropped > 0 && uint64(len(owed)) <= dropped {
-		for _, tx := range c.aroundRejoins {
-			c.history.Forgo(tx.origin)
-		}
-		for _, tx := range owed {
-			c.forgo("the kept frames had no room", tx)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -14,11 +13,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/space"
-)
-
-const (
-	// tellDropsFor is how long the alert outlasts the last frame that found no room.
-	tellDropsFor = time.Hour
 )
 
 // Alerts says what is wrong with a node's replicas.
@@ -69,23 +63,26 @@ func diskAlerts(set *Set) (alerts []string) {
 func keptAlerts(set *Set) (alerts []string) {
 	var fullest kept.Summary
 	var expiry kept.Expiry
-	dropping, room := false, set.env.keptRoom()
+	unread, room := 0, set.env.keptRoom()
 	for _, s := range set.Shards() {
 		if sum := s.summary.Load(); s.Replica.Status().Leading {
 			expiry = expiry.Plus(sum.kept.Expiry)
 			if sum.kept.Claimed() > fullest.Claimed() {
 				fullest = sum.kept
 			}
-			dropping = dropping || sum.droppedAt > 0 && set.env.Process.Now()-sum.droppedAt < tellDropsFor
+			unread += sum.keptUnread
 		}
 	}
-	const remedy = "Import the missing meters, or raise --kept-bytes."
-	if dropping {
-		alerts = append(alerts, "Frames that wait for their meters' keys have been dropped in the last hour, for want of room. "+remedy)
+	if unread > 0 {
+		alerts = append(alerts, fmt.Sprintf("Frames that wait for their meters' keys lie in bad blocks, and cannot be delivered until those are mended: %d. The others are not held up.", unread))
 	}
 	if fullest.Claimed() > room/2 {
-		alerts = append(alerts, fmt.Sprintf("Frames that wait for their meters' keys take %s of a shard's %s, most of all station %s's, whose next ones are dropped first. %s",
-			humanize.Bytes(fullest.Bytes), humanize.Bytes(room), frame.EUI64(fullest.Heaviest), remedy))
+		fate := "are refused first"
+		if fullest.Claimed() > room-min(room/10, 1<<10) {
+			fate = "are being refused, and wait in its spool"
+		}
+		alerts = append(alerts, fmt.Sprintf("Frames that wait for their meters' keys take %s of a shard's %s, most of all station %s's, whose next ones %s. Import the missing meters, or raise --kept-bytes.",
+			humanize.Bytes(fullest.Bytes), humanize.Bytes(room), frame.EUI64(fullest.Heaviest), fate))
 	}
 	if expiry.IsNews() {
 		alerts = append(alerts, fmt.Sprintf("Frames that have waited %.0f hours for their meters' keys are dropped within a day: %d, against %d in the last day. If they are the fleet's, import the missing meters.",

@@ -17,10 +17,14 @@ func (set *prefixSet) covers(addr frame.DevAddr) bool {
 }
 
 // fleet is the address prefixes of the meters in this node's shards, and in all.
-type fleet struct{ own, all atomic.Pointer[prefixSet] }
+type fleet struct {
+	own, all atomic.Pointer[prefixSet]
+	loaded   bool // all of its shards have been current
+}
 
-// learn notes the prefixes of this node's shards, and adds those of the other nodes'.
-func (f *fleet) learn(prefixes *repair.Prefixes, alive map[uint32]*control.Beacon) {
+// learn notes the prefixes of this node's shards, and adds those of the other nodes'. Until its
+// shards have all been current, it may lack some, so any address counts as the fleet's.
+func (f *fleet) learn(prefixes *repair.Prefixes, current bool, alive map[uint32]*control.Beacon) {
 	var own prefixSet
 	for prefix, sessions := range prefixes {
 		if sessions > 0 {
@@ -34,5 +38,7 @@ func (f *fleet) learn(prefixes *repair.Prefixes, alive map[uint32]*control.Beaco
 		}
 	}
 	f.own.Store(&own)
-	f.all.Store(&all)
+	if f.loaded = f.loaded || current; f.loaded {
+		f.all.Store(&all)
+	}
 }

@@ -38,8 +38,8 @@ type summary struct {
 	// overdue is the last survey of the silent meters, and surveying the next.
 	overdue, surveying *stats.Overdue
 	kept               kept.Summary
-	droppedAt          time.Duration // when its leader last had no room for a frame
-	deletable          positions     // the history before these has passed its age
+	keptUnread         int       // those of them that its leader cannot read
+	deletable          positions // the history before these has passed its age
 	// clockUnsaved says that records would expire later if the shard were restarted now.
 	clockUnsaved bool
 }
@@ -105,15 +105,12 @@ func (s *Shard) summarize() {
 
 // summarizeKept fills in a new summary, and tells the leader its room.
 func (s *Shard) summarizeKept(now *summary) {
-	was, room := s.summary.Load(), s.env.keptRoom()
-	now.kept, now.droppedAt = s.state.Kept(), was.droppedAt
+	room := s.env.keptRoom()
+	now.kept = s.state.Kept()
 	now.totals.KeptOldestS, now.totals.KeptRoomUsed = now.kept.Oldest.Seconds(), float64(now.kept.Claimed())/float64(room)
 	now.totals.KeptExpiring = now.kept.Expiry.Expiring
 	if s.term != nil {
-		s.term.leader.KeptRoom = room
-	}
-	if s.leading && now.kept.Dropped > was.kept.Dropped {
-		now.droppedAt = now.at
+		s.term.leader.KeptRoom, now.keptUnread = room, s.term.leader.UnreadKept()
 	}
 }
 

@@ -97,11 +97,14 @@ func survey(ctx context.Context, set *Set) {
 		}
 		set.countLive()
 		var prefixes repair.Prefixes
+		current := len(set.Shards()) > 0
 		for _, s := range set.Shards() {
 			s.Replica.Do(s.summarize) // if it is busy, next time
-			prefixes.Add(&s.summary.Load().prefixes)
+			sum := s.summary.Load()
+			prefixes.Add(&sum.prefixes)
+			current = current && sum.current
 		}
-		set.env.fleet.learn(&prefixes, set.env.Router.Alive())
+		set.env.fleet.learn(&prefixes, current, set.env.Router.Alive())
 		set.env.Pool.SetHints(repair.HintsFor(&prefixes))
 	})
 }

@@ -24,7 +24,8 @@ func (o *Offsets) wordAt(offset uint64) uint64 {
 
 func (o *Offsets) clone() Offsets { return Offsets{o.base, slices.Clone(o.words)} }
 
-func (o *Offsets) add(offset uint64) {
+// Add needs an offset that is not below the base.
+func (o *Offsets) Add(offset uint64) {
 	i := (offset - o.base) / 64
 	for i >= uint64(len(o.words)) {
 		o.words = append(o.words, 0)

@@ -68,7 +68,7 @@ func (s *Store) Sorted(from uint64, sides []byte) error {
 	}
 	for i := range count {
 		if c.Data[i/8]>>(i%8)&1 == 1 && s.Waits(from+i) {
-			s.sorting.upper.add(from + i)
+			s.sorting.upper.Add(from + i)
 		}
 	}
 	s.sorting.next = max(s.sorting.next, from+count)
@@ -79,7 +79,7 @@ func (s *Store) Sorted(from uint64, sides []byte) error {
 func (s *Store) sortNewest(addr frame.DevAddr) {
 	if whole := s.sorting.whole; whole.Of > 0 {
 		if s.sorting.upper.forgetBefore(s.first); SideOf(whole, addr) == codec.Upper {
-			s.sorting.upper.add(s.end - 1)
+			s.sorting.upper.Add(s.end - 1)
 		}
 	}
 }

@@ -226,7 +226,7 @@ func (s *Store) append(addr frame.DevAddr, r record.Report, clock time.Duration)
 
 func (s *Store) remove(offset uint64) {
 	invariant.Assert(s.Waits(offset), "a kept frame is removed twice")
-	s.gone.add(offset)
+	s.gone.Add(offset)
 	s.counts.Waiting--
 	if offset == s.first {
 		s.raiseFloor()

@@ -201,33 +201,40 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
 	case result.Unconfirmed && u.layout.Profile() == frame.Plain:
-		c.unverified(u.report, api.Reason_REASON_UNCONFIRMED, entry.FollowsRetry)
+		return c.unverified(now, u.report, api.Reason_REASON_UNCONFIRMED, entry.FollowsRetry)
 	case len(c.meters) > 0:
 		reason := c.whyUnverified(u)
 		if result.Unconfirmed {
 			reason = api.Reason_REASON_UNCONFIRMED
 		}
-		c.unverified(u.report, reason, entry.FollowsSearch)
-		if result.Behind && c.retries.keeps(u.report) {
-			c.retries.postpone(u.addr)
+		refusal := c.unverified(now, u.report, reason, entry.FollowsSearch)
+		if result.Behind && refusal == taken && c.KeptRoom > 0 {
+			c.retries.postpone(u.addr, briefPause)
 		}
+		return refusal
 	default:
-		c.unverified(u.report, c.whyUnverified(u), entry.FollowsNothing)
+		return c.unverified(now, u.report, c.whyUnverified(u), entry.FollowsNothing)
 	}
 	return taken
 }
 
-// unverified keeps an intact frame that delivered nothing. It is also held, so that
+// unverified keeps an intact frame that delivered nothing, or refuses it for want of room. It is also held, so that
 // its verdict is clean if it is delivered in time, unless that room is short: other
 // networks' frames must not cost a damaged copy its place.
-func (c *checks) unverified(r record.Report, reason api.Reason, next entry.Follows) {
-	c.retries.keep(r, next)
-	if c.room.Used() >= c.MaxHeld/4 {
-		c.log.Judged(r, &record.Finding{Reason: reason})
-	} else {
+func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reason, next entry.Follows) api.RefusalReason {
+	outcome := c.retries.keep(now, r, next)
+	switch {
+	case outcome == noRoom:
+		return api.RefusalReason_REFUSAL_REASON_DISK_FULL
+	case c.room.Used() < c.MaxHeld/4:
 		c.room.Charge(r.Station())
 		c.hold(r, reason)
+		return taken
+	case outcome == notKept:
+		c.retries.countDropped(r)
 	}
+	c.log.Judged(r, &record.Finding{Reason: reason})
+	return taken
 }
 
 // expectExplicit gives the explicit form the odds of a meter's usual ones, if a candidate

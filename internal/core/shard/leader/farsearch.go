@@ -137,7 +137,7 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCau
 		here.leftOut = true
 		return
 	case !room.Allows(own.count):
-		k.postpone(addr)
+		k.postpone(addr, briefPause)
 		return
 	case at < 0:
 		fresh := &farSearch{addr: addr, station: station, position: k.dueEnd(), ofRetry: ofRetry}
@@ -287,6 +287,7 @@ func (k *retries) afterFarSearches(addr frame.DevAddr, found bool) {
 		here.leftOut = false
 		k.markDue(addr, kept.Changed)
 	case k.pages[addr] != nil: // a hint may be for a frame on another page
+	case k.later.awaitsRetry(addr): // or for one that the risk budget starved, and the searches must not begin all over again
 	default:
 		delete(k.hints, addr)
 		here.forgetFound()

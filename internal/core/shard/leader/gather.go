@@ -17,53 +17,51 @@ type KeptReader func(offset uint64) (iter.Seq2[uint64, []byte], error)
 // KeptIndex finds kept frames by their address. It takes 4 bytes for each, and
 // only a leader has one, from its first Retry on. The zero value is empty.
 type KeptIndex struct {
-	first uint64
-	addrs []frame.DevAddr
+	first  uint64
+	addrs  []frame.DevAddr
+	unread []span
+	cause  error // of the last of those
 }
 
-// Gather reads the frames that a Retry wants, and gives it back to its leader.
-// After an error the leader asks again later. No replica has the frames before lostBefore.
+// Gather reads the frames that a Retry wants, and gives it back to its leader. After an error the leader asks
+// again later for what it lacks. No replica has the frames before lostBefore.
 func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
 	defer r.gathered.Store(true)
 	r.first = min(max(r.first, lostBefore), r.end)
-	err := x.cover(r.first, r.end, read)
-	if err == nil {
+	x.cover(r, read)
+	if x.hideUnread(r); r.unread == 0 {
 		r.sides.find(x)
-		err = r.fetch(x.choose(r), read)
 	}
-	if err != nil {
+	if bad, err := r.fetch(x.choose(r), read); err != nil {
+		x.skip(span{bad, r.end}, read, err)
 		r.failed, r.frames, r.vacant, r.rest, r.next = true, nil, nil, nil, nil
 	}
-	return err
+	if r.failed || r.unread > 0 {
+		return x.cause
+	}
+	return nil
 }
 
-// cover makes the index that of some offsets, which only ever move forward.
-func (x *KeptIndex) cover(first, end uint64, read KeptReader) error {
-	x.first, x.addrs = first, x.addrs[min(first-x.first, uint64(len(x.addrs))):]
+// cover makes the index that of a Retry's offsets, which only ever move forward.
+func (x *KeptIndex) cover(r *Retry, read KeptReader) {
+	x.first, x.addrs = r.first, x.addrs[min(r.first-x.first, uint64(len(x.addrs))):]
 	if len(x.addrs) < cap(x.addrs)/4 || len(x.addrs) == 0 {
 		x.addrs = append([]frame.DevAddr(nil), x.addrs...)
 	}
-	for next := first + uint64(len(x.addrs)); next < end; next = first + uint64(len(x.addrs)) {
-		records, err := read(next)
-		if err != nil {
-			return err
-		}
-		for _, stored := range records {
-			addr, _ := kept.Parse(stored)
-			x.addrs = append(x.addrs, addr)
-		}
-		if first+uint64(len(x.addrs)) == next {
-			return codec.ErrMalformed
-		}
+	if r.reread {
+		r.mended = x.reread(read)
 	}
-	return nil
+	if next := x.first + uint64(len(x.addrs)); next < r.end {
+		x.addrs = append(x.addrs, make([]frame.DevAddr, r.end-next)...)
+		x.learn(span{next, r.end}, read)
+	}
 }
 
 // choose returns the offsets of the waiting frames at as many of a Retry's
 // addresses as fit, and leaves it the others.
 func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
-	if r.tidy {
-		for offset := r.first; offset < r.end && len(offsets) < max(1, r.limits.MostGathered/4); offset++ {
+	if r.tidy { // which gains nothing behind a frame that cannot be moved
+		for offset := r.first; r.unread == 0 && offset < r.end && len(offsets) < max(1, r.limits.MostGathered/4); offset++ {
 			if !r.gone.Has(offset) {
 				offsets = append(offsets, offset)
 			}
@@ -120,8 +118,8 @@ func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[u
 	}
 }
 
-// fetch reads the frames at some rising offsets.
-func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
+// fetch reads the frames at some rising offsets. With an error, it returns the first that it cannot.
+func (r *Retry) fetch(offsets []uint64, read KeptReader) (uint64, error) {
 	var overfull *pageReader
 	if len(offsets) > r.limits.MostGathered { // which are then all at one address
 		overfull = &pageReader{eachStation: 2 * r.limits.MostResolved, taken: map[uint64]int{}}
@@ -129,7 +127,7 @@ func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
 	for len(offsets) > 0 {
 		records, err := read(offsets[0])
 		if err != nil {
-			return err
+			return offsets[0], err
 		}
 		left := len(offsets)
 		for offset, stored := range records {
@@ -146,11 +144,11 @@ func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
 			r.frames = append(r.frames, f)
 		}
 		if len(offsets) == left {
-			return codec.ErrMalformed
+			return offsets[0], codec.ErrMalformed
 		}
 	}
 	if !r.tidy {
 		slices.SortFunc(r.frames, func(a, b keptFrame) int { return cmp.Or(cmp.Compare(a.addr, b.addr), cmp.Compare(a.offset, b.offset)) })
 	}
-	return nil
+	return 0, nil
 }

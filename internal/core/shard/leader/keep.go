@@ -1,9 +1,7 @@
 package leader
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -34,9 +32,10 @@ type KeepSettings struct {
 // remove a frame, since the shard does that only when the frame's counter has a reading.
 type retries struct {
 	*term
-	copies    verify.Seen // of the frames that were kept lately
+	copies    verify.Seen // of the frames that it has kept, with the minute
 	hinted    verify.Seen // the frames whose counters a far search has found
 	unapplied uint64      // bytes of frames
+	ownHeld   uint64      // the first copy that was held in this term
 	// writtenByRetry is stepsWritten as of the end of the last Retry.
 	writtenByRetry uint64
 
@@ -49,6 +48,7 @@ type retries struct {
 	retry     *Retry
 	retryFrom time.Duration // when the next may begin
 	later     postponed
+	unread    unread
 	far       farSearches
 	pages     map[frame.DevAddr]*pages
 	hints     map[frame.DevAddr][]hint // what far searches have found
@@ -61,87 +61,134 @@ type retries struct {
 func (k *retries) resume(t *term, now time.Duration) {
 	first, end := t.shard.Kept.DuePositions()
 	*k = retries{
-		term: t, taken: first, ownFrom: end, retried: first, told: first,
-		far: newFarSearches(), pages: map[frame.DevAddr]*pages{}, hints: map[frame.DevAddr][]hint{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
+		term: t, taken: first, ownFrom: end, retried: first, told: first, ownHeld: t.shard.Held.End(),
+		later: postponed{addrs: map[frame.DevAddr]postponedAddr{}},
+		far:   newFarSearches(), pages: map[frame.DevAddr]*pages{}, hints: map[frame.DevAddr][]hint{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
 	}
 	t.riskSavedAt = now - time.Second
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {
 		t.Budget.RestorePlain(risk, now, now+t.skew-at)
 	}
-	for h := range t.shard.Held.From(0) {
-		if h.Intact() && k.keeps(h.Report) {
-			k.isNew(h.Report)
-		}
-	}
 }
 
 func (k *retries) addrOf(r record.Report) frame.DevAddr { return k.layoutOf(r).Addr(r.Frame()) }
 
-func (k *retries) dueEnd() uint64 {
-	_, end := k.shard.Kept.DuePositions()
+func (t *term) dueEnd() uint64 {
+	_, end := t.shard.Kept.DuePositions()
 	return end
 }
 
-// keeps reports whether a frame is of a kind that is kept.
-func (k *retries) keeps(r record.Report) bool {
-	addr := k.addrOf(r)
-	return k.KeptRoom > 0 && (k.shard.Sessions.Prefixes()[addr.Prefix()] > 0 || k.InFleet(addr))
+// inFleet reports whether a frame's address lies in a range that the fleet uses.
+func (t *term) inFleet(r record.Report) bool {
+	addr := t.layoutOf(r).Addr(r.Frame())
+	return t.shard.Sessions.Prefixes()[addr.Prefix()] > 0 || t.InFleet(addr)
 }
 
-// isNew reports false for a copy of a frame that was kept lately. Whether a plain
-// frame is believed depends on its station, so each station's copy is new if any meter could be its sender.
-func (k *retries) isNew(r record.Report) bool {
-	var station uint64
-	if k.layoutOf(r).Profile() == frame.Plain && k.shard.Sessions.AnyAt(k.addrOf(r)) {
-		station = r.Station()
+// keeping is what became of a frame that was to be kept.
+type keeping uint8
+
+const (
+	keptNow    keeping = iota
+	keptBefore         // it is a copy of one that was kept lately
+	likelyKept         // an earlier leader held it
+	notKept            // its range is not the fleet's, and such frames have had their share
+	noRoom             // its range is, so its report must not be acknowledged
+)
+
+// othersPart is the part of the room, as one in so many, within which frames of any range are kept.
+// Those of a new range cannot be told from other networks' until its first meter is registered.
+const othersPart = 4
+
+// copyKey returns what tells a copy from others of its frame. Whether a plain frame is believed
+// depends on its station, so each station's copy is new if any meter could be its sender.
+func (t *term) copyKey(r record.Report) uint64 {
+	if t.layoutOf(r).Profile() == frame.Plain && t.shard.Sessions.AnyAt(t.layoutOf(r).Addr(r.Frame())) {
+		return r.Station()
 	}
-	return k.copies.Add(r.Frame(), station, 0)
+	return 0
 }
 
-// keep adds a new frame if its station's share has room, and reports whether it did.
-func (k *retries) keep(r record.Report, next entry.Follows) bool {
-	if !k.keeps(r) {
-		return false
+// wasKept reports whether this leader has kept a frame in some minute or the one before. A later copy is owed 72 hours of its own.
+func (k *retries) wasKept(now time.Duration, data []byte, key uint64) bool {
+	minute := uint64(now / time.Minute)
+	return k.copies.Has(data, key, minute) || k.copies.Has(data, key, minute-1)
+}
+
+// keep adds a new frame if its station's share has room.
+func (k *retries) keep(now time.Duration, r record.Report, next entry.Follows) keeping {
+	if k.KeptRoom == 0 {
+		return notKept
 	}
-	store := k.shard.Kept
-	room := admit.Quota[int64]{Limit: int64(k.KeptRoom), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
+	key := k.copyKey(r)
+	if k.wasKept(now, r.Frame(), key) {
+		return keptBefore
+	}
+	store, limit, failure := k.shard.Kept, k.KeptRoom, noRoom
+	if !k.inFleet(r) {
+		limit, failure = limit/othersPart, notKept
+	}
+	room := admit.Quota[int64]{Limit: int64(limit), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
 	if k.unapplied+kept.SizeOf(r) > uint64(room) {
-		if !k.copies.Has(r.Frame(), 0, 0) && k.copies.Add(r.Frame(), 0, 1) {
-			k.step(entry.Step{Code: entry.DropFrame})
-		}
-		return false
+		return failure
 	}
-	if !k.isNew(r) {
-		return false
-	}
+	k.copies.Add(r.Frame(), key, uint64(now/time.Minute))
 	k.unapplied += kept.SizeOf(r)
 	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: store.ChangesAt(k.addrOf(r)), Report: r})
 	if next == entry.FollowsSearch {
 		k.searchFar(k.addrOf(r), r, onArrival)
 	}
-	return true
+	return keptNow
+}
+
+// countDropped notes that an acknowledged frame has not been kept. Its copies count once.
+func (k *retries) countDropped(r record.Report) {
+	if k.KeptRoom > 0 && k.copies.Add(r.Frame(), 0, math.MaxUint64) {
+		k.step(entry.Step{Code: entry.DropFrame})
+	}
 }
 
 // markDue returns a position that is not after the address's own.
-func (k *retries) markDue(addr frame.DevAddr, why kept.Due) uint64 {
-	k.step(entry.Step{Code: entry.MarkDue, Number: uint64(kept.Due(addr) | why)})
-	return k.dueEnd()
+func (t *term) markDue(addr frame.DevAddr, why kept.Due) uint64 {
+	t.step(entry.Step{Code: entry.MarkDue, Number: uint64(kept.Due(addr) | why)})
+	return t.dueEnd()
 }
 
-// lastChance is for a held frame whose time is up. If it was not kept, the first
-// meter of its range may have come since.
+// lastChance is for a held frame whose time is up. If its range's frames found no room, the first meter of that
+// range may have come since. A new leader cannot know which were kept, so it keeps or tries each of them.
 func (k *retries) lastChance(now time.Duration, h *held.Copy) {
 	layout, data := k.layoutOf(h.Report), h.Report.Frame()
-	if k.keeps(h.Report) {
-		if !k.copies.Has(data, 0, 0) && h.Reason == api.Reason_REASON_UNKNOWN_METER && k.keep(h.Report, entry.FollowsRetry) {
-			k.searchFar(layout.Addr(data), h.Report, onArrival)
+	addr, outcome := layout.Addr(data), keptBefore
+	switch {
+	case k.KeptRoom == 0:
+		outcome = notKept
+	case h.Reason != api.Reason_REASON_UNKNOWN_METER || k.wasKept(h.Since-k.skew, data, 0):
+	case h.Number < k.ownHeld && k.hadRoomForAny():
+		outcome = likelyKept
+	default:
+		outcome = k.keep(now, h.Report, entry.FollowsRetry)
+	}
+	switch outcome {
+	case keptNow:
+		if k.shard.Sessions.AnyAt(addr) {
+			k.searchFar(addr, h.Report, onArrival)
 		}
+	case keptBefore:
 		if k.hinted.Has(data, 0, 0) {
 			k.resolve(h, &record.Finding{Reason: api.Reason_REASON_UNCONFIRMED})
 		}
-	} else if result := k.tryIntact(now, h.Report, layout, layout.Addr(data)); result.OK {
-		k.log.CleanHeld(k.proof(result), h.Number)
+	default:
+		if result := k.tryIntact(now, h.Report, layout, addr); result.OK {
+			k.log.CleanHeld(k.proof(result), h.Number)
+		} else if outcome != likelyKept {
+			k.countDropped(h.Report)
+		}
 	}
+}
+
+// hadRoomForAny reports whether the last leader kept frames of every range, to judge by the room that is left.
+// Below the fourth level it may have been of a release that did not.
+func (t *term) hadRoomForAny() bool {
+	return t.shard.Level() >= entry.Fourth && t.shard.Kept.Bytes() < t.KeptRoom/othersPart/4
 }
 
 func (k *retries) busy() bool {
@@ -186,56 +233,4 @@ func (k *retries) sayHowFar(now time.Duration) {
 		k.told, k.wroteAt = max(k.told, done), now
 		k.step(entry.Step{Code: entry.Tried, Number: k.told})
 	}
-}
-
-// postponed is the addresses whose frames could not be tried, for want of risk
-// budget, of room for a search, or of an answer from the disk.
-type postponed struct {
-	// addrs has stepsWritten as of the last time that each was postponed.
-	addrs    map[frame.DevAddr]uint64
-	position uint64        // none of them is due before it
-	takenAt  time.Duration // the last time that they were
-	patience time.Duration // grows while no address is settled, so that the budget can save up
-}
-
-func (k *retries) postpone(addr frame.DevAddr) {
-	p, written := &k.later, k.stepsWritten
-	if !p.has(addr) {
-		position := k.markDue(addr, kept.InHand)
-		if p.addrs == nil {
-			p.addrs, p.position = map[frame.DevAddr]uint64{}, position
-		}
-	}
-	p.addrs[addr] = written
-}
-
-func (p *postponed) has(addr frame.DevAddr) bool {
-	_, ok := p.addrs[addr]
-	return ok
-}
-
-func (p *postponed) from() uint64 {
-	if p.addrs == nil {
-		return math.MaxUint64
-	}
-	return p.position
-}
-
-// takePostponed returns the addresses and their position, if it is time. A Retry sees only the frames
-// that are stored as it begins, so an address whose frame may still be on its way is postponed again.
-func (k *retries) takePostponed(now time.Duration) ([]frame.DevAddr, uint64) {
-	const least, most = 2 * time.Second, 5 * time.Minute
-	p := &k.later
-	if p.addrs == nil || now-p.takenAt < max(least, p.patience) {
-		return nil, math.MaxUint64
-	}
-	written, position, applied := p.addrs, p.position, k.stepsWritten-k.stepBytes
-	p.addrs, p.takenAt, p.patience = nil, now, min(max(least, 2*p.patience), most)
-	addrs := slices.Sorted(maps.Keys(written))
-	for _, addr := range addrs {
-		if written[addr] > applied {
-			k.postpone(addr)
-		}
-	}
-	return addrs, position
 }

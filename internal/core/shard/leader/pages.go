@@ -67,7 +67,7 @@ func (k *retries) readAgain(due kept.Due) {
 
 // turnPages postpones the addresses of a Retry that have another page to come.
 func (k *retries) turnPages(r *Retry) {
-	if r.turned = true; r.failed {
+	if r.failed {
 		return
 	}
 	for addr := range r.next {
@@ -88,6 +88,6 @@ func (k *retries) turnPages(r *Retry) {
 			}
 			p.why, p.again = p.again, 0
 		}
-		k.postpone(addr)
+		k.postpone(addr, 0)
 	}
 }

@@ -28,17 +28,22 @@ type Retry struct {
 	// from has the page to read at each address that has several.
 	from map[frame.DevAddr]page
 
+	reread bool // the blocks that were bad are to be tried again
+
 	gathered atomic.Bool // from then on all belongs to the leader
 	failed   bool
+	unread   int                    // how many frames wait that could not be read
+	mended   bool                   // some can that could not
 	frames   []keptFrame            // by address, and then by offset
 	waiting  map[frame.DevAddr]int  // how many frames did, at each of their addresses
 	vacant   []frame.DevAddr        // at which none did
 	rest     []frame.DevAddr        // whose frames did not fit
 	next     map[frame.DevAddr]page // the page after this one, where there is any
 
-	turned  bool                       // the leader has taken note of next
-	why     map[frame.DevAddr]kept.Due // its flags
-	covers  uint64                     // the due addresses before this position
+	turned  bool                            // the leader has taken note of next
+	why     map[frame.DevAddr]kept.Due      // its flags
+	paused  map[frame.DevAddr]time.Duration // how long those that were postponed have waited
+	covers  uint64                          // the due addresses before this position
 	current *attempt
 	// overtaken has the addresses of sessions that were put after it began, as far as position scanned.
 	overtaken map[frame.DevAddr]bool
@@ -77,7 +82,9 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 	for r := k.retry; r != nil && r.gathered.Load() && used < work; r = k.retry {
 		switch {
 		case !r.turned:
+			r.turned = true
 			k.turnPages(r)
+			k.noteUnread(r)
 		case r.sides.data != nil:
 			k.reportSides(&r.sides)
 		case r.current != nil && k.hasMoved(r.current):
@@ -114,7 +121,7 @@ func (k *retries) beginRetry(now time.Duration) {
 		return
 	}
 	store := k.shard.Kept
-	addrs, covers := k.takePostponed(now)
+	addrs, paused, covers := k.takePostponed(now)
 	why := make(map[frame.DevAddr]kept.Due, len(addrs))
 	for _, addr := range addrs {
 		why[addr] = kept.Changed
@@ -137,10 +144,10 @@ func (k *retries) beginRetry(now time.Duration) {
 	switch {
 	case len(addrs) > 0:
 		k.retried = min(k.retried, covers)
-		k.gather(&Retry{addrs: addrs, why: why, covers: k.taken})
-	case k.unsorted():
+		k.gather(&Retry{addrs: addrs, why: why, paused: paused, covers: k.taken})
+	case k.unsorted() || k.unread.rereadDue(now):
 		k.gather(&Retry{covers: k.taken})
-	case sparse && k.stepsWritten-k.stepBytes >= k.writtenByRetry:
+	case sparse && k.unread.count == 0 && k.stepsWritten-k.stepBytes >= k.writtenByRetry:
 		k.gather(&Retry{tidy: true, covers: k.taken})
 	default:
 		k.retried = k.taken
@@ -150,6 +157,9 @@ func (k *retries) beginRetry(now time.Duration) {
 func (k *retries) gather(r *Retry) {
 	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
 	r.from = k.nextPages()
+	if r.reread = k.workedAt >= k.unread.rereadAt; r.reread {
+		k.unread.rereadAt = k.workedAt + 2*time.Second
+	}
 	r.sides.whole, r.sides.from, r.sides.to = k.shard.Kept.Unsorted()
 	k.retry, k.out.Retry = r, r
 }
@@ -159,14 +169,13 @@ func (k *retries) endRetry(now time.Duration) {
 	const pause, pausePerFrame = 50 * time.Millisecond, 100 * time.Nanosecond
 	r := k.retry
 	if len(r.rest) > 0 {
-		k.gather(&Retry{addrs: r.rest, why: r.why, covers: r.covers})
+		k.gather(&Retry{addrs: r.rest, why: r.why, paused: r.paused, covers: r.covers})
 		return
 	}
 	if r.failed {
-		k.later.patience = 0
 		for _, addr := range r.addrs {
 			k.legacyProlong(addr)
-			k.postpone(addr)
+			k.postpone(addr, briefPause)
 		}
 	}
 	k.writtenByRetry = k.stepsWritten
@@ -216,10 +225,10 @@ func (k *retries) newAttempt(r *Retry, clock time.Duration) *attempt {
 }
 
 // hasMoved reports whether some session has left the row by which an attempt knows it.
-func (k *retries) hasMoved(a *attempt) bool {
+func (t *term) hasMoved(a *attempt) bool {
 	return slices.ContainsFunc(a.meters, func(c metersCopy) bool {
 		for i, p := range c.proofs {
-			if !k.shard.Sessions.Holds(p.Session, c.ids[i]) {
+			if !t.shard.Sessions.Holds(p.Session, c.ids[i]) {
 				return true
 			}
 		}
@@ -228,21 +237,21 @@ func (k *retries) hasMoved(a *attempt) bool {
 }
 
 // keptMetersAt is metersAt for a kept frame.
-func (k *retries) keptMetersAt(layout *frame.Layout, addr frame.DevAddr) []verify.Meter {
-	meters := k.metersAt(layout, addr, anyMeter)
+func (t *term) keptMetersAt(layout *frame.Layout, addr frame.DevAddr) []verify.Meter {
+	meters := t.metersAt(layout, addr, anyMeter)
 	for i := range meters {
-		meters[i].Gaps = openToKept{openCounters{&k.shard}}
+		meters[i].Gaps = openToKept{openCounters{&t.shard}}
 	}
 	return meters
 }
 
-func (k *retries) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed bool) metersCopy {
-	c := metersCopy{meters: slices.Clone(k.keptMetersAt(layout, addr))}
-	keys := slices.Clone(k.keys)
-	c.proofs = slices.Clone(k.proofs)
+func (t *term) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed bool) metersCopy {
+	c := metersCopy{meters: slices.Clone(t.keptMetersAt(layout, addr))}
+	keys := slices.Clone(t.keys)
+	c.proofs = slices.Clone(t.proofs)
 	for i := range c.meters {
 		c.meters[i].Session, c.meters[i].Unproven = &keys[i], c.meters[i].Unproven || changed
-		c.ids = append(c.ids, k.shard.Sessions.At(c.proofs[i].Session).ID())
+		c.ids = append(c.ids, t.shard.Sessions.At(c.proofs[i].Session).ID())
 	}
 	return c
 }
@@ -267,7 +276,7 @@ func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 		k.step(entry.Step{Code: entry.PlainDelivered, Number: uint64(addr)})
 	}
 	k.noteUnconfirmed(result.Unconfirmed)
-	if len(result.Proven) < r.waiting[addr] {
+	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {
 		k.legacyProlong(addr)
 	} else {
 		k.reportEmptied(r, a.frames)
@@ -275,13 +284,16 @@ func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 	switch {
 	case result.Starved:
 		k.readAgain(kept.Due(addr))
-		k.postpone(addr)
+		pause := briefPause
+		if waited := r.paused[addr]; !progress && waited != damagePause {
+			pause = min(max(pause, 2*waited), mostPause)
+		}
+		k.postpone(addr, pause)
 		return
 	case a.more && progress:
 		k.markDue(addr, kept.Changed)
 		return
 	}
-	k.later.patience = 0
 	k.searchUnknown(r, result)
 }
 
@@ -315,12 +327,12 @@ func (k *retries) searchUnknown(r *Retry, result *verify.Resolution) {
 }
 
 // isOpenToKept reports whether the shard should hear that no frame waits at an address.
-func (k *retries) isOpenToKept(addr frame.DevAddr) bool {
-	if !k.third() {
+func (t *term) isOpenToKept(addr frame.DevAddr) bool {
+	if !t.third() {
 		return false
 	}
-	for r := range k.shard.Sessions.Find(addr) {
-		if k.shard.Counters.OpenToKeptBelow(r) > 0 {
+	for r := range t.shard.Sessions.Find(addr) {
+		if t.shard.Counters.OpenToKeptBelow(r) > 0 {
 			return true
 		}
 	}

@@ -47,14 +47,14 @@ func (k *retries) seekSilent(clock time.Duration) {
 
 // withSilences returns the meters for one kept frame. It marks those that were
 // last heard shortly before the frame came, and have been silent since.
-func (k *retries) withSilences(meters []verify.Meter, offset uint64, clock time.Duration) []verify.Meter {
+func (t *term) withSilences(meters []verify.Meter, offset uint64, clock time.Duration) []verify.Meter {
 	shared := true
 	for i := range meters {
-		m := k.shard.Sessions.At(table.Row(meters[i].ID))
+		m := t.shard.Sessions.At(table.Row(meters[i].ID))
 		if !m.SendsOnlyPlain() || m.UnitsSinceHeard(clock) < silentUnits {
 			continue
 		}
-		if came := k.shard.Kept.AddedAt(offset); m.UnitsSinceHeard(came) < overdueUnits || m.UnitsSinceHeard(came+kept.StretchTime) == 0 {
+		if came := t.shard.Kept.AddedAt(offset); m.UnitsSinceHeard(came) < overdueUnits || m.UnitsSinceHeard(came+kept.StretchTime) == 0 {
 			if shared {
 				meters, shared = slices.Clone(meters), false
 			}
@@ -65,10 +65,10 @@ func (k *retries) withSilences(meters []verify.Meter, offset uint64, clock time.
 }
 
 // noteUnconfirmed stores the matches that must wait for a second frame.
-func (k *retries) noteUnconfirmed(matches []verify.Match) {
+func (t *term) noteUnconfirmed(matches []verify.Match) {
 	for _, m := range matches {
-		if known, ok := k.shard.Kept.Unconfirmed(table.Row(m.Meter)); !ok || known != m.FCnt {
-			k.step(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
+		if known, ok := t.shard.Kept.Unconfirmed(table.Row(m.Meter)); !ok || known != m.FCnt {
+			t.step(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
 		}
 	}
 }

@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+func inNewRange(m meter) meter {
+	m.session.Addr += 1 << 26
+	m.DevAddr = uint32(m.session.Addr)
+	return m
+}
+
+// fillOthersShare sends another network's frames until they are no longer kept.
+func (r *rig) fillOthersShare() {
+	stranger := newMeter(99, frame.Lean, 0)
+	stranger.session.Addr = 0x78000001
+	for fcnt := uint32(0); r.state.Kept().Dropped == 0; fcnt++ {
+		r.offer(r.heard(stranger, fcnt, 0))
+		r.wait(time.Second)
+	}
+}
+
+func TestFramesOfANewRangeAreKept(t *testing.T) {
+	r, early := newRig(t), inNewRange(newMeter(2, frame.Lean, 0))
+	r.put(newMeter(1, frame.Lean, 0))
+	r.offer(r.heard(early, 0, 0))
+	r.run(2 * timing.HoldAtMost)
+	r.wait(70 * time.Hour)
+	r.put(early)
+	r.run(time.Second)
+	r.wantCounters(early, 0)
+}
+
+func TestOtherNetworksFramesAreNeverRefusedAndLeaveTheFleetItsRoom(t *testing.T) {
+	const room = 40_000
+	r, late := newRig(t), newMeter(2, frame.Lean, 0)
+	r.leader.KeptRoom = room
+	r.put(newMeter(1, frame.Lean, 0))
+	r.fillOthersShare()
+	if k := r.state.Kept(); k.Claimed() > room/4 {
+		t.Fatalf("%+v", k)
+	}
+	for fcnt := range uint32(100) {
+		r.offer(r.heard(late, fcnt, 0))
+	}
+	r.put(late)
+	r.run(time.Second)
+	r.wantCounters(late, count(0, 100)...)
+}
+
+func TestAHeldFrameOutlastsAnElectionAfterItsRangesFirstImport(t *testing.T) {
+	for _, room := range []uint64{10_000, 1 << 30} { // the new leader has the same, or more
+		holdAcrossAnElection(t, room)
+	}
+}
+
+func holdAcrossAnElection(t *testing.T, room uint64) {
+	r, early := newRig(t), inNewRange(newMeter(2, frame.Lean, 0))
+	r.leader.KeptRoom = 10_000
+	r.put(newMeter(1, frame.Lean, 0))
+	r.fillOthersShare()
+	added := r.state.Kept().Added
+	if r.offer(r.heard(early, 0, 0)); r.state.Kept().Added != added {
+		t.Fatal("the frame was to be held only")
+	}
+	r.put(early)
+	r.elect()
+	r.leader.KeptRoom = room
+	r.run(2 * timing.HoldAtMost)
+	r.wantCounters(early, 0)
+}
+
+func TestAFrameOfTheFleetThatFindsNoRoomIsRefused(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.leader.KeptRoom = 2000
+	var taken, refused []uint32
+	for fcnt := range uint32(50) {
+		r.leader.Admit(r.now, mustTake+1, record.AppendReport(nil, r.heard(m, fcnt, 0), 1, 0))
+		r.commit()
+		if a := pop(&r.answers); len(a.Refused) == 0 {
+			taken = append(taken, fcnt)
+		} else if a.Refused[0].Reason == api.RefusalReason_REFUSAL_REASON_DISK_FULL {
+			refused = append(refused, fcnt)
+		}
+	}
+	r.offer(r.heard(m, 0, 0)) // a further copy needs no room
+	r.run(2 * timing.HoldAtMost)
+	if len(refused) == 0 || len(r.verdicts) != len(taken)+1 {
+		t.Fatalf("%d were taken, %d refused, and %d judged", len(taken), len(refused), len(r.verdicts))
+	}
+	r.put(m)
+	r.run(time.Second)
+	r.wantCounters(m, taken...)
+}
+
+func TestALateCopyOfAKeptFrameHasItsOwn72Hours(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.offer(r.heard(m, 0, 0))
+	r.run(2 * timing.HoldAtMost)
+	r.wait(71 * time.Hour)
+	r.offer(r.heard(m, 0, 0))
+	r.run(2 * timing.HoldAtMost)
+	r.wait(71 * time.Hour)
+	r.put(m)
+	r.run(time.Second)
+	r.wantCounters(m, 0)
+}
+
+// readThrough has the present leader read kept frames from a disk on which some are bad.
+func (r *rig) readThrough(bad func(offset uint64) bool) {
+	index := new(leader.KeptIndex)
+	r.gather = func(retry *leader.Retry) {
+		_ = index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
+			if bad(offset) {
+				return nil, errors.ErrUnsupported
+			}
+			return r.kept.read(offset)
+		}, 0)
+	}
+}
+
+func TestABadBlockOfKeptFramesHoldsUpOnlyItsOwn(t *testing.T) {
+	for _, indexed := range []bool{false, true} {
+		for _, election := range []bool{false, true} {
+			r, spoilt := newRig(t), !indexed
+			r.readThrough(func(offset uint64) bool { return spoilt && offset >= 50 && offset < 100 })
+			fleet := []meter{newMeter(1, frame.Lean, 100), newMeter(2, frame.Lean, 100), newMeter(3, frame.Lean, 100)}
+			for fcnt := range uint32(50) { // the first meter has frames on both sides of the block's end, and the second only within it
+				r.offer(r.heard(fleet[2], fcnt, 0))
+			}
+			for fcnt := range uint32(25) {
+				r.offer(r.heard(fleet[1], fcnt, 0))
+			}
+			for fcnt := range uint32(50) {
+				r.offer(r.heard(fleet[0], fcnt, 0))
+			}
+			r.put(newMeter(4, frame.Lean, 0))
+			r.run(2 * timing.HoldAtMost)
+			spoilt = true
+			for _, m := range fleet {
+				r.put(m)
+			}
+			r.run(10 * time.Second)
+			r.wantCounters(fleet[2], count(0, 50)...)
+			r.wantCounters(fleet[0], count(25, 50)...)
+			if got := r.leader.UnreadKept(); got != 50 {
+				t.Errorf("%d frames are counted as unread", got)
+			}
+			if spoilt = false; election {
+				r.elect()
+			}
+			r.run(5 * time.Second)
+			r.wantCounters(fleet[1], count(0, 25)...)
+			r.wantCounters(fleet[0], slices.Concat(count(25, 50), count(0, 25))...)
+			if r.leader.UnreadKept() != 0 || r.due() != 0 {
+				t.Errorf("%d frames are still unread, and %d addresses due", r.leader.UnreadKept(), r.due())
+			}
+		}
+	}
+}
