@@ -44,7 +44,11 @@ func (s *State) apply(data []byte) error {
 	s.clock = max(s.clock, header.Clock)
 	s.lifecycle.endExpired()
 	s.accounts.CountRescues(s.clock)
-	s.kept.Expire(s.clock)
+	if s.fourth() {
+		s.kept.Expire(s.clock)
+	} else {
+		legacy{&s.parts}.expireKept()
+	}
 	if len(data) >= sweepFrom {
 		s.counters.Sweep(&s.delivery.ahead)
 	}

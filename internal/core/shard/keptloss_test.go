@@ -9,9 +9,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 func inNewRange(m meter) meter {
@@ -167,4 +169,78 @@ func TestABadBlockOfKeptFramesHoldsUpOnlyItsOwn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFrameDoesNotExpireWhileItsAddressIsDue(t *testing.T) {
+	for _, behind := range []time.Duration{time.Hour, kept.Overtime + time.Hour} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.offer(r.heard(m, 0, 0))
+		r.run(2 * timing.HoldAtMost)
+		r.wait(kept.For - time.Minute - r.now)
+		r.gather = func(*leader.Retry) {} // as if it were busy with other addresses
+		r.put(m)
+		r.wait(behind)
+		r.elect()
+		r.run(time.Second)
+		if k := r.state.Kept(); (k.Delivered == 1) != (behind < kept.Overtime) || k.Waiting != 0 {
+			t.Errorf("%v behind: %+v", behind, k)
+		}
+		r.checkFollower()
+	}
+}
+
+// moveKept has the leader move the frames that wait to the feed's end, by frames that come after them and are delivered.
+func (r *rig) moveKept() {
+	late := newMeter(50, frame.Lean, 0)
+	r.leader.KeptRoom = 40_000
+	for fcnt := range uint32(100) {
+		r.offer(r.heard(late, fcnt, 0))
+	}
+	r.put(late)
+	r.run(2 * timing.HoldAtMost)
+	if k := r.state.Kept(); k.First < 100 || k.Waiting == 0 {
+		r.t.Fatalf("nothing was moved: %+v", k)
+	}
+}
+
+func TestAMovedFrameKeepsItsTime(t *testing.T) {
+	r := newRig(t)
+	r.offer(r.heard(newMeter(1, frame.Lean, 0), 0, 0))
+	r.wait(24 * time.Hour)
+	r.offer(r.heard(newMeter(2, frame.Lean, 0), 0, 0))
+	r.wait(24 * time.Hour)
+	r.moveKept()
+	r.elect()
+	for _, want := range []uint64{1, 0} {
+		r.wait(24*time.Hour + 10*time.Minute)
+		if k := r.state.Kept(); k.Waiting != want || want > 0 && k.Oldest < 48*time.Hour {
+			t.Errorf("at %v: %+v", r.now, k)
+		}
+	}
+	r.checkFollower()
+}
+
+func TestALastFrameAfterAJumpIsDeliveredThoughItWasMoved(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	r.offer(r.heard(m, 1000, 0))
+	r.idle(9 * time.Hour)
+	r.moveKept()
+	r.idle(8 * time.Hour)
+	r.wantCounters(m, 0, 1000)
+}
+
+func TestASilentMetersAddressGetsLooksForAsLongAsItsFrameWaits(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	r.offer(r.heard(m, 1000, 0))
+	r.leader.Budget = verify.NewBudget(r.now, 0)
+	r.leader.Budget.Open(1 << 30) // with nothing in plain's buckets
+	r.idle(60 * time.Hour)
+	r.wantCounters(m, 0)
+	r.leader.Budget = verify.NewBudget(r.now, 0)
+	r.idle(3 * time.Hour)
+	r.wantCounters(m, 0, 1000)
 }

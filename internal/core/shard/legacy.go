@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -140,3 +141,11 @@ func (l legacy) supersede(r table.Row) {
 }
 
 func (l legacy) suspend(r table.Row) { l.sessions.Legacy().Suspend(r) }
+
+// Below the fourth level, a kept frame took the time of its move, and expired although its address was due.
+
+func (l legacy) moveKept(s *entry.Step, addr frame.DevAddr) {
+	l.kept.LegacyMove(s.Number, addr, s.Report, l.clock)
+}
+
+func (l legacy) expireKept() { l.kept.LegacyExpire(l.clock) }

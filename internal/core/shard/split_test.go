@@ -91,8 +91,8 @@ func TestSplitShardsGiveWhatAnUnsplitOneGives(t *testing.T) {
 			case n < 1:
 				together(split, whole, timing.Hold)
 			case n < 3:
-				// No leap is part of a leader's round, which goes by rows, or ends within a stretch of kept frames, which all addresses share.
-				together(split, whole, oneOf(w, record.HeardUnit, sessions.Grace, sessions.KeepEnded)+2*kept.StretchTime)
+				// No leap is part of a leader's round, which goes by rows, or ends within a stretch of kept frames or its overtime, which all addresses share.
+				together(split, whole, oneOf(w, record.HeardUnit, sessions.Grace, sessions.KeepEnded)+2*kept.StretchTime+kept.Overtime)
 				w.propose(&control.Command{Op: &control.Command_Ends{Ends: true}}) // which tells each shard the time
 				together(split, whole, 0)
 			case n < 6:

@@ -12,7 +12,8 @@ import (
 func (r *rig) spendCleanBudget(perSecond float64) {
 	budget, stranger := verify.NewBudget(r.now, 0), newMeter(1, frame.Lean, 0)
 	data, other := r.heard(stranger, 0, 0).Frame, newMeter(2, frame.Lean, 0)
-	for !budget.Clean(r.now, 1, frame.Default().Layout(frame.Lean), data, []verify.Meter{{Session: &other.session}}).Starved {
+	for starved := false; !starved; {
+		starved = budget.Clean(r.now, 1, frame.Default().Layout(frame.Lean), data, []verify.Meter{{Session: &other.session}}).Starved
 	}
 	budget.SetRate(r.now, perSecond)
 	r.leader.Budget = budget

@@ -29,7 +29,11 @@ func (d *delivery) step(data []byte) error {
 		d.kept.CountDropped()
 	case entry.MoveFrame:
 		if floor := d.kept.Floor(); d.kept.Waits(s.Number) {
-			d.kept.Move(s.Number, layout.Addr(s.Report.Frame()), s.Report, d.clock)
+			if addr := layout.Addr(s.Report.Frame()); d.fourth() {
+				d.kept.Move(s.Number, addr, s.Report)
+			} else {
+				legacy{d.parts}.moveKept(&s, addr)
+			}
 			d.erased = d.erased.Moved(s.Number, floor, d.kept.End())
 		}
 	case entry.DeliverFrame:

@@ -22,6 +22,8 @@ import (
 // forgo below names the rule that excuses it. The times are the docs', not the code's.
 const (
 	keptFor, graceFor, rowLasts = 72 * time.Hour, 7 * 24 * time.Hour, 72 * time.Hour
+	// keptOvertime is how much longer frames may be kept while some have yet to be tried.
+	keptOvertime = 2 * time.Hour
 	// earlyGraceFor is all that a session is sure of if it was replaced before the upgrade was final.
 	earlyGraceFor = 24 * time.Hour
 	// clockSlack is how far a shard's clock may be ahead of the calendar, by elections.

@@ -99,7 +99,7 @@ func (s *Store) Check() error {
 		return fmt.Errorf("%d kept frames are counted as waiting, which those from %d to %d do not bear out", c.Waiting, s.first, s.end)
 	case c.Waiting > 0 != s.Waits(s.first) || c.Waiting > 0 != (len(s.stretches) > 0):
 		return fmt.Errorf("the floor of kept frames, %d, is not at the first that waits", s.first)
-	case len(s.stretches) > 0 && (s.stretches[0].offset > s.first || s.endOfFirstStretch() <= s.first):
+	case len(s.stretches) > 0 && (s.stretches[0].offset > s.first || s.endOf(0) <= s.first):
 		return fmt.Errorf("kept frame %d is not in the first stretch, and would never expire", s.first)
 	case shares > s.Bytes():
 		return fmt.Errorf("stations have %d of %d bytes of kept frames", shares, s.Bytes())

@@ -37,13 +37,10 @@ func (o *Offsets) forgetBefore(offset uint64) {
 	o.words, o.base = o.words[min((offset-o.base)/64, uint64(len(o.words))):], offset&^63
 }
 
-// count returns how many offsets it has from one, which is in its first word, up to another.
+// count returns how many offsets it has from one, which is not below the base, up to another.
 func (o *Offsets) count(from, to uint64) (n uint64) {
-	for i, word := range o.words {
-		start := o.base + 64*uint64(i)
-		if start >= to {
-			break
-		}
+	for start := from &^ 63; start < to; start += 64 {
+		word := o.wordAt(start)
 		if to-start < 64 {
 			word &= 1<<(to-start) - 1
 		}

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/bits"
-	"sort"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -25,15 +24,8 @@ import (
 
 var le = binary.LittleEndian
 
-const (
-	// For is how long a frame waits for a session that verifies it.
-	For = 72 * time.Hour
-	// StretchTime and stretchFrames bound a stretch, whose frames expire, and count against the disk, together.
-	StretchTime   = 5 * time.Minute
-	stretchFrames = 4096
-	// AtMost is how long one can wait, unless it is moved.
-	AtMost = For + StretchTime
-)
+// For is how long a frame waits for a session that verifies it.
+const For = 72 * time.Hour
 
 // Counts says what has become of a shard's kept frames. Copies of one that come close together count once.
 type Counts struct {
@@ -55,6 +47,7 @@ type View struct {
 	gone       Offsets // the frames from first on that wait no more
 	movedEnd   uint64  // the offset after the last frame that was moved
 	stretches  []stretch
+	oldest     time.Duration     // no stretch in which a frame waits is older; it is not stored, since 0 will do
 	appended   uint64            // bytes, ever
 	byStation  map[uint64]uint64 // about each one's part of the bytes that the stretches take
 	expired    hourly
@@ -87,12 +80,6 @@ type Store struct {
 // New returns an empty store.
 func New() *Store {
 	return &Store{View: View{byStation: map[uint64]uint64{}, unconfirmed: map[table.Row]unconfirmed{}}}
-}
-
-// stretch is the frames from an offset up to the next stretch.
-type stretch struct {
-	offset, appended uint64
-	at               time.Duration
 }
 
 // Counts returns the totals.
@@ -137,23 +124,9 @@ func Parse(stored []byte) (frame.DevAddr, record.Report) {
 	return frame.DevAddr(le.Uint32(stored)), stored[4:]
 }
 
-// AddedAt returns a time at most StretchTime before a frame that waits was added.
-func (v *View) AddedAt(offset uint64) time.Duration {
-	after := sort.Search(len(v.stretches), func(i int) bool { return v.stretches[i].offset > offset })
-	if after == 0 {
-		return 0
-	}
-	return v.stretches[after-1].at
-}
-
-// ExpiresBy reports whether Expire has work.
-func (v *View) ExpiresBy(clock time.Duration) bool {
-	return len(v.stretches) > 0 && v.stretches[0].at+AtMost <= clock
-}
-
 // Add keeps a frame. Whether there is room must be asked before, since it never refuses.
 func (s *Store) Add(addr frame.DevAddr, r record.Report, clock time.Duration) {
-	s.append(addr, r, clock)
+	s.append(addr, r, clock, StretchTime)
 	s.counts.Added++
 	s.assertSum()
 }
@@ -180,28 +153,18 @@ func (s *Store) Erase(offset uint64) {
 	s.assertSum()
 }
 
-// Move takes a frame to the feed's end, if it waits, so that the room before it can be given back.
-func (s *Store) Move(offset uint64, addr frame.DevAddr, r record.Report, clock time.Duration) {
+// Move takes a frame to the feed's end, if it waits, so that the room before it can be given back. It keeps its time.
+func (s *Store) Move(offset uint64, addr frame.DevAddr, r record.Report) {
+	s.move(offset, addr, r, s.AddedAt(offset), 1)
+}
+
+func (s *Store) move(offset uint64, addr frame.DevAddr, r record.Report, came, within time.Duration) {
 	if s.Waits(offset) {
 		s.remove(offset)
-		s.append(addr, r, clock)
+		s.append(addr, r, came, within)
 		s.movedEnd = s.end
 		s.assertSum()
 	}
-}
-
-// Expire ends the wait of the frames whose time is up.
-func (s *Store) Expire(clock time.Duration) {
-	for s.ExpiresBy(clock) {
-		for offset, end := s.first, s.endOfFirstStretch(); offset < end; offset++ {
-			if s.Waits(offset) {
-				s.remove(offset)
-				s.counts.Expired++
-				s.expired.add(clock)
-			}
-		}
-	}
-	s.assertSum()
 }
 
 func (c Counts) addUp() bool { return c.Added == c.Waiting+c.Delivered+c.Duplicates+c.Expired }
@@ -210,11 +173,13 @@ func (s *Store) assertSum() {
 	invariant.Assert(s.counts.addUp(), "the totals of kept frames do not add up")
 }
 
-func (s *Store) append(addr frame.DevAddr, r record.Report, clock time.Duration) {
+// append puts a frame in the last stretch if it came within some time of that one's, and otherwise in a new one.
+func (s *Store) append(addr frame.DevAddr, r record.Report, came, within time.Duration) {
 	n, most := len(s.stretches), uint64(cmp.Or(s.StretchFrames, stretchFrames))
-	if n == 0 || clock-s.stretches[n-1].at >= StretchTime || s.end-s.stretches[n-1].offset >= most {
-		s.stretches = append(s.stretches, stretch{s.end, s.appended, clock})
+	if n == 0 || came < s.stretches[n-1].at || came-s.stretches[n-1].at >= within || s.end-s.stretches[n-1].offset >= most {
+		s.stretches = append(s.stretches, stretch{s.end, s.appended, came})
 	}
+	s.oldest = min(s.oldest, s.stretches[len(s.stretches)-1].at)
 	if s.Feed != nil {
 		s.record = append(le.AppendUint32(s.record[:0], uint32(addr)), r...)
 		s.Feed.Append(s.record)
@@ -233,14 +198,6 @@ func (s *Store) remove(offset uint64) {
 	}
 }
 
-// endOfFirstStretch needs there to be one.
-func (v *View) endOfFirstStretch() uint64 {
-	if len(v.stretches) > 1 {
-		return v.stretches[1].offset
-	}
-	return v.end
-}
-
 // raiseFloor moves first to the next frame that waits. Whose frames it has passed is
 // not known here, so all stations' parts shrink alike.
 func (s *Store) raiseFloor() {
@@ -249,7 +206,7 @@ func (s *Store) raiseFloor() {
 	}
 	s.gone.forgetBefore(s.first)
 	before := s.Bytes()
-	for len(s.stretches) > 0 && s.endOfFirstStretch() <= s.first {
+	for len(s.stretches) > 0 && s.endOf(0) <= s.first {
 		s.stretches = s.stretches[1:]
 	}
 	if s.Bytes() == before {

@@ -75,11 +75,8 @@ func TestAFrameWaitsUntilItHasAReceiptOrItsTimeIsUp(t *testing.T) {
 			"move": func(t *rapid.T) {
 				offset, addr, r := anOffset(t)
 				waited, end := s.Waits(offset), s.End()
-				if s.Move(offset, addr, r, clock); s.MovedSince(end) != waited {
+				if s.Move(offset, addr, r); s.MovedSince(end) != waited {
 					t.Fatalf("a frame that waited: %t", waited)
-				}
-				if waited {
-					waiting[r.ID()] = clock
 				}
 			},
 			"wait": func(t *rapid.T) {

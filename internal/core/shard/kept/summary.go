@@ -2,7 +2,6 @@ package kept
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -12,7 +11,7 @@ type Summary struct {
 	Expiry     Expiry
 	First, End uint64 // offsets in their feed; First is the Floor
 	Bytes      uint64 // from First on
-	// Oldest is how long the first has waited.
+	// Oldest is how long any has waited.
 	Oldest time.Duration
 	// Heaviest is the station with the largest part of Bytes, which is HeaviestBytes.
 	Heaviest, HeaviestBytes uint64
@@ -24,8 +23,10 @@ func (s Summary) Claimed() uint64 { return s.Bytes + s.HeaviestBytes }
 // Summary returns how the kept frames stand.
 func (v *View) Summary(clock time.Duration) Summary {
 	all := Summary{Counts: v.counts, Expiry: v.expiry(clock), First: v.Floor(), End: v.end, Bytes: v.Bytes()}
-	if len(v.stretches) > 0 {
-		all.Oldest = clock - v.stretches[0].at
+	for i, one := range v.stretches {
+		if clock-one.at > all.Oldest && v.waitingIn(i) > 0 {
+			all.Oldest = clock - one.at
+		}
 	}
 	for station, bytes := range v.byStation {
 		if bytes > all.HeaviestBytes || bytes == all.HeaviestBytes && station < all.Heaviest {
@@ -78,10 +79,11 @@ func (h *hourly) sum(clock time.Duration) (sum uint64) {
 }
 
 func (v *View) expiry(clock time.Duration) Expiry {
-	young, _ := slices.BinarySearchFunc(v.stretches, clock-For+WarnBefore, func(s stretch, at time.Duration) int { return int((s.at - at) / time.Second) })
-	end := v.end
-	if young < len(v.stretches) {
-		end = max(v.first, v.stretches[young].offset)
+	e := Expiry{Expired: v.expired.sum(clock)}
+	for i, one := range v.stretches {
+		if clock-one.at >= For-WarnBefore+time.Second {
+			e.Expiring += v.waitingIn(i)
+		}
 	}
-	return Expiry{end - v.first - v.gone.count(v.first, end), v.expired.sum(clock)}
+	return e
 }

@@ -14,10 +14,12 @@ import (
 // A plain frame's MIC is short, so one whose counter has jumped waits for a second, unless its meter is overdue.
 //
 // A meter that is heard, jumps and falls silent was not overdue when its last frame came, and sends
-// no second. So its address gets another look once it has been silent for silentUnits. That look is set
+// no second. So its address gets further looks once it has been silent for silentUnits. They are set
 // off by the silence and not by a match, so the frames that fail pay for the ones that are believed.
 const (
 	overdueUnits, silentUnits = 2, 3
+	// The looks go on, since the bucket may be low at the first, until all the frames that they are for have expired.
+	lastUnit = overdueUnits + byte(kept.For/record.HeardUnit)
 	// silenceRound passes each session twice in a unit, so that an election may skip some.
 	silenceRound = record.HeardUnit / 2
 )
@@ -39,7 +41,7 @@ func (k *retries) seekSilent(clock time.Duration) {
 	from, to := place(max(k.soughtAt, clock-silenceRound)), place(clock)
 	k.soughtAt = clock
 	for at := from; at < to && k.shard.Kept.Counts().Waiting > 0; at++ {
-		if m := k.shard.Sessions.At(table.Row(at % rows)); m.UnitsSinceHeard(clock) == silentUnits && m.SendsOnlyPlain() && m.Live() {
+		if m := k.shard.Sessions.At(table.Row(at % rows)); m.UnitsSinceHeard(clock) >= silentUnits && m.UnitsSinceHeard(clock) <= lastUnit && m.SendsOnlyPlain() && m.Live() {
 			k.markDue(m.Addr(), 0)
 		}
 	}
