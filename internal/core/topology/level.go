@@ -42,6 +42,7 @@ var lackedBelow = [Level + 1][]string{
 		"A device that is disabled for over three days loses the settings that no rule of sync gives.",
 		"After a restore or an accepted loss, a subscription whose registration was lost gets its readings again.",
 		"A node's failure lets a subscription run another 4,096 readings ahead, and a name whose registration failed part way can still be used.",
+		"A kept frame can expire before it is tried although its keys came in time, and one that is moved to free room waits its 72 hours anew.",
 	},
 }
 
