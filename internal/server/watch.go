@@ -36,12 +36,12 @@ func (s *server) watchCluster(ctx context.Context) {
 		// A problem is logged from its second sighting on, which leaves out an election.
 		next := map[string]time.Time{}
 		for _, p := range report.Problems {
-			due, seen := logAt[p.Kind]
+			due, seen := logAt[p.Identity()]
 			if seen && !now.Before(due) {
 				due = now.Add(remindEvery)
 				s.Logger.Warn("the cluster has a problem", "kind", p.Kind, "what", p.What, "do", p.Do)
 			}
-			next[p.Kind] = due
+			next[p.Identity()] = due
 		}
 		logAt = next
 	}

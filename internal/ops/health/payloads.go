@@ -60,7 +60,7 @@ func payloadsGarbled(status *api.ClusterStatus) (problems []Problem) {
 			others = fmt.Sprintf("the other meters of type %q", name)
 		}
 		problems = append(problems, Problem{
-			Kind:    "random_payloads",
+			Kind: "random_payloads", subject: name,
 			What:    fmt.Sprintf("The payloads of %s look random, unlike those of %s. The AppSKey is probably wrong.", english.Plural(int(t.randomMeters), "meter", ""), others),
 			Details: []string{strings.Join(euis, ", ")},
 			Risk:    AtRisk, Data: "Consumers may be getting garbage. Each reading keeps its ciphertext, so it can be decrypted again.",

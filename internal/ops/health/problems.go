@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,15 @@ type Problem struct {
 	Traffic bool `json:"traffic,omitempty"`
 	// Upgrade marks an upgrade that is not final, which need not hold up the next node's restart.
 	Upgrade bool `json:"upgrade,omitempty"`
+
+	subject string // which node, consumer or type it is about, if several may have its kind
 }
+
+// figures are the words of an alert that change while it lasts, with their units.
+var figures = regexp.MustCompile(`\d\S*( [kMGT]i?B)?`)
+
+// Identity tells a problem from the others, and stays the same while it lasts.
+func (p Problem) Identity() string { return p.Kind + " " + p.subject }
 
 // Risk says whether a problem costs readings.
 type Risk string
@@ -79,7 +88,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		if n.Error == "" {
 			continue
 		}
-		p := Problem{Kind: "node_down", State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},
+		p := Problem{Kind: "node_down", subject: fmt.Sprint(n.ID), State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},
 			Risk: AtRisk, Data: "Its disk may hold data that the others need."}
 		if len(leaderless) == 0 { // otherwise its disk may be needed
 			p.Risk, p.Data = Safe, "No data is lost: the other nodes hold it. Another failure may stop service."
@@ -94,19 +103,19 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 	}
 	for _, n := range r.Nodes {
 		if n.State == "not ready" && len(leaderless)+len(behind) == 0 {
-			problems = append(problems, Problem{Kind: "node_not_ready", State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
+			problems = append(problems, Problem{Kind: "node_not_ready", subject: fmt.Sprint(n.ID), State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
 				Do: "It is starting, stopping or out of touch with a leader. If this lasts, read its log."})
 		}
 	}
 	for _, s := range status.Nodes {
 		for _, alert := range s.Alerts {
-			problems = append(problems, Problem{Kind: "node_alert", State: Degraded, What: fmt.Sprintf("Node %d: %s", s.Id, alert),
+			problems = append(problems, Problem{Kind: "node_alert", subject: fmt.Sprint(s.Id, figures.ReplaceAllString(alert, "")), State: Degraded, What: fmt.Sprintf("Node %d: %s", s.Id, alert),
 				Risk: AtRisk, Data: "Data may be at risk until this is dealt with."})
 		}
 	}
 	for _, n := range r.Nodes {
 		if !n.CertificateExpires.IsZero() && n.CertificateExpires.Sub(now) < pki.RenewBefore {
-			problems = append(problems, Problem{Kind: "certificate_expiring", State: Degraded, Risk: Safe, Data: "No data is lost, but the node cannot serve after that day.",
+			problems = append(problems, Problem{Kind: "certificate_expiring", subject: fmt.Sprint(n.ID), State: Degraded, Risk: Safe, Data: "No data is lost, but the node cannot serve after that day.",
 				What: fmt.Sprintf("Node %d's certificate is valid until %s.", n.ID, n.CertificateExpires.Format(time.DateOnly)),
 				Do:   "Run `reweave credential renew` on its credential, and copy the file to the node."})
 		}

@@ -17,6 +17,8 @@ const (
 	goneShare = 5
 	// A station is gone if it has no connection, and its last report is this old.
 	goneAfter, forgottenAfter = 30 * time.Second, 24 * time.Hour
+	// revocationTakes is for its time, which is in whole seconds, and its way to every node.
+	revocationTakes = 2 * time.Second
 )
 
 // An outage is a time in which no node ran, so that no station can be blamed for its silence.
@@ -97,9 +99,14 @@ func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
 			lastMs[s.Station], connected[s.Station] = max(lastMs[s.Station], s.LastReportUnixMs), connected[s.Station] || s.Connected
 		}
 	}
-	revoked := map[string]bool{}
+	revokedAt := map[string]int64{}
 	for _, r := range status.Topology.GetRevoked() {
-		revoked[r.Identity] = true
+		revokedAt[r.Identity] = max(revokedAt[r.Identity], r.IssuedUpToUnix)
+	}
+	// One that has reported since its revocation has a new credential, and is not retired.
+	retired := func(eui uint64) bool {
+		at := revokedAt[pki.StationIdentity(eui).String()]
+		return at > 0 && time.UnixMilli(lastMs[eui]).Before(time.Unix(at, 0).Add(revocationTakes))
 	}
 	var present int
 	outage := lastOutage(status, now)
@@ -108,7 +115,7 @@ func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
 		switch silence := now.Sub(time.UnixMilli(lastMs[eui])) - outage.since(lastMs[eui]); {
 		case connected[eui] || silence < goneAfter:
 			present++
-		case silence < forgottenAfter && !revoked[pki.StationIdentity(eui).String()]:
+		case silence < forgottenAfter && !retired(eui):
 			gone = append(gone, frame.EUI64(eui).String())
 		}
 	}

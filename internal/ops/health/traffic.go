@@ -24,12 +24,14 @@ const (
 
 // remedies is for the verdicts that a fault in the registry causes.
 var remedies = map[api.Reason]string{
-	api.Reason_REASON_UNKNOWN_METER: "Check that joins reach Reweave, or import the meters. If the frames are another network's, give the agents --prefix.",
-	api.Reason_REASON_BAD_TAG:       "Check those meters' keys and headers.",
-	api.Reason_REASON_WRONG_LENGTH:  "Check those meters' lengths.",
-	api.Reason_REASON_WRONG_PROFILE: "Check those meters' profiles.",
-	api.Reason_REASON_KEY_IN_DOUBT:  "Only one key of those meters has changed at the network server: the log of sync names them.",
-	api.Reason_REASON_COUNTER_RESET: "Make those meters join again.",
+	api.Reason_REASON_UNKNOWN_METER:   "Check that joins reach Reweave, or import the meters. If the frames are another network's, give the agents --prefix.",
+	api.Reason_REASON_BAD_TAG:         "Check those meters' keys and headers.",
+	api.Reason_REASON_WRONG_LENGTH:    "Check those meters' lengths.",
+	api.Reason_REASON_WRONG_PROFILE:   "Check those meters' profiles.",
+	api.Reason_REASON_KEY_IN_DOUBT:    "Only one key of those meters has changed at the network server: the log of sync names them.",
+	api.Reason_REASON_COUNTER_RESET:   "Make those meters join again.",
+	api.Reason_REASON_COUNTER_TOO_OLD: "Check the counters that those meters were imported with, and how old the stations' backlogs are.",
+	api.Reason_REASON_UNCONFIRMED:     "Import those meters with their counters, or wait for their next frames.",
 }
 
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
@@ -93,7 +95,7 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 			p := Problem{Kind: ReasonName(reason), What: tell(reports, verdicts, "reports", "gave no reading: "+ReasonName(reason)),
 				Risk: AtRisk, Data: "Readings are at risk: none of these is delivered. An intact frame waits for the right registration for up to 72 hours, and is then lost.",
 				Do: remedies[reason] + " `reweave tail --audit` shows the reports."}
-			if reason == api.Reason_REASON_COUNTER_RESET {
+			if reason == api.Reason_REASON_COUNTER_RESET || reason == api.Reason_REASON_COUNTER_TOO_OLD {
 				p.Risk, p.Data = Losing, "Those meters' readings are being lost."
 			}
 			problems, misregistered = append(problems, p), true
@@ -125,7 +127,7 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(stalled)) {
 		if wait := inSeconds(stalled[name]); wait >= stalledAfter {
-			problems = append(problems, Problem{Kind: "consumer_stalled",
+			problems = append(problems, Problem{Kind: "consumer_stalled", subject: name,
 				What: fmt.Sprintf("Consumer %s has left readings waiting for %v.", name, wait),
 				Risk: Safe, Data: "No data is lost: they are kept for it, and fill the disks.",
 				Do: "Start its forwarder, or mend the forwarder's target. If it is retired, run `reweave consumers remove`."})

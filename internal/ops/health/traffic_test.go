@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,8 @@ func TestTrafficProblems(t *testing.T) {
 	}
 	wrongKey := &api.Trend{Verdicts: 18e6, Unrecoverable: make([]uint64, api.Reason_REASON_BAD_TAG+1)}
 	wrongKey.Unrecoverable[api.Reason_REASON_BAD_TAG] = 20 * 600
+	tooOld := &api.Trend{Verdicts: 800, Unrecoverable: make([]uint64, api.Reason_REASON_COUNTER_TOO_OLD+1)}
+	tooOld.Unrecoverable[api.Reason_REASON_COUNTER_TOO_OLD] = 800
 	silent := func(reports uint64) func(*api.ClusterStatus) {
 		return func(s *api.ClusterStatus) {
 			s.Nodes[0].UptimeS = 1060
@@ -77,7 +80,9 @@ func TestTrafficProblems(t *testing.T) {
 		"one is gone":         {stations(9, time.Hour), ""},
 		"they are moving":     {stations(0, time.Second), ""},
 		"they left long ago":  {stations(5, 48*time.Hour), ""},
-		"one of two retired":  {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009"}), ""},
+		"one of two retired":  {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-time.Hour).Unix()}), ""},
+		"one was reissued":    {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-2 * time.Hour).Unix()}), "2 of the last day's 10 stations"},
+		"counters too high":   {trend(tooOld), "Those meters' readings are being lost"},
 	} {
 		status := sound()
 		c.change(status)
@@ -117,5 +122,21 @@ func TestReadingsAreOverdueBeforeAnyCounterShowsAGap(t *testing.T) {
 		if r := Assess(status, now); r.Totals.Overdue != c.want || strings.Contains(r.String(), "Overdue") != (c.want > 0) {
 			t.Errorf("%s: want %d overdue, got\n%v", name, c.want, r)
 		}
+	}
+}
+
+func TestProblemsOfOneKindAreToldApartForAsLongAsTheyLast(t *testing.T) {
+	identities := func(stalledS float64, free string) map[string]bool {
+		status, all := sound(), map[string]bool{}
+		status.Nodes[0].Replicas[0].Trend = &api.Trend{Seconds: 600, StalledS: map[string]float64{"ops/job1": stalledS, "ops/job2": stalledS}}
+		status.Nodes[0].Alerts = []string{"the disk has " + free + " free", "the disk is slow"}
+		status.Nodes[1].Alerts = []string{"the disk is slow"}
+		for _, p := range Assess(status, now).Problems {
+			all[p.Identity()] = true
+		}
+		return all
+	}
+	if first, later := identities(90, "1.2 GB"), identities(4000, "900 MB"); len(first) != 5 || !maps.Equal(first, later) {
+		t.Errorf("five problems were %v, and then %v", first, later)
 	}
 }
