@@ -6,6 +6,6 @@
 
 **The cause.** The directory rewrites a meter's whole roll for each of its sessions, and one entry had 4,096 of them.
 
-**The fix.** A call with over 64 sessions of one EUI is refused at once. A roll can still grow over many calls, each of which then costs up to 64 rewrites of it.
+**The fix.** A call with over 1,024 sessions of one EUI is refused at once. My first limit, 64, refused the 800 that a test of a meter with many joins puts. A roll can still grow over many calls, each of which then costs up to 1,024 rewrites of it.
 
 **The test.** `registry.TestACallThatWouldHoldOthersUpIsRefusedAndChangesNothing`.

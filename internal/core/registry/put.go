@@ -29,7 +29,7 @@ func nameOfSession(eui uint64, s *api.SessionInfo) name {
 
 // A shard looks at all of a meter's sessions, and all at an address, for each one that it stores. A call
 // past these limits is a mistake, such as a column that was filled down, and would hold every replica up for seconds.
-const mostOfOneMeter, mostAtOneAddress = 64, 1024
+const mostOfOneMeter, mostAtOneAddress = 1024, 1024
 
 // check says what is wrong with a call's meters, whatever is stored.
 func (g Registry) check(meters []*api.Meter) error {
