@@ -23,7 +23,7 @@ func TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore(t *testing.T) {
 	one, two := numbering.Base(1, 900_000), numbering.Base(2, 3)
 	for _, resume := range []uint64{5, 2} {
 		s := withReadings(t, 5).state
-		s.fork(numbering.Base(s.Rejoin([]uint64{7, one + 100, two + 100}, resume)+1, 1))
+		s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{7, one + 100, two + 100}, resume)+1, 1))
 		forks, _ := s.Forks()
 		for _, cursor := range []uint64{5, 7, one, one + 99, one + 101, two, two + 100, two + 102} {
 			if position, known := forks.Position(cursor); !known || position != resume {
@@ -55,7 +55,7 @@ func TestANameThatIsNewToARestoredShardHasTheBackupInDoubt(t *testing.T) {
 
 func TestAChildTakesTheCursorOfOneThatAnEarlierRestoreHad(t *testing.T) {
 	s, stale := withReadings(t, 5).state, numbering.Base(1, 77)+40
-	s.fork(numbering.Base(s.Rejoin([]uint64{stale}, 5)+1, 1))
+	s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{stale}, 5)+1, 1))
 	forks, _ := s.newChild(codec.Range{Part: 0, Of: 2}).Forks()
 	if position, known := forks.Position(stale - 3); position != 0 || !known {
 		t.Errorf("it goes on at %d; known: %v", position, known)

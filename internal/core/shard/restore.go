@@ -38,11 +38,14 @@ func (s *State) Reopen() (end uint64) {
 	return s.readingForks.Offset(s.totals.Readings())
 }
 
+// Restoring is a reopened State, as it is brought in line with the other shards and with consumers' cursors.
+type Restoring struct{ *State }
+
 // Listings yields the sessions that the shard lists as their meters' home.
-func (s *State) Listings() iter.Seq[*control.SessionRef] { return s.directory.All() }
+func (s Restoring) Listings() iter.Seq[*control.SessionRef] { return s.directory.All() }
 
 // LiveSessions yields those that it stores, and that have not ended.
-func (s *State) LiveSessions() iter.Seq[*control.SessionRef] {
+func (s Restoring) LiveSessions() iter.Seq[*control.SessionRef] {
 	return func(yield func(*control.SessionRef) bool) {
 		for r := range table.Row(s.sessions.Rows()) {
 			if m := s.sessions.At(r); m.Live() && !yield(&control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}) {
@@ -53,7 +56,7 @@ func (s *State) LiveSessions() iter.Seq[*control.SessionRef] {
 }
 
 // End ends sessions, as the removal of their meters does.
-func (s *State) End(refs []*control.SessionRef) {
+func (s Restoring) End(refs []*control.SessionRef) {
 	if len(refs) > 0 {
 		s.lifecycle.execute(&control.Command{Op: &control.Command_End{End: &control.SessionRefs{Refs: refs}}})
 	}
@@ -91,7 +94,7 @@ func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 //
 // They go on at the position resume. If that is before the feed's end, the readings from there on get
 // new offsets, so that no cursor has passed them.
-func (s *State) Rejoin(cursors []uint64, resume uint64) (era uint64) {
+func (s Restoring) Rejoin(cursors []uint64, resume uint64) (era uint64) {
 	newest := s.readingForks.Last().Base
 	for s.readingForks.Last().At > resume {
 		kept := len(s.readingForks) - 1

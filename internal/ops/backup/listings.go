@@ -21,7 +21,7 @@ func (l listings) hash(ref *control.SessionRef) uint64 {
 }
 
 // endUnlisted ends a shard's sessions that an earlier shard does not list, as if their puts had come after the backup.
-func (r *restorer) endUnlisted(state *shard.State, number uint32) {
+func (r *restorer) endUnlisted(state shard.Restoring, number uint32) {
 	listed := r.listings.awaited[number]
 	delete(r.listings.awaited, number)
 	slices.Sort(listed)

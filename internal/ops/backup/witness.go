@@ -81,7 +81,7 @@ func (r *restorer) ask(ctx context.Context, w Witness, number uint32, from uint6
 
 // catchUp closes the counters that the witnesses have seen used, and returns an era that none has seen.
 func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, number uint32) (era uint64, err error) {
-	state := replica.State()
+	state := shard.Restoring{State: replica.State()}
 	end, resume := state.Reopen(), replica.End()
 	r.endUnlisted(state, number)
 	closeCounter := func(_ uint64, d shard.Delivery) {
