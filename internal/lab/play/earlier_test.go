@@ -97,7 +97,7 @@ func TestALogsEarlierReadingsCountInNoFigure(t *testing.T) {
 func TestSharesOfANewClusterEachSendTheirOwnEarlierReadings(t *testing.T) {
 	cluster, _ := smallCluster(t)
 	fleet, s, _ := scenario(t, frame.Lean, watered)
-	together := func(do func(context.Context, Config) (Result, error), start time.Time, earlier int64) {
+	together := func(do func(context.Context, Config) (Result, error), earlier int64) {
 		var shares sync.WaitGroup
 		for index := range 2 {
 			s.Share = sim.Share{Index: index, Of: 2}
@@ -106,7 +106,7 @@ func TestSharesOfANewClusterEachSendTheirOwnEarlierReadings(t *testing.T) {
 				t.Fatal(err)
 			}
 			shares.Go(func() {
-				r, err := do(t.Context(), Config{Traffic: traffic, Admin: cluster.Admin, Authority: cluster.Authority, StartAt: start})
+				r, err := do(t.Context(), Config{Traffic: traffic, Admin: cluster.Admin, Authority: cluster.Authority})
 				if err != nil || r.Err() != nil || r.EarlierDelivered != earlier || r.Delivered != r.Readings || earlier == 0 && r.Readings == 0 {
 					t.Errorf("share %d: %v, %v: %+v", index, err, r.Err(), r)
 				}
@@ -114,6 +114,6 @@ func TestSharesOfANewClusterEachSendTheirOwnEarlierReadings(t *testing.T) {
 		}
 		shares.Wait()
 	}
-	together(Register, time.Time{}, 1500)
-	together(Run, time.Now().Add(5*time.Second), 0)
+	together(Register, 1500)
+	together(startingTogether(2), 0)
 }

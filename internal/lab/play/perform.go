@@ -242,7 +242,7 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 		after(*r.KillAt, func() error { return r.loseNode(ctx) })
 	}
 	if r.SplitAt != nil && r.Traffic.share.Index == 0 { // a share that came late would split them again
-		after(*r.SplitAt, func() error { return r.splitAll(ctx) })
+		after(*r.SplitAt, func() error { return r.splitAll(ctx, start) })
 	}
 	if r.During != nil {
 		after(0, func() error { return r.During(ctx, start, r.cast.speaking) })
@@ -250,13 +250,23 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	return group.Wait()
 }
 
-// splitAll returns once every shard has been split.
-func (r *run) splitAll(ctx context.Context) error {
+// splitAll returns once every shard has been split. A split needs all three replicas, and a
+// killed node never returns, so beside a kill the run waits only a little past its own end.
+func (r *run) splitAll(ctx context.Context, start time.Time) error {
+	if r.KillAt != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, start.Add(max(r.Traffic.Length, *r.KillAt, *r.SplitAt)+audit.Deadline))
+		defer cancel()
+	}
 	began, operator := time.Now(), provision.Operator{Admin: r.admin}
 	parents, err := operator.Split(ctx, nil)
 	if err == nil {
 		r.Logf("Splitting %d shards.", len(parents))
 		err = operator.AwaitSplits(ctx, parents, nil)
+		if deadline, _ := ctx.Deadline(); err != nil && r.KillAt != nil && time.Now().After(deadline) {
+			r.Logf("Some splits wait for the killed node, so the run ends without them.")
+			return nil
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("split the shards: %w", err)

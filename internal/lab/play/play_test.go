@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -88,16 +89,75 @@ func TestRunsSplitEveryShardAndFollowTheChildren(t *testing.T) {
 	}
 }
 
+func TestARunEndsThoughItsSplitsWaitForTheKilledNode(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	fleet, _, log := scenario(t, frame.Lean, calm)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	r, err := Run(ctx, Config{Traffic: FromLog(fleet, log, 0), Local: cluster, SplitAt: new(time.Duration), KillAt: new(audit.Deadline), Logf: func(format string, _ ...any) {
+		if strings.HasPrefix(format, "Splitting") { // a time could fall before the splits, or after
+			cluster.Nodes()[0].Kill()
+		}
+	}})
+	if err != nil || r.Err() != nil || r.Delivered != r.Readings {
+		t.Errorf("%v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
+	}
+}
+
+// startingTogether returns a Run for some shares. It chooses their start once all are ready, however long that takes.
+func startingTogether(shares int) func(context.Context, Config) (Result, error) {
+	var unready sync.WaitGroup
+	unready.Add(shares)
+	start := sync.OnceValue(func() time.Time {
+		unready.Wait()
+		return time.Now().Add(3 * time.Second)
+	})
+	return func(ctx context.Context, config Config) (Result, error) {
+		ready := sync.OnceFunc(unready.Done)
+		defer ready()
+		r, err := prepare(ctx, config)
+		if err != nil {
+			return Result{}, err
+		}
+		defer r.admin.Close()
+		r.Logf = func(format string, _ ...any) {
+			if strings.HasPrefix(format, "Connected") {
+				ready()
+				r.StartAt = start()
+			}
+		}
+		err = r.play(ctx)
+		return r.result, err
+	}
+}
+
+// withAReboot ends a log with counter 0 of a meter that was far past it.
+func withAReboot(log []sim.Transmission) []sim.Transmission {
+	rebooted := log[slices.IndexFunc(log, func(t sim.Transmission) bool { return t.FCnt > 1000 })]
+	rebooted.At, rebooted.FCnt = log[len(log)-1].At, 0
+	return append(slices.Clone(log), rebooted)
+}
+
+func TestAMeterThatRebootsIsOwedAVerdictButNoReading(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	fleet, _, log := scenario(t, frame.Lean, calm)
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, withAReboot(log), 0), Admin: cluster.Admin, Authority: cluster.Authority})
+	if err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
+		t.Errorf("%v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
+	}
+}
+
 func TestOneClusterServesManyRuns(t *testing.T) {
 	cluster, _ := smallCluster(t)
 	running := Config{Admin: cluster.Admin, Authority: cluster.Authority}
-	play := func(name string, config Config, registered int) Result {
-		r, err := Run(t.Context(), config)
+	playBy := func(run func(context.Context, Config) (Result, error), name string, config Config, registered int) Result {
+		r, err := run(t.Context(), config)
 		if err != nil || r.Err() != nil || r.Delivered != r.Readings || r.Readings == 0 || r.Registered != registered {
 			t.Errorf("%s: %v, %v; delivered %d of %d; registered %d, want %d", name, err, r.Err(), r.Delivered, r.Readings, r.Registered, registered)
 		}
 		return r
 	}
+	play := func(name string, config Config, registered int) Result { return playBy(Run, name, config, registered) }
 	generated := func(profile frame.Profile, seed uint64, share sim.Share) Config {
 		fleet, s, _ := scenario(t, profile, calm)
 		s.Seed, s.Share = seed, share
@@ -120,11 +180,11 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 
 	var shares [2]Result
 	var playing sync.WaitGroup
-	start := time.Now().Add(5 * time.Second)
+	runTogether := startingTogether(len(shares))
 	for index := range shares {
 		config := generated(frame.Lean, 2, sim.Share{Index: index, Of: 2})
-		config.StartAt, config.SplitFeeds = start, index == 1 // each way of reading is complete by itself
-		playing.Go(func() { shares[index] = play("a share", config, 0) })
+		config.SplitFeeds = index == 1 // each way of reading is complete by itself
+		playing.Go(func() { shares[index] = playBy(runTogether, "a share", config, 0) })
 	}
 	playing.Wait()
 	if sum := shares[0].Readings + shares[1].Readings; sum != whole.Readings {
@@ -135,14 +195,9 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 	}
 
 	fleet, _, log := scenario(t, frame.Lean, calm)
-	// A meter that reboots is owed a verdict, but no reading.
-	rebooted := log[slices.IndexFunc(log, func(t sim.Transmission) bool { return t.FCnt > 1000 })]
-	rebooted.At, rebooted.FCnt = log[len(log)-1].At, 0
 	logged := running
-	logged.Traffic = FromLog(fleet, append(slices.Clone(log), rebooted), 0)
-	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
-		t.Errorf("a reboot: %v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
-	}
+	logged.Traffic = FromLog(fleet, withAReboot(log), 0)
+	play("a known meter's unused counter", logged, 100)
 	logged.Traffic = FromLog(fleet, log, 0)
 	play("a log", logged, 100)
 	play("the same log again", logged, 100)

@@ -58,7 +58,7 @@ func ringFloor(next uint32) uint32 {
 // holes has the rings. It ends after the last session that has needed one.
 type holes struct{ *table.Table }
 
-func newHoles() holes { return holes{table.New(ringBytes, nil)} }
+func newHoles() holes { return holes{table.NewSparse(ringBytes)} }
 
 func (hs holes) has(r table.Row) bool { return int(r) < hs.Rows() }
 

@@ -3,6 +3,7 @@ package table
 import (
 	"io"
 	"math/bits"
+	"slices"
 
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
@@ -21,6 +22,8 @@ type Shape struct {
 	width int
 	// volatile is the bytes that a reading changes, and entire is all.
 	volatile, entire []Stretch
+	// sparse rows are mostly zeros, so a table file always has them compressed.
+	sparse bool
 }
 
 // NewShape takes the whole row for volatile, unless some stretches are given.
@@ -29,7 +32,7 @@ func NewShape(width int, volatile ...Stretch) Shape {
 	if volatile == nil {
 		volatile = entire
 	}
-	return Shape{width, volatile, entire}
+	return Shape{width: width, volatile: volatile, entire: entire}
 }
 
 // stretchesOf returns the bytes that are stored for a change.
@@ -120,10 +123,9 @@ func (t *Table) restore(c change, stored []byte) {
 }
 
 func (im *image) writePart(w io.Writer, p part, packed bool) error {
-	if packed && p.compressed {
-		p = part{firstRow: im.rows, changes: make([]change, im.rows)}
-		for r := range p.changes {
-			p.changes[r] = change(r << 1)
+	if packed && (p.compressed || im.stored.sparse) {
+		for p.changes = slices.Grow(p.changes, im.rows-p.firstRow); p.firstRow < im.rows; p.firstRow++ {
+			p.changes = append(p.changes, change(p.firstRow<<1))
 		}
 	}
 	if err := im.writeRows(w, p.firstRow); err != nil {

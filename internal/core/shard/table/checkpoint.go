@@ -67,7 +67,9 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (ta
 	for i, im := range ims {
 		var bytes int64
 		parts[i], bytes = im.unsavedPart()
-		grown, whole = grown+bytes, whole+int64(im.rows)*int64(im.stored.width)
+		if !im.stored.sparse { // or zeros that take no room would let the file outgrow a small disk
+			grown, whole = grown+bytes, whole+int64(im.rows)*int64(im.stored.width)
+		}
 		extends = extends && im.unsaved.width == im.stored.width
 	}
 	store := to.Append

@@ -55,6 +55,13 @@ func New(width int, key func(row []byte) uint64) *Table {
 	return &Table{width: width, key: key, stored: NewShape(width)}
 }
 
+// NewSparse returns an empty table with no key, whose rows will be mostly zeros.
+func NewSparse(width int) *Table {
+	t := New(width, nil)
+	t.stored.sparse = true
+	return t
+}
+
 // Used returns how many rows are not free.
 func (t *Table) Used() int { return t.rows - t.free.count }
 
