@@ -153,14 +153,15 @@ const (
 	Reason_REASON_COUNTER_RESET Reason = 6
 	// Of a length that the meter at its address is not registered with.
 	Reason_REASON_WRONG_LENGTH Reason = 7
-	// Intact, but of a profile that the meter at its address is not registered with.
+	// Intact, but of a profile that the meter at its address is not registered with,
+	// and that the cluster has not found it to send.
 	Reason_REASON_WRONG_PROFILE Reason = 8
 	// Its counter has a reading, of too long ago to tell whether this is a copy of it.
 	Reason_REASON_COUNTER_USED Reason = 9
 	// Intact, but two registered meters have its address and network key.
 	Reason_REASON_SHARED_KEYS Reason = 10
 	// A plain frame whose MIC matched, which is too little to deliver it on. It is
-	// kept, as are those of reasons 3, 4, 7 and 8, until a second frame settles it.
+	// kept, as are those of reasons 3, 4, 7, 8 and 10, until a second frame settles it.
 	Reason_REASON_UNCONFIRMED Reason = 11
 	// Intact, but the session at its address is suspended. It is kept too.
 	Reason_REASON_KEY_IN_DOUBT Reason = 12

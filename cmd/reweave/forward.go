@@ -33,7 +33,7 @@ type sourceFlags struct {
 	connection
 	cli.Probe
 	Name  string       `placeholder:"NAME" help:"Consumer name; each target needs its own. Default: the credential's name, a slash and this command's."`
-	Share client.Share `placeholder:"I/N" help:"Forward only part I of N of the shards, beside other forwarders of the same name."`
+	Share client.Share `placeholder:"I/N" help:"Forward only part I of N of the shards, beside other forwarders of the same name. Kafka does not allow it."`
 }
 
 // run gives use a source that waits for the cluster without end.
@@ -132,7 +132,7 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 
 type storeFlags struct {
 	sourceFlags
-	Skip string `placeholder:"SPAN" help:"Move the stored cursor past the lost readings that were given to 'consumers skip'."`
+	Skip string `placeholder:"SPAN" help:"Give up these lost readings, as 'consumers skip' does, and move the stored cursor past them."`
 }
 
 func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store) (err error) {

@@ -102,7 +102,7 @@ type metersPutCmd struct {
 	connection
 	DevEUI   string `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
 	DevAddr  string `arg:"" name:"dev-addr" help:"8 hexadecimal digits."`
-	NextFcnt uint32 `help:"The lowest counter to deliver."`
+	NextFcnt uint32 `help:"The last counter used, plus 1. For a new meter it is the lowest counter to deliver."`
 	Pending  bool   `help:"The network server has yet to see this session used, so accept it beside the current one."`
 	profileFlags
 }

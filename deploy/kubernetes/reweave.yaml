@@ -84,4 +84,4 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: {storage: 500Gi}
+          requests: {storage: 800Gi}
