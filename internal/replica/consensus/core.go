@@ -14,9 +14,9 @@
 //     record of it is fresh. One durable entry of that term makes it Trusted.
 //  4. Voters change one at a time through a joint membership, so an election
 //     under an outdated membership still meets someone who knows better.
-//  5. A replica is blank only if its disk was lost: none becomes a voter before
-//     it has stored an entry or a Floor. So an election counts one blank vote at
-//     most. Two are from former members, which would have known better.
+//  5. A voter is blank only if its disk was lost: none becomes one before it has
+//     stored an entry, or a Floor from its lineage's leader. So an election counts one
+//     blank vote at most. Two are from former members, which would have known better.
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
 //     nothing: by the operator's Vouch, or by its Mark and the roster of another
 //     voter of that half, who would know if it had lived elsewhere since.

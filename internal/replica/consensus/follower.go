@@ -112,7 +112,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		if c.receiving {
 			m.Commit = 0
 		}
-		if c.blank() && m.Config.Index > 0 { // invariant 5
+		if c.blank() && m.Config.Index > 0 && c.Floor.Before(m.Config) { // invariant 5
 			c.Floor = m.Config
 			c.write(c.log.last(), nil)
 		}

@@ -102,9 +102,14 @@ func (c *Core) Superseded() bool { return c.superseded != 0 }
 
 // Empty returns what a replica that replaces this one, without its data, starts from.
 func (c *Core) Empty() Stored {
-	if c.Superseded() {
-		// A log that ends before the Force has a membership that the Force set aside.
-		return Stored{Promises: Promises{Term: c.superseded, Floor: EntryID{Term: c.superseded}}}
+	if !c.Superseded() {
+		return Stored{Promises: c.Promises}
 	}
-	return Stored{Promises: c.Promises}
+	// A log that ends before the Force has a membership that the Force set aside. The replica knows
+	// nothing else of the new lineage, so it is blank there, unless it has only missed the group's birth.
+	floor := EntryID{Term: c.superseded}
+	if missed := MissedBirth(); c.Promises == missed.Promises {
+		floor.Index = missed.Floor.Index
+	}
+	return Stored{Promises: Promises{Term: c.superseded, Floor: floor}}
 }

@@ -152,8 +152,9 @@ func (p *Promises) raiseFloor(to EntryID) {
 	}
 }
 
-// blank says whether the replica has no memory by which to judge a candidate.
-func (s *Stored) blank() bool { return s.log.lastIndex() == 0 && s.Floor == EntryID{} }
+// blank says whether the replica has no memory by which to judge a candidate. A Floor that
+// names only a lineage is none: any replica of the group, however old, can teach it that.
+func (s *Stored) blank() bool { return s.log.lastIndex() == 0 && s.Floor.Index == 0 }
 
 // Replayable says whether an empty machine is all that the replica needs: its log begins at the beginning, or it was dropped.
 func (s *Stored) Replayable() bool {

@@ -86,6 +86,11 @@ type life struct {
 
 func (n *node) bootstrap(members []id) {
 	genesis := consensus.Genesis(members)
+	if n.restored {
+		var point consensus.Point
+		point, genesis = consensus.Seed(members, 1, 1)
+		n.disk.point, n.disk.state = point.AppendTo(nil), n.newMachine(n.world).save()
+	}
 	n.disk.records = []storedRecord{{1, genesis.AppendTo(nil)}}
 }
 

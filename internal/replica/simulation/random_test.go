@@ -66,6 +66,13 @@ func TestRandomFaults(t *testing.T) {
 			t.Errorf("some kind of event never happened: %+v", c)
 		}
 	})
+	t.Run("restored", func(t *testing.T) {
+		forSeeds(t, *seeds/4, func(seed uint64) (*world, error) {
+			w := newWorld(2<<32+seed, newToy)
+			w.restored, w.keepVote = true, voteTimes[seed%4/3]
+			return w, w.play(3+int(seed%3), trio, func() { w.storm(20 * time.Second) })
+		})
+	})
 	t.Run("marks", func(t *testing.T) {
 		forSeeds(t, *seeds, func(seed uint64) (*world, error) { return markedRun(seed, newToy, noBug) })
 	})

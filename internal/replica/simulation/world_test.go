@@ -83,6 +83,8 @@ type world struct {
 	newMachine func(*world) machine
 	bug        plantedBug
 	keepVote   time.Duration
+	// restored says that the group begins in a lineage, as one from a backup does.
+	restored bool
 	// unfinished says that an upgrade is not final, and snapshotTakes is the least time for a snapshot.
 	unfinished      bool
 	snapshotTakes   time.Duration
