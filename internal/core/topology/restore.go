@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -54,7 +55,7 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 		}
 		place(t)
 	}
-	t.Version, t.Nodes = max(lost.Version+1, uint64(max(nowUnix, 0))), append(gone, t.Nodes...)
+	t.Version, t.Nodes = Overruling(lost.Version+1, time.Unix(nowUnix, 0)), append(gone, t.Nodes...)
 	t.Revoked = append(slices.Clip(lost.Revoked), pki.BarEarlierNodes(max(nowUnix, RestoreOf(lost)+1)))
 	t.OtherReadingBytes = lost.OtherReadingBytes
 	t.Level = LevelOf(lost) // only the operator makes an upgrade final

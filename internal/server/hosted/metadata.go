@@ -48,6 +48,9 @@ func (m *metadataService) flush() bool {
 		case next == now:
 			m.answer(&control.Result{Topology: now})
 		default:
+			if m.Replica.Status().Lineage > 0 { // no leader knows whether the version has jumped since the loss
+				next.Version = topology.Overruling(next.Version, m.env.Process.Wall())
+			}
 			m.proposed = m.Replica.Propose(append([]byte{metadataVersion}, control.Encode(next)...))
 			return true
 		}

@@ -187,6 +187,21 @@ func (l *Layout) Run(ctx context.Context) {
 	})
 }
 
+// Seek asks for the topology whenever this node hears no peer. All that its own lists may have left the cluster
+// while it was away, and it would refuse their successors.
+func (l *Layout) Seek(ctx context.Context, alone func() bool) {
+	for loop.Sleep(ctx, l.cfg.Process, seekEvery) {
+		if !alone() {
+			continue
+		}
+		if top := l.cfg.Ask(ctx); topology.Find(top, l.cfg.Node) != nil && topology.RestoreOf(top) == topology.RestoreOf(l.Get()) {
+			l.Adopt(top)
+		}
+	}
+}
+
+const seekEvery = 3 * time.Second
+
 // Servers returns the addresses that stations should use.
 func (l *Layout) Servers() []string {
 	var addresses []string
@@ -208,12 +223,17 @@ func (l *Layout) Reached(level uint32) func() bool {
 }
 
 // Rewrite changes the topology on this node alone, and takes the result only once it is stored.
+// It is for after an accepted loss, so a result that is new overrules whatever the lost nodes have.
 func (l *Layout) Rewrite(change func(*api.Topology) (*api.Topology, error)) (*api.Topology, error) {
 	loop.Await(l.cfg.Process, l.writing)
 	defer l.writing.Release()
-	next, err := change(l.Get())
+	now := l.Get()
+	next, err := change(now)
 	if err != nil {
 		return nil, err
+	}
+	if next != now {
+		next.Version = topology.Overruling(next.Version, l.cfg.Process.Wall())
 	}
 	if err := l.save(next); err != nil {
 		return nil, err

@@ -1,0 +1,15 @@
+# An overruled node brought its topology back
+
+**Found** by a model that tested the core on 94be405.
+
+**How it showed.** The survivor of a loss had missed four changes of the topology. The operator accepted the loss and replaced a node. When a lost node returned, the new node vanished from the topology, and every shard stopped.
+
+**Cause.** Nodes take any topology with a higher version, and the versions after the loss went on from the survivor's.
+
+**Fix.** A change that the survivor makes alone, and every change by a metadata group that has been forced, raises the version to the time in milliseconds. A restore does the same: it used seconds, which a burst of changes can outrun. Clients and the last release need nothing new.
+
+The version does not jump at the accepted loss itself. Until something has changed, a returning node's newer topology is the better one, since it has the revocations that the survivor missed. Putting the lineage into the version was rejected: a restored cluster's metadata group begins in lineage 0, under a version that may have a higher one.
+
+**Test.** `TestAnOverruledNodeBringsBackNoTopology`.
+
+**What is left.** After a second accepted loss, or one in a restored cluster, the order rests on the clocks: the survivor's must not be behind the lost nodes' last change. If a lost side that had been forced before goes on serving and changes its topology later, its topology wins. A shard that only lost nodes held and split is unknown to the survivor's topology when they return; that was not tried.
