@@ -368,6 +368,13 @@ func (w world) Follow() {
 
 func (w world) Lost(node NodeID) bool { return w.host.cfg.Lost != nil && w.host.cfg.Lost(node) }
 
+func (w world) Zone(node NodeID) string {
+	if w.host.cfg.Zone == nil {
+		return ""
+	}
+	return w.host.cfg.Zone(node)
+}
+
 func (w world) Grew() { w.grewAt = w.process.Now() }
 
 func (w world) Send(to NodeID, m consensus.Message) {

@@ -51,6 +51,8 @@ type Config struct {
 	Wanted func(GroupID)
 	// Lost gives the node's verdict on a peer. Without it, a group waits timing.Patience for any that falls silent.
 	Lost func(NodeID) bool
+	// Zone, if set, returns a node's zone, so that a group which moves stays spread over them.
+	Zone func(NodeID) string
 	// Final, if set, says whether the cluster has reached the third level of formats. Until then no replica skips entries.
 	Final func() bool
 	// Keys encrypt the log and the checkpoints. They may be nil.

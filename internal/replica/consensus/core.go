@@ -99,6 +99,8 @@ type Env interface {
 	Grew()
 	// Lost is the node's verdict on a peer, from package liveness.
 	Lost(node NodeID) bool
+	// Zone names the nodes that may fail together with one.
+	Zone(node NodeID) string
 	// Backlogged, Apply, Lead and Follow are the state machine's.
 	Backlogged() bool
 	Apply(data []byte)

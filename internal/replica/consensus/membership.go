@@ -164,16 +164,20 @@ func (c *Core) converge() bool {
 		}
 	}
 	wanted := c.wantedVoters()
-	in := first(wanted, func(id NodeID) bool {
+	ready := func(id NodeID) bool {
 		// A third voter can only help, however far behind. A second one would
 		// hold up every commit, and a fourth takes the place of a good one.
 		return !m.votes(id) && (c.current(id, second) || len(m.voters) == 2 && c.working(id) && !c.peer(id).blank)
-	})
+	}
+	in := first(wanted, ready)
 	leaving := func(id NodeID) bool { return id != c.opts.ID && !slices.Contains(wanted, id) }
 	dead := first(m.voters, c.dead)
 	out := dead
 	if out == 0 {
 		out = first(m.voters, leaving)
+	}
+	if dead == 0 && len(m.voters) == MaxVoters && in != 0 {
+		in, out = c.exchange(every(wanted, ready), every(m.voters, leaving))
 	}
 	remaining := func() bool { // will keep committing without out
 		return first(m.voters, func(id NodeID) bool { return id != out && !c.current(id, second) }) == 0
@@ -196,6 +200,30 @@ func (c *Core) converge() bool {
 	return true
 }
 
+// exchange pairs a newcomer with a sound voter that is leaving, so that the voters span no fewer zones
+// on the way than at either end. It returns zeros if the right newcomer is not ready, or must replace this leader.
+func (c *Core) exchange(ready, leaving []NodeID) (in, out NodeID) {
+	voters, placed := c.members.voters, c.placement()
+	least := min(c.zones(voters), c.zones(placed[:min(len(placed), MaxVoters)]))
+	for _, in := range ready {
+		for _, out := range leaving {
+			next := slices.Clone(voters)
+			if next[slices.Index(next, out)] = in; c.zones(next) >= least {
+				return in, out
+			}
+		}
+	}
+	return 0, 0
+}
+
+func (c *Core) zones(ids []NodeID) int {
+	zones := map[string]bool{}
+	for _, id := range ids {
+		zones[c.env.Zone(id)] = true
+	}
+	return len(zones)
+}
+
 // wantedVoters is the first members of the placement that are not dead.
 func (c *Core) wantedVoters() []NodeID {
 	wanted := slices.DeleteFunc(slices.Clone(c.placement()), c.dead)
@@ -207,4 +235,8 @@ func first(ids []NodeID, ok func(NodeID) bool) NodeID {
 		return ids[i]
 	}
 	return 0
+}
+
+func every(ids []NodeID, ok func(NodeID) bool) []NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id NodeID) bool { return !ok(id) })
 }

@@ -270,6 +270,8 @@ func (l *life) tick() {
 
 func (l *life) Send(to id, m consensus.Message) { l.send(l.id, to, m) }
 
+func (l *life) Zone(node id) string { return l.zones[node] }
+
 func (l *life) Backlogged() bool { return l.backlogged }
 
 func (l *life) Keep(m *consensus.Mark) {

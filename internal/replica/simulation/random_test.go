@@ -70,6 +70,9 @@ func TestRandomFaults(t *testing.T) {
 		forSeeds(t, *seeds/4, func(seed uint64) (*world, error) {
 			w := newWorld(2<<32+seed, newToy)
 			w.restored, w.keepVote = true, voteTimes[seed%4/3]
+			for node := range w.zones { // however they lie, every move must end
+				w.zones[node] = fmt.Sprint(w.IntN(3))
+			}
 			return w, w.play(3+int(seed%3), trio, func() { w.storm(20 * time.Second) })
 		})
 	})

@@ -85,6 +85,7 @@ type world struct {
 	keepVote   time.Duration
 	// restored says that the group begins in a lineage, as one from a backup does.
 	restored bool
+	zones    [maxNodes + 1]string
 	// unfinished says that an upgrade is not final, and snapshotTakes is the least time for a snapshot.
 	unfinished      bool
 	snapshotTakes   time.Duration
