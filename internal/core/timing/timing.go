@@ -24,6 +24,8 @@ const (
 	Hold = 4 * time.Second
 	// HoldAtMost bounds that, when an election has interrupted it.
 	HoldAtMost = 5200 * time.Millisecond
+	// NoteHold is how often a quiet shard with such copies puts the time in its log.
+	NoteHold = 500 * time.Millisecond
 	// Resume is how long a new leader searches before it gives up on a copy that has time left.
 	Resume = time.Second
 	// ShardTick is how often it looks at the time, though no request comes.
@@ -124,6 +126,8 @@ const (
 	Fresh = 250 * time.Millisecond
 	// Detour is the leader's silence at which requests take a go-between.
 	Detour = Fresh + Watch
+	// Choked is the round trip at which a link counts as too thin for its load.
+	Choked = Store / 2
 	// After a stop of the process for Paused, commands wait for Waking: their callers may have gone elsewhere.
 	Paused = 500 * time.Millisecond
 	Waking = 250 * time.Millisecond

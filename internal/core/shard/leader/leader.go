@@ -232,9 +232,15 @@ func (l *Leader) Tick(now time.Duration) {
 	l.searches.passOn(clock)
 	l.searches.giveUp(clock)
 	l.sweeps.freeRows(clock)
-	if l.log.Empty() && len(l.inFlight) == 0 && l.shard.RescueDue(clock) {
+	if l.log.Empty() && len(l.inFlight) == 0 && (l.shard.RescueDue(clock) || l.holdsUnnoted(clock)) {
 		l.nudge()
 	}
+}
+
+// holdsUnnoted reports whether copies have been waiting for a time that the log does not show. A leader that has
+// restarted cannot know how old the last entry is, and would begin their wait again.
+func (l *Leader) holdsUnnoted(clock time.Duration) bool {
+	return l.shard.Held.Count() > 0 && clock-l.shard.Clock() >= timing.NoteHold
 }
 
 // Full returns how many entries are closed, and wait for Flush.
