@@ -841,6 +841,9 @@ type Beacon struct {
 	Prefixes []byte `protobuf:"bytes,20,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// How many shards' replicas its memory has room for, in all; 0 if it does not know.
 	MostReplicas uint32 `protobuf:"varint,21,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"`
+	// The peers that it hears itself, by whether they are fit to lead.
+	HearsFit   []uint32 `protobuf:"varint,22,rep,packed,name=hears_fit,json=hearsFit,proto3" json:"hears_fit,omitempty"`
+	HearsUnfit []uint32 `protobuf:"varint,23,rep,packed,name=hears_unfit,json=hearsUnfit,proto3" json:"hears_unfit,omitempty"`
 	// How many of the stations' lots it would close, since it is overloaded.
 	CloseLots     uint32 `protobuf:"varint,30,opt,name=close_lots,json=closeLots,proto3" json:"close_lots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -966,6 +969,20 @@ func (x *Beacon) GetMostReplicas() uint32 {
 		return x.MostReplicas
 	}
 	return 0
+}
+
+func (x *Beacon) GetHearsFit() []uint32 {
+	if x != nil {
+		return x.HearsFit
+	}
+	return nil
+}
+
+func (x *Beacon) GetHearsUnfit() []uint32 {
+	if x != nil {
+		return x.HearsUnfit
+	}
+	return nil
 }
 
 func (x *Beacon) GetCloseLots() uint32 {
@@ -1518,7 +1535,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xba\x03\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xf8\x03\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1534,7 +1551,10 @@ const file_peer_proto_rawDesc = "" +
 	"\rround_trip_us\x18\v \x01(\rR\vroundTripUs\x12\x14\n" +
 	"\x05level\x18\f \x01(\rR\x05level\x12\x1a\n" +
 	"\bprefixes\x18\x14 \x01(\fR\bprefixes\x12#\n" +
-	"\rmost_replicas\x18\x15 \x01(\rR\fmostReplicas\x12\x1d\n" +
+	"\rmost_replicas\x18\x15 \x01(\rR\fmostReplicas\x12\x1b\n" +
+	"\thears_fit\x18\x16 \x03(\rR\bhearsFit\x12\x1f\n" +
+	"\vhears_unfit\x18\x17 \x03(\rR\n" +
+	"hearsUnfit\x12\x1d\n" +
 	"\n" +
 	"close_lots\x18\x1e \x01(\rR\tcloseLots\"J\n" +
 	"\x04Lead\x12\x14\n" +

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -109,8 +110,10 @@ func dialControl(target string, config *tls.Config, options ...grpc.DialOption) 
 // names, or of one that has dialled this node, or else an empty one.
 func (s *server) AskTopology(ctx context.Context) *api.Topology {
 	cred := s.Credential
-	s.doorman.open(ctx, s.joinAddress(), cred)
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	if s.node.Load() == nil { // or else the node has the port
+		s.doorman.open(ctx, s.joinAddress(), cred)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
 	servers := cred.Servers()
 	answers := make(chan *api.Topology, len(servers))
@@ -124,10 +127,31 @@ func (s *server) AskTopology(ctx context.Context) *api.Topology {
 			answers <- top
 		}()
 	}
-	newest := cmp.Or(s.doorman.told.Load(), &api.Topology{})
-	for range servers {
-		if top := <-answers; top.GetVersion() > newest.Version {
+	return newestOf(answers, len(servers), &s.doorman.told)
+}
+
+// A new connection and its call take about four round trips. Once there is a topology, the slower nodes get only askOthersFor.
+const askFor, askOthersFor = 10 * time.Second, time.Second
+
+// newestOf waits for some number of answers, any of which may be nil.
+func newestOf(answers <-chan *api.Topology, count int, told *atomic.Pointer[api.Topology]) *api.Topology {
+	newest := &api.Topology{}
+	consider := func(top *api.Topology) {
+		if top.GetVersion() > newest.Version {
 			newest = top
+		}
+	}
+	ticker := time.NewTicker(askOthersFor)
+	defer ticker.Stop()
+	for consider(told.Swap(nil)); count > 0; {
+		select {
+		case top := <-answers:
+			consider(top)
+			count--
+		case <-ticker.C:
+			if consider(told.Swap(nil)); newest.Version > 0 {
+				return newest
+			}
 		}
 	}
 	return newest

@@ -1,6 +1,7 @@
 package fitness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,9 @@ type Peer struct {
 	// Fit says that it should be given groups to lead.
 	Fit bool
 	// Silent is for how long it has not answered.
-	Silent  time.Duration
+	Silent time.Duration
+	// Missing is for how long the other nodes have not heard it either. One that is only Silent is behind a cut link.
+	Missing time.Duration
 	healthy time.Duration
 }
 
@@ -25,20 +28,56 @@ func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[
 	peers := make(map[uint32]Peer, len(o.Peers))
 	for _, id := range o.Peers {
 		p := was[id]
-		switch beacon := o.Alive[id]; {
-		case beacon == nil:
-			p.healthy, p.Silent = 0, p.Silent+passed
-			p.Fit = p.Fit && !p.Lost()
-		case beacon.Unfit:
-			p = Peer{}
+		beacon := o.Alive[id]
+		heard, fit := beacon != nil, !beacon.GetUnfit()
+		if p.Silent += passed; heard {
+			p.Silent = 0
+		} else {
+			heard, fit = hearsay(id, o.Alive)
+		}
+		switch {
+		case !heard:
+			p.healthy, p.Missing = 0, p.Missing+passed
+			p.Fit = p.Fit && p.Missing < timing.PeerUnfit
+		case !fit:
+			p = Peer{Silent: p.Silent}
 		default:
-			p.healthy, p.Silent = p.healthy+passed, 0
+			p.healthy, p.Missing = p.healthy+passed, 0
 			p.Fit = p.Fit || p.healthy >= timing.PeerFit
 		}
 		peers[id] = p
 	}
 	return peers
 }
+
+// hearsay is what at least half of the peers that answer say of one that does not. Going by it, both
+// ends of a cut link balance the leaders as everyone else does, and neither gives the other up.
+func hearsay(id uint32, alive map[uint32]*control.Beacon) (heard, fit bool) {
+	var findFit, findUnfit int
+	for _, beacon := range alive {
+		if slices.Contains(beacon.HearsFit, id) {
+			findFit++
+		} else if slices.Contains(beacon.HearsUnfit, id) {
+			findUnfit++
+		}
+	}
+	return 2*(findFit+findUnfit) >= max(len(alive), 1), findUnfit == 0
+}
+
+// Heard is for a beacon. It has only what this node hears itself, so that no rumour keeps itself alive.
+func Heard(alive map[uint32]*control.Beacon) (fit, unfit []uint32) {
+	for _, id := range slices.Sorted(maps.Keys(alive)) {
+		if alive[id].Unfit {
+			unfit = append(unfit, id)
+		} else {
+			fit = append(fit, id)
+		}
+	}
+	return fit, unfit
+}
+
+// CutOff reports whether the peer is up, and only this node does not hear it.
+func (p Peer) CutOff() bool { return p.Silent > 0 && p.Missing == 0 }
 
 // lostPeers names none if this node hears only a minority, since the fault is then more likely its own.
 func lostPeers(o *Observations) []uint32 {

@@ -43,6 +43,11 @@ func (n *Node) NewTicket(ctx context.Context) *control.Ticket {
 
 // GetTicket implements api.AdminServer.
 func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
+	for id, peer := range s.Assessment().Peers {
+		if peer.CutOff() && peer.Fit { // it leads shards, and another node can get its clock
+			return nil, status.Errorf(codes.Unavailable, "node %d cannot reach node %d, which is up: ask another node", s.ID, id)
+		}
+	}
 	return &api.Ticket{Ticket: control.Encode(s.NewTicket(ctx))}, nil
 }
 

@@ -32,5 +32,7 @@ func (p *pauses) recent(process loop.Process) bool {
 
 // mayAnswer reports whether the replica knows enough to give records to a reader. An erasure does not wait long for one that is cut off either.
 func (s *Shard) mayAnswer() bool {
-	return !s.env.pauses.recent(s.env.Process) && s.Replica.Status().Informed
+	// Heartbeats wait in the same queue as entries, so behind a choked link the replica itself feels current.
+	status := s.Replica.Status()
+	return !s.env.pauses.recent(s.env.Process) && status.Informed && !s.env.Router.Choked(uint32(status.Leader))
 }

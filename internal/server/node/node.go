@@ -106,6 +106,7 @@ func (n *Node) Open() (err error) {
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(topology.Third),
+		Zone: func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
 	})
 	if err != nil {
 		return err
@@ -134,7 +135,9 @@ func (n *Node) Open() (err error) {
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowLengths,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
-	n.tasks = append(n.tasks, followKeys, n.layout.Run)
+	n.tasks = append(n.tasks, followKeys, n.layout.Run, func(ctx context.Context) {
+		n.layout.Seek(ctx, func() bool { return len(n.router.Alive()) == 0 })
+	})
 	for range n.searchWorkers() {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Help)
 	}

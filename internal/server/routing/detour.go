@@ -8,15 +8,17 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-// When the link to a leader is cut and the leader is well, no election comes.
+// When the link to a leader is cut or choked and the leader is well, no election comes.
 // Requests then go by way of a third node, and no station has to move.
 
 // FindGoBetween picks this node's own among its peers, and reports whether it can be one.
 func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (canBeOne bool) {
-	silent := func(node uint32) bool { return node != v.self && v.mesh.Silence(node) > timing.Fresh }
+	silent := func(node uint32) bool {
+		return node != v.self && (v.mesh.Silence(node) > timing.Fresh || v.Choked(node))
+	}
 	var chosen uint32
 	if slices.ContainsFunc(peers, silent) {
-		able := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool { return !alive[peer].GetGoBetween() })
+		able := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool { return !alive[peer].GetGoBetween() || v.Choked(peer) })
 		if len(able) > 0 {
 			chosen = pick(able, uint64(v.self))
 		}
@@ -30,13 +32,20 @@ func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (
 	return true
 }
 
+// Choked reports whether messages to or from a peer wait so long in queues that what it says is out of date.
+// Requests that joined them would time out, and their repeats would keep the queues full.
+func (v *View) Choked(peer uint32) bool {
+	trip, _ := v.mesh.RoundTrip(peer)
+	return trip > timing.Choked
+}
+
 // HasDetour reports whether some link is silent, and a go-between stands in for it.
 func (v *View) HasDetour() bool { return v.goBetween.Load() != 0 }
 
 func (v *View) waysTo(group int) route.Ways {
 	to := v.Leader(group)
 	w := route.Ways{Direct: route.Way{Node: to.Node, Epoch: v.mesh.Epoch(to.Node), Term: to.Term}, Sealed: v.Map().Sealed(group)}
-	if via := v.goBetween.Load(); via != 0 && to.Node != v.self && v.mesh.Silence(to.Node) > timing.Detour {
+	if via := v.goBetween.Load(); via != 0 && to.Node != v.self && (v.mesh.Silence(to.Node) > timing.Detour || v.Choked(to.Node)) {
 		w.Detour = route.Way{Node: via, Epoch: v.mesh.Epoch(via)}
 	}
 	return w

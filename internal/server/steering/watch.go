@@ -108,6 +108,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.FsyncUs, b.RoundTripUs = uint32(a.Fsync.Microseconds()), uint32(a.RoundTrip.Microseconds())
 	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
 	b.Prefixes, b.MostReplicas = w.Replicas.Prefixes(), w.MostReplicas()
+	b.HearsFit, b.HearsUnfit = fitness.Heard(o.Alive)
 
 	b.CloseLots = w.Intake.Decision().CloseLots
 	wishes := []uint32{b.CloseLots}

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+func fourNodes(s *shape) { s.nodes, s.shards = 4, 8 }
+
+// terms adds up those of all of a node's replicas.
+func (c *cluster) terms(m *machine) (sum uint64) {
+	for _, r := range c.statusOf(m).GetReplicas() {
+		sum += r.LastTerm
+	}
+	return sum
+}
+
+func TestOneCutLinkMovesNoReplicaAndNoLeader(t *testing.T) {
+	scenario(t, 25, fourNodes, func(c *cluster) {
+		c.wait(5 * time.Second) // for the leaders to be balanced
+		end := c.machine(c.topology().Metadata.Nodes[0])
+		c.sever(end, c.other(end))
+		c.wait(5 * time.Second)
+		version, terms := c.topology().Version, c.terms(end)
+		c.wait(c.deadAfter)
+		if c.topology().Version != version || c.terms(end) != terms {
+			c.fail("the topology has changed %d times, and %d terms have begun", c.topology().Version-version, c.terms(end)-terms)
+		}
+	})
+}
+
+func TestAnEndOfACutLinkGivesNoTicket(t *testing.T) {
+	scenario(t, 50, fourNodes, func(c *cluster) {
+		c.sever(c.machine(1), c.machine(2))
+		c.wait(3 * time.Second)
+		c.do("tickets", func() {
+			for i, want := range []codes.Code{codes.Unavailable, codes.Unavailable, codes.OK, codes.OK} {
+				_, err := api.NewAdminClient(channel{c.clients, uint32(i + 1), operator}).GetTicket(c.ctx, &api.GetTicketRequest{})
+				if status.Code(err) != want {
+					c.fail("node %d answers %v", i+1, err)
+				}
+			}
+		})
+	})
+}
+
+// The link into a follower delivers all in order and without a pause, but ever later.
+func TestANodeBehindAChokedLinkServesNoConsumer(t *testing.T) {
+	scenario(t, 50, threeNodes, func(c *cluster) {
+		slow := c.other(c.leader())
+		for range 150 {
+			c.delay[slow.id] += 10 * ms
+			c.wait(100 * ms)
+		}
+		c.do("a read", func() {
+			ctx, cancel := c.clients.WithTimeout(c.ctx, 20*time.Second)
+			defer cancel()
+			stream, err := api.NewFeedClient(channel{c.clients, slow.id, operator}).ReadReadings(ctx, &api.ReadRequest{Cursors: []*api.Cursor{{}}})
+			if err == nil {
+				_, err = stream.Recv()
+			}
+			if status.Code(err) != codes.Unavailable {
+				c.fail("node %d is 1.5 s behind, and answers %v", slow.id, err)
+			}
+		})
+	})
+}
+
+func TestANodeWhosePeersHaveAllLeftRejoins(t *testing.T) {
+	scenario(t, 50, threeNodes, func(c *cluster) {
+		c.machine(1).kill()
+		for range 3 {
+			c.addNode()
+		}
+		for _, m := range c.machines[1:3] {
+			c.drainNode(m)
+			c.await("the drain", 2*patience, func() bool { s := c.statusOf(m); return s != nil && len(s.Replicas) == 0 })
+			c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Remove{Remove: m.id}})
+			m.kill()
+		}
+		if len(topology.Peers(c.topology(), 1)) != 3 {
+			c.fail("node 1 has the peers %v", topology.Peers(c.topology(), 1))
+		}
+	})
+}
