@@ -184,3 +184,178 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [fourth-release-check](fourth-release-check.md) | Every promise, and the independent check of it on separate machines. |
 | [fifth-release-check](fifth-release-check.md) | That check again, with splits. It found that a split starved `plain` frames, so children are now topped up. |
 | [the-main-job-compared](the-main-job-compared.md) | Against d50e014, the main job takes a fifth less CPU and fails over in half the time, with the same recovery. |
+
+## Bugs
+
+Each of these says who found a bug, how it showed, its cause, its fix and its test. The README lists those that are [still open](../README.md#known-issues).
+
+- [What makes each deletion safe](deletions.md)
+- [The fourth level of formats](fourth-level.md)
+- [What mending the missed repairs cost](repairs-that-were-missed.md)
+- [An accepted loss undid a revocation, and gave an id out again](bug-accept-loss-revives-barred.md)
+- [A cluster that had lost its whole metadata group could not be mended](bug-accept-loss-skips-lost-group.md)
+- [Accepting a gap in PostgreSQL also dropped what the cluster still had](bug-accepting-gap-drops-kept-readings.md)
+- [Three common columns passed for Kerlink's export](bug-activation-column-shifts-counter.md)
+- [Some addresses stopped splicing](bug-address-stops-splicing.md)
+- [The admin log named only 16 meters of an erasure](bug-admin-log-omits-erasures.md)
+- [A backup that succeeded could not be restored](bug-backup-does-not-restore.md)
+- [A large backlog made every backup fail](bug-backup-fails-on-backlog.md)
+- [A backup could hold a topology that was out of date](bug-backup-overlaps-finalize.md)
+- [A meter that was imported during a backup could not be removed after a restore](bug-backup-tears-registry.md)
+- [One bad block of kept frames stopped the delivery of all](bug-bad-kept-block-stops-retries.md)
+- [One bad spool file ended the agent](bug-bad-spool-file-stops-agent.md)
+- [Two meters with one key stream shared a verdict](bug-batch-key-shares-a-verdict.md)
+- [Copies that came in time were left out](bug-copies-window-too-short.md)
+- [A disk that hung at the start cost reports](bug-disk-hangs-at-start.md)
+- [A passing read error stranded the spool](bug-disk-hiccup-strands-spool.md)
+- [The documents disagreed in 22 places](bug-documents-disagree.md)
+- [An election just after a range's first import lost held frames](bug-election-after-first-import.md)
+- [An empty cell reset a known meter's header](bug-empty-rule-cell-resets-header.md)
+- [A device that was enabled again came back as plain](bug-enabled-again-as-plain.md)
+- [Equal damage stopped repair](bug-equal-damage-stops-repair.md)
+- [Repeated erasures used up the limit](bug-erase-uses-up-its-limit.md)
+- [A late copy brought an erased frame back](bug-erased-frame-served-again.md)
+- [An erased reading asked for a partition of 1970](bug-erased-reading-asks-for-1970.md)
+- [A waiting MQTT forwarder published an erased meter's readings](bug-erased-reading-published.md)
+- [An erasure missed a meter's oldest addresses](bug-erasure-forgets-old-addresses.md)
+- [An expired credential ended the relay](bug-expired-agent-stops-relay.md)
+- [Explicit frames were not repaired](bug-explicit-frames-not-repaired.md)
+- [A node went on after failed fsyncs](bug-failed-fsync-ignored.md)
+- [A node that failed as a subscription began put its first readings in doubt](bug-first-batch-lost.md)
+- [A first run long after a split left cursors that never worked](bug-first-run-after-split.md)
+- [A forwarder that froze in a COPY stopped all storage](bug-frozen-forwarder-stops-postgres.md)
+- [Acknowledgements have no deadline](bug-H1-no-deadline-for-acknowledgements.md)
+- [Stations with a fixed list were asked to move without end](bug-H6-asked-to-move-without-end.md)
+- [A name that only some shards had was listed as registered](bug-half-registered-name.md)
+- [`status` was healthy while no reading came](bug-healthy-with-no-readings.md)
+- [Readings that a sound gateway had heard stayed in doubt](bug-ignored-gateway-strands-readings.md)
+- [A frame whose keys came in time expired before it was tried](bug-kept-frame-expires-while-due.md)
+- [A station's backlog was called too old](bug-L1-backlog-too-old.md)
+- [Frames of a new address range, or of a station with no room, were acknowledged and dropped (L10)](bug-L10-new-range-not-kept.md)
+- [Mosquitto drops readings that it has acknowledged (L13)](bug-L13-mosquitto-drops.md)
+- [Calls on one meter crossed](bug-L14-calls-out-of-order.md)
+- [The scrub never reached the newer files of a node that restarted (L15)](bug-L15-scrub-restarts.md)
+- [A split's children could end up on one disk (L16)](bug-L16-children-on-one-disk.md)
+- [On Kubernetes, lost volumes could begin a second, empty cluster](bug-L17-first-state-twice.md)
+- [A restored former member uses up a group's one bad disk (L18)](bug-L18-restored-former-member.md)
+- [A cursor of another history can pass for a valid one (open)](bug-L19-cursor-of-another-history.md)
+- [A moved frame lost its time, and a silent meter got one look only (L4, V3)](bug-L4-moved-frames.md)
+- [Kept frames stood still for minutes after their keys had come (L7)](bug-L7-retries-stand-still.md)
+- [A session that was in use ended](bug-L8-export-displaces-session.md)
+- [One huge report stopped a station](bug-large-report-wedges-station.md)
+- [A former member deleted the last good copy](bug-last-good-copy-dropped.md)
+- [A confirmation that was held up counted for a later registration](bug-late-confirm.md)
+- [A copy that came 71 hours after the first was lost an hour later](bug-late-copy-not-kept.md)
+- [A removal that was held up undid a later registration](bug-late-remove.md)
+- [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
+- [A passing read error made a node forget later writes](bug-log-read-error-rewinds-later.md)
+- [Two looped frames passed the limit on repeats](bug-looped-frames.md)
+- [A new store could not join a cluster that was in use](bug-new-kafka-forwarder-refused.md)
+- [A newer backup, restored after an older one, lost its unconfirmed readings](bug-newer-backup-after-older.md)
+- [A nightly job's credential ended with no warning](bug-nightly-credential-no-warning.md)
+- [No critical alert fired when every node was down](bug-no-readings-alert-silent.md)
+- [A node's restart listed readings that a live forwarder still held](bug-node-restart-lists-doubt.md)
+- [A replaced forwarder ended its successor when its broker came back](bug-old-forwarder-takes-name-back.md)
+- [A log file under the old key outlasted the message that all was encrypted anew (V1)](bug-old-key-after-message.md)
+- [Unconfirmed readings that every replica had lost were skipped in silence](bug-oldest-readings-lost-silently.md)
+- [One node's lost history was never mended](bug-oldest-verdicts-never-mended.md)
+- [One address in every row stalled a shard](bug-one-address-stalls-a-shard.md)
+- [One EUI in every row stalled a shard](bug-one-eui-stalls-a-shard.md)
+- [A leftover device displaced a live meter in silence](bug-one-eui-two-devices.md)
+- [One refused device stopped all of `sync`](bug-one-rule-stops-all-joins.md)
+- [A start that ran out of open files lost acknowledged readings](bug-open-files-at-start-lose-log.md)
+- [One meter's length stopped the splicing of others](bug-other-length-stops-splicing.md)
+- [Deleting devices hid live ones from a round](bug-paging-skips-devices.md)
+- [A reader that named a parent and its children got the children twice](bug-parent-and-child-twice.md)
+- [A planned stop on a thin link left 46,000 readings in doubt](bug-planned-stop-gives-up.md)
+- [A revoked station could fill a node's memory](bug-read-before-refusal.md)
+- [One disk with read errors stalled a reader](bug-read-errors-stall-readers.md)
+- [A reading carried another meter's payload](bug-reading-carries-another-meters-payload.md)
+- [A damaged copy was taken for intact because of its reason](bug-reason-taken-for-intactness.md)
+- [A meter's later readings overtook one that the broker refused](bug-refusal-reorders-mqtt.md)
+- [One odd reception stopped a gateway's readings](bug-refused-frame-blocks-forwarder.md)
+- [One odd frame ended the agent's store and forward](bug-refused-frame-blocks-spool.md)
+- [`sync` was ready while the server refused it](bug-refused-key-looks-healthy.md)
+- [PostgreSQL refused a name that had been registered ahead](bug-registered-name-refused.md)
+- [A look at a rehearsal locked a credential out of the live cluster](bug-rehearsal-locks-out-credential.md)
+- [A rehearsal overruled the real restore](bug-rehearsal-overrules-restore.md)
+- [A station with a new credential never counted as gone](bug-reissued-station-never-gone.md)
+- [A rekey took a pending session's old settings](bug-rekey-takes-old-settings.md)
+- [`cluster remove` barred nodes that groups were waiting for](bug-remove-bars-needed-nodes.md)
+- [A renewal made a revoked credential valid again](bug-renew-revives-revoked.md)
+- [An old copy of the authority overwrote good credentials](bug-renew-with-old-authority.md)
+- [`cluster replace` succeeded though the new node had never run](bug-replace-succeeds-with-no-node.md)
+- [A replaced session could not be given its right port or AppSKey](bug-replaced-session-cannot-be-mended.md)
+- [A killed forwarder's readings were listed only at its next start](bug-replay-after-kill-sends-nothing.md)
+- [`consumers replay --settle` settled relays' frames without printing them](bug-replay-drops-relayed.md)
+- [A restore refused a sound table after an earlier one had undone a split](bug-restore-after-undone-split.md)
+- [After a restore, a reader could confirm nothing](bug-restore-confirm-refused.md)
+- [A restore counted late readings as lost](bug-restore-counts-late-as-lost.md)
+- [A tombstone in the topic failed `restore --kafka`](bug-restore-refuses-tombstone.md)
+- [A subscription that began after a backup got its readings again](bug-restore-repeats-new-name.md)
+- [A stale cursor made a reader pass over a whole shard](bug-restore-stale-cursor-skips.md)
+- [A retransmission missed the first try's copy](bug-retransmission-misses-first-copy.md)
+- [A node that had been cut off served erased readings](bug-returning-node-serves-erased-readings.md)
+- [The rings of counters filled small disks](bug-rings-fill-small-disks.md)
+- [A simulated run never ended](bug-run-waits-for-splits.md)
+- [A running forwarder made new tables in a database that was being restored](bug-running-forwarder-spoils-restore.md)
+- [A new subscription missed readings of a shard that came back](bug-running-name-registers-late.md)
+- [Equal FOpts gave a copy another meter's verdict](bug-same-fopts-share-a-verdict.md)
+- [Equal FOpts stopped repair](bug-same-fopts-stop-repair.md)
+- [A second header was skipped, whatever it said](bug-second-header-ignored.md)
+- [A second problem of one kind was not logged](bug-second-problem-not-logged.md)
+- [A second restore refused the cursors of readers that lagged](bug-second-restore-refuses-cursors.md)
+- [A server's outage was taken for its devices' faults](bug-server-database-down-skips-page.md)
+- [Short copies were not spliced](bug-short-copies-not-spliced.md)
+- [A short length stopped the repair of others](bug-short-length-stops-repair.md)
+- [SIGTERM left acknowledged readings of a sealed shard in doubt](bug-sigterm-after-split-leaves-doubt.md)
+- [`sync chirpstack` stayed on a dead connection](bug-silent-connection-never-redialled.md)
+- [A reader that began after a split could skip a child's readings in silence](bug-silent-gap-after-split.md)
+- [The last sound readings before a lost file never came](bug-skip-refused-before-hole.md)
+- [A slow backup delayed a revocation](bug-slow-backup-delays-revocation.md)
+- [A slow backup left a shard with two replicas](bug-slow-backup-drops-voters.md)
+- [Nodes deleted replicas that still voted](bug-slow-backup-loses-shard.md)
+- [A backlog grew without end on a slow link to PostgreSQL](bug-slow-database-never-catches-up.md)
+- [Slow deletes left a shard with two replicas](bug-slow-deletes-drop-voters.md)
+- [A snapshot made a sound node delete unconfirmed readings](bug-snapshot-deletes-good-readings.md)
+- [The copies that a reading was rebuilt from were called unrecoverable](bug-source-called-unrecoverable.md)
+- [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
+- [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
+- [Backlog in memory was never synced](bug-spool-never-synced.md)
+- [A waiting shard held up the backlog of the others](bug-stuck-shard-blocks-backlog.md)
+- [One waiting shard put every shard's unsent readings in doubt at a stop](bug-stuck-shard-spoils-stop.md)
+- [A join released frames under a doubted AppSKey](bug-suspended-then-rejoined.md)
+- [New keys overtook a station's backlog](bug-sync-overtakes-backlog.md)
+- [`sync` registered an erased meter again](bug-sync-revives-erased-meter.md)
+- [Two waits with a majority up](bug-T1-T2-waits.md)
+- [`tail --cursors` repeated lines after SIGHUP or a closed pipe](bug-tail-hangup-repeats.md)
+- [A replaced MQTT forwarder went on publishing](bug-takeover-reorders-mqtt.md)
+- [Backlog never cleared on a thin uplink](bug-thin-uplink-never-clears.md)
+- [A subscription with `ToEnd` left readings in doubt](bug-to-end-leaves-doubt.md)
+- [`ToEnd` stopped short of the end](bug-to-end-stops-short.md)
+- [`sync` delivered one meter's frames as another's](bug-twins-first-wins.md)
+- [Two formats of one length got in by two steps](bug-two-formats-one-length.md)
+- [Two forwarders stored a child's first readings twice](bug-two-forwarders-double-rows-at-split.md)
+- [One meter's type stopped the PostgreSQL forwarder](bug-type-not-utf8.md)
+- [A backlog was taken for a restart](bug-U1-false-counter-reset.md)
+- [An aged reading was called erased, and a resent frame outlived an erasure (U10)](bug-U10-aged-reading-called-erased.md)
+- [One or two rounded EUIs passed the import](bug-U11-rounded-euis.md)
+- [A consumer from before erasures took an erased reading for an empty one (U14)](bug-U14-earlier-consumer-misreads-erasure.md)
+- [A gateway's clock misdated spooled readings](bug-U15-gateway-clock.md)
+- [`tail --cursors` repeats lines after SIGKILL (U15)](bug-U15-tail-repeats-after-sigkill.md)
+- [The encoders accept FOpts with port 0](bug-U16-fopts-with-port-0.md)
+- [A restarted meter's new reading got the old one's verdict](bug-U2-old-readings-verdict.md)
+- [A true copy of a delivered reading is called too damaged](bug-U4-true-copy-called-too-damaged.md)
+- [A wrong AppSKey gives garbage that is labelled clean](bug-U5-wrong-app-key.md)
+- [An emptied table passed as a witness where offsets jump](bug-U6-emptied-witness.md)
+- [Sound nodes told of damage after a power cut (U8)](bug-U8-false-damage-after-a-power-cut.md)
+- [After one long sync, a quiet node called its disk slow for good (U9)](bug-U9-slow-for-good.md)
+- [A lost broker listed thousands of unsent readings as in doubt](bug-unsent-listed-in-doubt.md)
+- [A removed node was given meters' keys](bug-V2-removed-node-believed.md)
+- [Restarts put off the renewal of a quiet log (V3)](bug-V3-log-renewal-timer.md)
+- [`sync` sent keys in the clear without asking](bug-V4-keys-in-the-clear.md)
+- [Each broken stream let a subscription run another 4,096 readings ahead](bug-window-grows.md)
+- [A wiped node never joined once its first peers had been replaced](bug-wiped-node-never-rejoins.md)
+- [A report was acknowledged that had never been sent](bug-withdrawn-id-acked.md)
+- [One start with a wrong file owner lost acknowledged readings](bug-wrong-owner-at-start-loses-log.md)
+- [`TestPilot` timed out on two shared cores](bug-Z1-pilot-timeout.md)

@@ -1,39 +1,52 @@
 package known
 
 import (
+	"io/fs"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 )
 
-const source = "../.."
+var (
+	section = regexp.MustCompile(`(?s)\n## Known issues\n.*?\n## `)
+	listed  = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
+	// expected also finds the helpers that pass a bug's name on.
+	expected = regexp.MustCompile(`(?:knownbug\.Expect|expectWait)\([\w.]+, "([^"]+)"`)
+)
 
-// scripts returns each open bug's script by the bug's name.
-func scripts(t *testing.T) map[string]string {
-	paths, err := filepath.Glob("testdata/*/*/run.sh")
-	if err != nil {
-		t.Fatal(err)
+func addNames(names map[string]bool, pattern *regexp.Regexp, text []byte) {
+	for _, match := range pattern.FindAllSubmatch(text, -1) {
+		names[string(match[1])] = true
 	}
-	byName := map[string]string{}
-	for _, path := range paths {
-		if name := filepath.Base(filepath.Dir(path)); name != "lib" {
-			byName[name] = path
-		}
-	}
-	return byName
 }
 
-func TestTheReadmeListsEveryBugThatHasAScript(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(source, "README.md"))
+func TestEachKnownIssueHasAnExpectedFailureAndEachOfThoseIsListed(t *testing.T) {
+	source := os.DirFS("../..")
+	readme, err := fs.ReadFile(source, "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := regexp.MustCompile(`(?s)\n## Known issues\n.*?(\n## |$)`).Find(readme)
-	for name := range scripts(t) {
-		if !strings.Contains(string(listed), "`"+name+"`") {
+	issues, failures := map[string]bool{}, map[string]bool{}
+	addNames(issues, listed, section.Find(readme))
+	if err := fs.WalkDir(source, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(source, path)
+		addNames(failures, expected, text)
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for name := range failures {
+		if !issues[name] {
 			t.Errorf("the README's known issues lack %s", name)
+		}
+	}
+	for name := range issues {
+		if !failures[name] {
+			t.Errorf("no test is expected to fail for %s", name)
 		}
 	}
 }
