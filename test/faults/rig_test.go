@@ -236,7 +236,7 @@ func (r *rig) serving() func() bool {
 }
 
 // withoutMajority runs faults that suspend promise 4, and must end by restoring
-// its conditions. The deadline runs again from then.
+// its conditions. The deadline stands still meanwhile.
 func (r *rig) withoutMajority(faults func()) {
 	from := time.Now()
 	faults()

@@ -217,6 +217,10 @@ func TestHistories(t *testing.T) {
 			s.Excuse(s.now.Add(11*time.Second), s.now.Add(20*time.Second))
 			lateVerdict(s, 15*time.Second)
 		}, []Kind{ResolvedLate}},
+		{"a verdict late around a short excuse", func(s *script) {
+			s.Excuse(s.now.Add(9*time.Second), s.now.Add(10*time.Second))
+			lateVerdict(s, 12*time.Second)
+		}, []Kind{ResolvedLate}},
 		{"a late reading", func(s *script) {
 			s.ackClean(1, 1)
 			s.resolve(s.belongs(1, 1, clean))

@@ -37,8 +37,8 @@ type overdue struct {
 }
 
 // Excuse records a period in which the conditions of promise 4 did not hold,
-// or in which the consumers were not reading. The deadline runs afresh from its
-// end. It excuses lateness only, and may be called at any time before Finish.
+// or in which the consumers were not reading. The deadline stands still
+// meanwhile. It excuses lateness only, and may be called at any time before Finish.
 func (a *Auditor) Excuse(from, to time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -61,7 +61,7 @@ func (a *Auditor) judgeOverdue() {
 	slices.SortFunc(a.overdue, func(v, w overdue) int { return cmp.Compare(v.from, w.from) })
 	spells := map[Kind][]Spell{}
 	for _, wait := range a.overdue {
-		stretch := longestUnexcused(wait.period, a.excused)
+		stretch := unexcused(wait.period, a.excused)
 		if stretch <= Deadline {
 			continue
 		}
@@ -107,13 +107,11 @@ func extend(spells []Spell, acked, ended time.Time, stretch time.Duration) []Spe
 	return spells
 }
 
-// longestUnexcused returns the longest stretch of wait that none of the
-// excused periods, sorted by their start, interrupts.
-func longestUnexcused(wait period, excused []period) time.Duration {
-	var longest time.Duration
+// unexcused returns how much of a wait lies outside the excused periods, which are sorted by their start.
+func unexcused(wait period, excused []period) (total time.Duration) {
 	for _, p := range excused {
-		longest = max(longest, min(p.from, wait.to).since(wait.from))
+		total += min(p.from, wait.to).since(wait.from)
 		wait.from = max(wait.from, p.to)
 	}
-	return max(longest, wait.to.since(wait.from))
+	return total + wait.to.since(wait.from)
 }

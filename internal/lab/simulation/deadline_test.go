@@ -146,13 +146,25 @@ func TestDeadlineWhenAllNodesAreSlowToStart(t *testing.T) {
 		for _, m := range all {
 			m.start()
 		}
-		c.history.Excuse(from, c.wall())
+		var owed []func() bool
+		for _, s := range c.stations {
+			for id, o := range s.unjudged {
+				if o.acked {
+					owed = append(owed, func() bool { return s.unjudged[id] != nil })
+				}
+			}
+		}
+		startedAt := c.Now()
 		for _, m := range all {
 			for m.life.node == nil {
 				c.wait(ms)
 			}
 			m.life.Pause(6500 * ms)
 		}
-		c.wait(timing.Deadline)
+		c.history.Excuse(from, c.wall().Add(6500*ms))
+		c.wait(startedAt + timing.Deadline - c.Now())
+		if len(owed) == 0 || slices.ContainsFunc(owed, func(still func() bool) bool { return still() }) {
+			c.fail("of %d reports that waited, some have no verdict %v after the nodes were started", len(owed), timing.Deadline)
+		}
 	})
 }

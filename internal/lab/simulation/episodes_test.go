@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
@@ -207,7 +208,7 @@ func (c *cluster) leap(d time.Duration) {
 	}
 	// The audit's clock lasts only five days, and needs to see only that every deadline has passed.
 	c.auditAhead += audit.Deadline
-	c.history.Excuse(from, c.wall())
+	c.history.Excuse(from, c.wall().Add(timing.OutOfTouch)) // for so long, a node that has been paused serves no reader
 	c.noteLeap()
 }
 

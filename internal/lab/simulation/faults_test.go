@@ -138,7 +138,7 @@ func (c *cluster) heal() {
 	}
 }
 
-// withoutMajority plays faults that suspend promise 4, and heals them. The deadline runs again from then.
+// withoutMajority plays faults that suspend promise 4, and heals them. The deadline stands still meanwhile.
 func (c *cluster) withoutMajority(play func()) {
 	from := c.wall()
 	play()

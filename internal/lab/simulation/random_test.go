@@ -64,7 +64,7 @@ func overlappingFaults(c *cluster) error {
 			e := next()
 			c.note("%s", e.name)
 			c.see("episode: " + e.name)
-			c.withoutMajority(func() { e.play(c) })
+			c.throughFaults(func() { e.play(c) })
 		}
 	})
 }
