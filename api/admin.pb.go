@@ -1718,6 +1718,7 @@ type StatusRequest struct {
 	// Also list stations, worst-served meters and recent recoveries.
 	Detail bool `protobuf:"varint,1,opt,name=detail,proto3" json:"detail,omitempty"`
 	// `credential rotate` tells the nodes here which step it has taken. They remember the highest.
+	// A step that is over one past that of the caller's credential is refused.
 	AuthorityStep uint32 `protobuf:"varint,30,opt,name=authority_step,json=authorityStep,proto3" json:"authority_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1843,8 +1844,12 @@ type NodeStatus struct {
 	ReportsRefused  uint64 `protobuf:"varint,14,opt,name=reports_refused,json=reportsRefused,proto3" json:"reports_refused,omitempty"`
 	FailedTagTrials uint64 `protobuf:"varint,15,opt,name=failed_tag_trials,json=failedTagTrials,proto3" json:"failed_tag_trials,omitempty"`
 	// The sum of 2^-(tag bits) over those trials.
-	ExpectedWrong          float64 `protobuf:"fixed64,16,opt,name=expected_wrong,json=expectedWrong,proto3" json:"expected_wrong,omitempty"`
-	CertificateExpiresUnix int64   `protobuf:"varint,17,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
+	ExpectedWrong float64 `protobuf:"fixed64,16,opt,name=expected_wrong,json=expectedWrong,proto3" json:"expected_wrong,omitempty"`
+	// The checks of a plain frame's 32-bit MIC that have failed.
+	FailedMicTrials uint64 `protobuf:"varint,50,opt,name=failed_mic_trials,json=failedMicTrials,proto3" json:"failed_mic_trials,omitempty"`
+	// The other nodes that it does not hear.
+	Unheard                []uint32 `protobuf:"varint,51,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	CertificateExpiresUnix int64    `protobuf:"varint,17,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
 	// The node refuses reports for the shards that it leads, for lack of disk.
 	DiskFull bool `protobuf:"varint,21,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// It is still entering meters' histories in its index of senders, as after a start.
@@ -1868,8 +1873,10 @@ type NodeStatus struct {
 	ReadersMissingSplits []string `protobuf:"bytes,34,rep,name=readers_missing_splits,json=readersMissingSplits,proto3" json:"readers_missing_splits,omitempty"`
 	// How much more it could keep in memory. Absent if it does not know its machine's.
 	SpareMemoryBytes *uint64 `protobuf:"varint,35,opt,name=spare_memory_bytes,json=spareMemoryBytes,proto3,oneof" json:"spare_memory_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With detail: what it remembers of all nodes' traffic, which outlasts their disks.
+	ClusterReports *ReportsSince `protobuf:"bytes,52,opt,name=cluster_reports,json=clusterReports,proto3" json:"cluster_reports,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2014,6 +2021,20 @@ func (x *NodeStatus) GetExpectedWrong() float64 {
 	return 0
 }
 
+func (x *NodeStatus) GetFailedMicTrials() uint64 {
+	if x != nil {
+		return x.FailedMicTrials
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetUnheard() []uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetCertificateExpiresUnix() int64 {
 	if x != nil {
 		return x.CertificateExpiresUnix
@@ -2112,6 +2133,66 @@ func (x *NodeStatus) GetSpareMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetClusterReports() *ReportsSince {
+	if x != nil {
+		return x.ClusterReports
+	}
+	return nil
+}
+
+// ReportsSince says that at least so many reports have come since a time.
+type ReportsSince struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       uint64                 `protobuf:"varint,1,opt,name=reports,proto3" json:"reports,omitempty"`
+	SinceUnixMs   int64                  `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportsSince) Reset() {
+	*x = ReportsSince{}
+	mi := &file_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportsSince) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportsSince) ProtoMessage() {}
+
+func (x *ReportsSince) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
+func (*ReportsSince) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReportsSince) GetReports() uint64 {
+	if x != nil {
+		return x.Reports
+	}
+	return 0
+}
+
+func (x *ReportsSince) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
 // Credentials says who has followed the rotations of the authority. Steps count from
 // the cluster's beginning, and three make a rotation.
 type Credentials struct {
@@ -2121,7 +2202,7 @@ type Credentials struct {
 	// The highest that it has heard of.
 	NewestStep uint32 `protobuf:"varint,2,opt,name=newest_step,json=newestStep,proto3" json:"newest_step,omitempty"`
 	// The stations, consumers and admins of the last 30 days, except those that are
-	// connected only to other nodes. It is empty until the first rotation.
+	// connected only to other nodes.
 	Holders       []*Holder `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2129,7 +2210,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2222,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2235,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -2184,11 +2265,11 @@ type Holder struct {
 	// role:name.
 	Identity string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Step     uint32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	// Of its latest credential.
+	// Each of an identity's credentials is listed by itself.
 	Serial         string `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	Connected      bool   `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
 	LastSeenUnixMs int64  `protobuf:"varint,5,opt,name=last_seen_unix_ms,json=lastSeenUnixMs,proto3" json:"last_seen_unix_ms,omitempty"`
-	// When its latest credential ends, or 0 if that is not known.
+	// When the credential ends, or 0 if that is not known.
 	ExpiresUnix   int64 `protobuf:"varint,6,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2196,7 +2277,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2289,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2302,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -2289,6 +2370,8 @@ type ReplicaStatus struct {
 	Damaged bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The group waits, though a majority is in reach, and this replica would take a Vouch.
 	Vouchable bool `protobuf:"varint,14,opt,name=vouchable,proto3" json:"vouchable,omitempty"`
+	// If it leads a shard, how long the oldest entry that it has not applied has waited.
+	CommitWaitS float64 `protobuf:"fixed64,30,opt,name=commit_wait_s,json=commitWaitS,proto3" json:"commit_wait_s,omitempty"`
 	// Absent for metadata, and while the replica is not ready.
 	Trend         *Trend          `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
 	PayloadLooks  []*PayloadLooks `protobuf:"bytes,60,rep,name=payload_looks,json=payloadLooks,proto3" json:"payload_looks,omitempty"`
@@ -2298,7 +2381,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2393,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2406,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2424,6 +2507,13 @@ func (x *ReplicaStatus) GetVouchable() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetCommitWaitS() float64 {
+	if x != nil {
+		return x.CommitWaitS
+	}
+	return 0
+}
+
 func (x *ReplicaStatus) GetTrend() *Trend {
 	if x != nil {
 		return x.Trend
@@ -2456,7 +2546,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2558,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2571,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Trend) GetSeconds() float64 {
@@ -2584,7 +2674,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2686,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2699,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -2827,7 +2917,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2929,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2942,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -2897,7 +2987,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2999,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3012,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -2996,7 +3086,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3098,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3111,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -3077,7 +3167,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3179,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3192,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -3237,7 +3327,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3339,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3352,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -3283,7 +3373,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3385,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3398,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -3334,7 +3424,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3436,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3449,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -3377,7 +3467,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3479,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3492,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type AcceptLossRequest struct {
@@ -3414,7 +3504,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3516,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3529,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -3459,7 +3549,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3561,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3574,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -3648,7 +3738,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eauthority_step\x18\x1e \x01(\rR\rauthorityStep\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xc8\t\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xd1\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -3667,7 +3758,9 @@ const file_admin_proto_rawDesc = "" +
 	"\rreports_acked\x18\r \x01(\x04R\freportsAcked\x12'\n" +
 	"\x0freports_refused\x18\x0e \x01(\x04R\x0ereportsRefused\x12*\n" +
 	"\x11failed_tag_trials\x18\x0f \x01(\x04R\x0ffailedTagTrials\x12%\n" +
-	"\x0eexpected_wrong\x18\x10 \x01(\x01R\rexpectedWrong\x128\n" +
+	"\x0eexpected_wrong\x18\x10 \x01(\x01R\rexpectedWrong\x12*\n" +
+	"\x11failed_mic_trials\x182 \x01(\x04R\x0ffailedMicTrials\x12\x18\n" +
+	"\aunheard\x183 \x03(\rR\aunheard\x128\n" +
 	"\x18certificate_expires_unix\x18\x11 \x01(\x03R\x16certificateExpiresUnix\x12\x1b\n" +
 	"\tdisk_full\x18\x15 \x01(\bR\bdiskFull\x12)\n" +
 	"\x10history_indexing\x18\x16 \x01(\bR\x0fhistoryIndexing\x12\x14\n" +
@@ -3681,8 +3774,12 @@ const file_admin_proto_rawDesc = "" +
 	"\tearlier_s\x18  \x01(\x01R\bearlierS\x12&\n" +
 	"\x0fstopped_unix_ms\x18! \x01(\x03R\rstoppedUnixMs\x124\n" +
 	"\x16readers_missing_splits\x18\" \x03(\tR\x14readersMissingSplits\x121\n" +
-	"\x12spare_memory_bytes\x18# \x01(\x04H\x00R\x10spareMemoryBytes\x88\x01\x01B\x15\n" +
-	"\x13_spare_memory_bytes\"w\n" +
+	"\x12spare_memory_bytes\x18# \x01(\x04H\x00R\x10spareMemoryBytes\x88\x01\x01\x12A\n" +
+	"\x0fcluster_reports\x184 \x01(\v2\x18.reweave.v1.ReportsSinceR\x0eclusterReportsB\x15\n" +
+	"\x13_spare_memory_bytes\"L\n" +
+	"\fReportsSince\x12\x18\n" +
+	"\areports\x18\x01 \x01(\x04R\areports\x12\"\n" +
+	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\"w\n" +
 	"\vCredentials\x12\x19\n" +
 	"\bown_step\x18\x01 \x01(\rR\aownStep\x12\x1f\n" +
 	"\vnewest_step\x18\x02 \x01(\rR\n" +
@@ -3694,7 +3791,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
 	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\x12!\n" +
-	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\x93\x04\n" +
+	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\xb7\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -3711,7 +3808,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06totals\x18\v \x01(\v2\x17.reweave.v1.ShardTotalsR\x06totals\x125\n" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
 	"\adamaged\x18\r \x01(\bR\adamaged\x12\x1c\n" +
-	"\tvouchable\x18\x0e \x01(\bR\tvouchable\x12'\n" +
+	"\tvouchable\x18\x0e \x01(\bR\tvouchable\x12\"\n" +
+	"\rcommit_wait_s\x18\x1e \x01(\x01R\vcommitWaitS\x12'\n" +
 	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\x12=\n" +
 	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\"\x90\x02\n" +
 	"\x05Trend\x12\x18\n" +
@@ -3833,7 +3931,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),              // 0: reweave.v1.SessionState
 	(*Meter)(nil),                  // 1: reweave.v1.Meter
@@ -3859,111 +3957,113 @@ var file_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),          // 21: reweave.v1.StatusRequest
 	(*ClusterStatus)(nil),          // 22: reweave.v1.ClusterStatus
 	(*NodeStatus)(nil),             // 23: reweave.v1.NodeStatus
-	(*Credentials)(nil),            // 24: reweave.v1.Credentials
-	(*Holder)(nil),                 // 25: reweave.v1.Holder
-	(*ReplicaStatus)(nil),          // 26: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                  // 27: reweave.v1.Trend
-	(*ShardTotals)(nil),            // 28: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),            // 29: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),          // 30: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),           // 31: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),         // 32: reweave.v1.TopologyChange
-	(*Split)(nil),                  // 33: reweave.v1.Split
-	(*Replacement)(nil),            // 34: reweave.v1.Replacement
-	(*VouchRequest)(nil),           // 35: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),          // 36: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),      // 37: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 38: reweave.v1.AcceptLossResponse
-	nil,                            // 39: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                   // 40: reweave.v1.Profile
-	(*Reading)(nil),                // 41: reweave.v1.Reading
-	(*Verdict)(nil),                // 42: reweave.v1.Verdict
-	(*Topology)(nil),               // 43: reweave.v1.Topology
-	(*PayloadLooks)(nil),           // 44: reweave.v1.PayloadLooks
-	(*Position)(nil),               // 45: reweave.v1.Position
-	(*Node)(nil),                   // 46: reweave.v1.Node
-	(*Revocation)(nil),             // 47: reweave.v1.Revocation
-	(*CorrectReadingsRequest)(nil), // 48: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),        // 49: reweave.v1.AccountsRequest
-	(*Corrections)(nil),            // 50: reweave.v1.Corrections
-	(*Accounts)(nil),               // 51: reweave.v1.Accounts
+	(*ReportsSince)(nil),           // 24: reweave.v1.ReportsSince
+	(*Credentials)(nil),            // 25: reweave.v1.Credentials
+	(*Holder)(nil),                 // 26: reweave.v1.Holder
+	(*ReplicaStatus)(nil),          // 27: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                  // 28: reweave.v1.Trend
+	(*ShardTotals)(nil),            // 29: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),            // 30: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),          // 31: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),           // 32: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),         // 33: reweave.v1.TopologyChange
+	(*Split)(nil),                  // 34: reweave.v1.Split
+	(*Replacement)(nil),            // 35: reweave.v1.Replacement
+	(*VouchRequest)(nil),           // 36: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),          // 37: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),      // 38: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 39: reweave.v1.AcceptLossResponse
+	nil,                            // 40: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                   // 41: reweave.v1.Profile
+	(*Reading)(nil),                // 42: reweave.v1.Reading
+	(*Verdict)(nil),                // 43: reweave.v1.Verdict
+	(*Topology)(nil),               // 44: reweave.v1.Topology
+	(*PayloadLooks)(nil),           // 45: reweave.v1.PayloadLooks
+	(*Position)(nil),               // 46: reweave.v1.Position
+	(*Node)(nil),                   // 47: reweave.v1.Node
+	(*Revocation)(nil),             // 48: reweave.v1.Revocation
+	(*CorrectReadingsRequest)(nil), // 49: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),        // 50: reweave.v1.AccountsRequest
+	(*Corrections)(nil),            // 51: reweave.v1.Corrections
+	(*Accounts)(nil),               // 52: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	40, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	41, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
 	13, // 5: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	40, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	41, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 7: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 8: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	40, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	41, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	12, // 10: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	41, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	42, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	41, // 13: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	42, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	43, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	42, // 13: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	12, // 14: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	41, // 15: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	42, // 16: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	31, // 17: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	42, // 15: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	43, // 16: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	32, // 17: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	20, // 18: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	13, // 19: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	31, // 20: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	43, // 21: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	32, // 20: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	44, // 21: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	23, // 22: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	26, // 23: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	30, // 24: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	31, // 25: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	41, // 26: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	24, // 27: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	25, // 28: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	28, // 29: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	29, // 30: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	27, // 31: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	44, // 32: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	39, // 33: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 34: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	45, // 35: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	40, // 36: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	46, // 37: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	34, // 38: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	47, // 39: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	33, // 40: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	46, // 41: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 42: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 43: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 44: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 45: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 46: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	14, // 47: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	16, // 48: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	48, // 49: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	18, // 50: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	49, // 51: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	21, // 52: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	32, // 53: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	37, // 54: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	35, // 55: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 56: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 57: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 58: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 59: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 60: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	15, // 61: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	17, // 62: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	50, // 63: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	19, // 64: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	51, // 65: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	22, // 66: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	43, // 67: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	38, // 68: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	36, // 69: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	56, // [56:70] is the sub-list for method output_type
-	42, // [42:56] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 23: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	31, // 24: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	32, // 25: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	42, // 26: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	25, // 27: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	24, // 28: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	26, // 29: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	29, // 30: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	30, // 31: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	28, // 32: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	45, // 33: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	40, // 34: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 35: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	46, // 36: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	41, // 37: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	47, // 38: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	35, // 39: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	48, // 40: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	34, // 41: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	47, // 42: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 43: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 44: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 45: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 46: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 47: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	14, // 48: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	16, // 49: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	49, // 50: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	18, // 51: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	50, // 52: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	21, // 53: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	33, // 54: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	38, // 55: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	36, // 56: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 57: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 58: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 59: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 60: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 61: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	15, // 62: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	17, // 63: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	51, // 64: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	19, // 65: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	52, // 66: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	22, // 67: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	44, // 68: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	39, // 69: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	37, // 70: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	57, // [57:71] is the sub-list for method output_type
+	43, // [43:57] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3978,7 +4078,7 @@ func file_admin_proto_init() {
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[31].OneofWrappers = []any{
+	file_admin_proto_msgTypes[32].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -3993,7 +4093,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

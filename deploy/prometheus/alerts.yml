@@ -11,7 +11,10 @@ groups:
           summary: "The cluster has {{ $value }} problems. reweave status lists them, and says what to do."
       - alert: ReweaveDataAtRisk
         # An upgrade that is not final raises ReweaveDegraded, and need wake nobody.
-        expr: max by (kind) (reweave_problems{risk=~"at_risk|losing", kind!="upgrade_not_final"}) > 0
+        # A node that is cut off sees no leader, so only those that reach the most nodes are believed.
+        expr: >
+          max by (kind) (reweave_problems{risk=~"at_risk|losing", kind!="upgrade_not_final"}
+          unless on (instance) reweave_nodes_answering < scalar(max(reweave_nodes_answering))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -93,3 +93,13 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="ReweaveDegraded"}', value: 1}
+
+  - name: a node that is cut off wakes nobody while another reaches more
+    interval: 1m
+    input_series:
+      - {series: 'reweave_problems{instance="one",kind="no_leader",risk="at_risk"}', values: 1x20}
+      - {series: 'reweave_nodes_answering{instance="one"}', values: 1x20}
+      - {series: 'reweave_nodes_answering{instance="two"}', values: 2x10 1x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="ReweaveDataAtRisk"}', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ReweaveDataAtRisk",alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}

@@ -1477,6 +1477,58 @@ func (x *Types) GetTypes() []string {
 	return nil
 }
 
+type RelayStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Request       *api.StatusRequest     `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayStatusRequest) Reset() {
+	*x = RelayStatusRequest{}
+	mi := &file_peer_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayStatusRequest) ProtoMessage() {}
+
+func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayStatusRequest.ProtoReflect.Descriptor instead.
+func (*RelayStatusRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RelayStatusRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *RelayStatusRequest) GetRequest() *api.StatusRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -1591,10 +1643,15 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x03 \x01(\aR\adevAddr\"\x1d\n" +
 	"\x05Types\x12\x14\n" +
-	"\x05types\x18\x01 \x03(\tR\x05types2\xdf\t\n" +
+	"\x05types\x18\x01 \x03(\tR\x05types\"]\n" +
+	"\x12RelayStatusRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xae\n" +
+	"\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
-	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
+	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12M\n" +
+	"\vRelayStatus\x12&.reweave.control.v1.RelayStatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12M\n" +
 	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12K\n" +
 	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12G\n" +
@@ -1623,7 +1680,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                    // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),              // 1: reweave.control.v1.BlocksRequest
@@ -1649,75 +1706,79 @@ var file_peer_proto_goTypes = []any{
 	(*TypesRequest)(nil),               // 21: reweave.control.v1.TypesRequest
 	(*Origin)(nil),                     // 22: reweave.control.v1.Origin
 	(*Types)(nil),                      // 23: reweave.control.v1.Types
-	nil,                                // 24: reweave.control.v1.DayList.AsOfUnixMsEntry
-	(*api.SessionInfo)(nil),            // 25: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil),    // 26: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),               // 27: reweave.v1.Accounts
-	(*api.GetTopologyRequest)(nil),     // 28: reweave.v1.GetTopologyRequest
+	(*RelayStatusRequest)(nil),         // 24: reweave.control.v1.RelayStatusRequest
+	nil,                                // 25: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),            // 26: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil),    // 27: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),               // 28: reweave.v1.Accounts
 	(*api.StatusRequest)(nil),          // 29: reweave.v1.StatusRequest
-	(*api.CorrectReadingsRequest)(nil), // 30: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),      // 31: reweave.v1.ListMetersRequest
-	(*api.AcceptLossRequest)(nil),      // 32: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),           // 33: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),       // 34: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),               // 35: reweave.v1.Topology
-	(*api.NodeStatus)(nil),             // 36: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),            // 37: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),           // 38: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),            // 39: reweave.v1.Corrections
-	(*api.MeterPage)(nil),              // 40: reweave.v1.MeterPage
-	(*api.AcceptLossResponse)(nil),     // 41: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),          // 42: reweave.v1.VouchResponse
+	(*api.GetTopologyRequest)(nil),     // 30: reweave.v1.GetTopologyRequest
+	(*api.CorrectReadingsRequest)(nil), // 31: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),      // 32: reweave.v1.ListMetersRequest
+	(*api.AcceptLossRequest)(nil),      // 33: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),           // 34: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),       // 35: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),               // 36: reweave.v1.Topology
+	(*api.NodeStatus)(nil),             // 37: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),            // 38: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),           // 39: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),            // 40: reweave.v1.Corrections
+	(*api.MeterPage)(nil),              // 41: reweave.v1.MeterPage
+	(*api.AcceptLossResponse)(nil),     // 42: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),          // 43: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
-	25, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	26, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	24, // 4: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
-	27, // 5: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	26, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	27, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	25, // 4: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	28, // 5: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
 	16, // 6: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
 	18, // 7: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
 	22, // 8: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
-	28, // 9: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	29, // 10: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	8,  // 11: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	9,  // 12: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	30, // 13: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
-	21, // 14: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
-	31, // 15: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	10, // 16: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 17: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 18: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	32, // 19: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	33, // 20: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	34, // 21: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 22: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 23: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 24: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 25: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	35, // 26: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	36, // 27: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	37, // 28: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	38, // 29: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	39, // 30: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 31: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	40, // 32: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	27, // 33: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 34: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 35: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	41, // 36: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	42, // 37: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 38: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 39: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 40: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	4,  // 41: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 42: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	26, // [26:43] is the sub-list for method output_type
-	9,  // [9:26] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	29, // 9: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
+	30, // 10: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	29, // 11: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	24, // 12: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
+	8,  // 13: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 14: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	31, // 15: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	21, // 16: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
+	32, // 17: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	10, // 18: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 19: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 20: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	33, // 21: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	34, // 22: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	35, // 23: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 24: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 25: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 26: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 27: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	36, // 28: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	37, // 29: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	37, // 30: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	38, // 31: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	39, // 32: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	40, // 33: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 34: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	41, // 35: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	28, // 36: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 37: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 38: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	42, // 39: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	43, // 40: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 41: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 42: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 43: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	4,  // 44: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 45: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	28, // [28:46] is the sub-list for method output_type
+	10, // [10:28] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1731,7 +1792,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

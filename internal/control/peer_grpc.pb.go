@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_GetTopology_FullMethodName      = "/reweave.control.v1.Peer/GetTopology"
 	Peer_GetStatus_FullMethodName        = "/reweave.control.v1.Peer/GetStatus"
+	Peer_RelayStatus_FullMethodName      = "/reweave.control.v1.Peer/RelayStatus"
 	Peer_Trace_FullMethodName            = "/reweave.control.v1.Peer/Trace"
 	Peer_SearchHistory_FullMethodName    = "/reweave.control.v1.Peer/SearchHistory"
 	Peer_DecryptAgain_FullMethodName     = "/reweave.control.v1.Peer/DecryptAgain"
@@ -47,6 +48,8 @@ const (
 type PeerClient interface {
 	GetTopology(ctx context.Context, in *api.GetTopologyRequest, opts ...grpc.CallOption) (*api.Topology, error)
 	GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
+	// RelayStatus asks a third node, which the caller cannot reach.
+	RelayStatus(ctx context.Context, in *RelayStatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	SearchHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*api.MeterHistory, error)
 	DecryptAgain(ctx context.Context, in *api.CorrectReadingsRequest, opts ...grpc.CallOption) (*api.Corrections, error)
@@ -91,6 +94,16 @@ func (c *peerClient) GetStatus(ctx context.Context, in *api.StatusRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.NodeStatus)
 	err := c.cc.Invoke(ctx, Peer_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) RelayStatus(ctx context.Context, in *RelayStatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.NodeStatus)
+	err := c.cc.Invoke(ctx, Peer_RelayStatus_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -255,6 +268,8 @@ func (c *peerClient) GetTombstones(ctx context.Context, in *TombstonesRequest, o
 type PeerServer interface {
 	GetTopology(context.Context, *api.GetTopologyRequest) (*api.Topology, error)
 	GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error)
+	// RelayStatus asks a third node, which the caller cannot reach.
+	RelayStatus(context.Context, *RelayStatusRequest) (*api.NodeStatus, error)
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	SearchHistory(context.Context, *HistoryRequest) (*api.MeterHistory, error)
 	DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error)
@@ -290,6 +305,9 @@ func (UnimplementedPeerServer) GetTopology(context.Context, *api.GetTopologyRequ
 }
 func (UnimplementedPeerServer) GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedPeerServer) RelayStatus(context.Context, *RelayStatusRequest) (*api.NodeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayStatus not implemented")
 }
 func (UnimplementedPeerServer) Trace(context.Context, *TraceRequest) (*api.Explanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method Trace not implemented")
@@ -389,6 +407,24 @@ func _Peer_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).GetStatus(ctx, req.(*api.StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_RelayStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).RelayStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_RelayStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).RelayStatus(ctx, req.(*RelayStatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -677,6 +713,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Peer_GetStatus_Handler,
+		},
+		{
+			MethodName: "RelayStatus",
+			Handler:    _Peer_RelayStatus_Handler,
 		},
 		{
 			MethodName: "Trace",

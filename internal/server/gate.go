@@ -102,7 +102,22 @@ func (g *gate) unary(ctx context.Context, request any, info *grpc.UnaryServerInf
 	if err := g.checkCall(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
+	if r, ok := request.(*api.StatusRequest); ok && info.FullMethod == api.Admin_GetStatus_FullMethodName {
+		if err := checkStep(ctx, r.AuthorityStep); err != nil {
+			return nil, err
+		}
+	}
 	return handle(ctx, request)
+}
+
+// checkStep refuses word of a step that the caller cannot have taken, since the nodes never forget one.
+// A step is taken only with a credential of the one before.
+func checkStep(ctx context.Context, step uint32) error {
+	_, cert, err := pki.Caller(ctx)
+	if err == nil && step > pki.StepOf(cert)+1 {
+		return status.Errorf(codes.InvalidArgument, "authority_step is %d, but the caller's credential is of step %d", step, pki.StepOf(cert))
+	}
+	return err
 }
 
 func (g *gate) stream(server any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
@@ -135,8 +150,8 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	leave := func(time.Time) {}
-	// Nodes tell of their own credentials.
-	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node {
+	// Nodes tell of their own credentials. One that is barred must not pass for the latest of its identity.
+	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node && admissible(g.topology(), cert) == nil {
 		leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
 	}
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.

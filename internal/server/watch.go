@@ -30,6 +30,7 @@ func (s *server) watchCluster(ctx context.Context) {
 		}
 		wait = min(max(judgeEvery, time.Duration(len(cluster.Nodes))*judgeEach), judgeEveryAtMost)
 		s.roster.Learn(n.ID, cluster, now)
+		s.roster.NoteReports(health.ClusterReports(cluster, now))
 		report := health.Assess(cluster, now)
 		n.Metrics().SetHealth(report)
 

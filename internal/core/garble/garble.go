@@ -22,6 +22,8 @@ const (
 	// before. Random bytes repeat once in 256, so they pass for orderly less than once in 10,000 times.
 	leastBytes, leastPairs = 96, 3
 	orderlyShare           = 24 // more than one byte in this many repeats
+	// Zeros show order in a type if one payload in this many has many.
+	beyondChance = 64
 	// shortest is the least length that can be judged. In a shorter payload, every byte may be a measurement's noisy end.
 	shortest = 4
 
@@ -61,10 +63,11 @@ type Watch struct {
 }
 
 type deviceType struct {
-	name            string
-	orderly, random uint32            // readings
-	meters          map[uint64]uint64 // the EUIs of the sessions that look random
-	named           []uint64          // the lowest of those, or nil if they have changed
+	name               string
+	repeating, random  uint32            // readings of watched meters
+	screened, zeroRich uint32            // other readings, and those of them with many zeros
+	meters             map[uint64]uint64 // the EUIs of the sessions that look random
+	named              []uint64          // the lowest of those, or nil if they have changed
 }
 
 type meter struct {
@@ -86,7 +89,7 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 	if t == nil {
 		return
 	}
-	thinned := t.random >= memory/4 && !Orderly(t.orderly, t.random)
+	thinned := t.random >= memory/4 && !Orderly(t.orderly(), t.random)
 	if thinned && r.Session%thinning != 0 && len(t.meters) == 0 {
 		return
 	}
@@ -96,8 +99,7 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 	case m != nil:
 		w.Forget(r.Session)
 	case thinned && r.Session%thinning != 0:
-	case hasManyZeros(r.Payload):
-		t.count(&t.orderly, 1)
+	case t.screen(r.Payload):
 	case w.hasRoom(now):
 		w.watched[r.Session] = &meter{of: t, heardAt: now, last: slices.Clone(r.Payload), port: r.Port}
 	}
@@ -129,9 +131,30 @@ func (w *Watch) typeNamed(name string) *deviceType {
 
 func (t *deviceType) count(readings *uint32, more uint16) {
 	*readings += uint32(more)
-	if t.orderly+t.random >= memory {
-		t.orderly, t.random = t.orderly/2, t.random/2
+	if t.repeating+t.zeroRich+t.random >= memory {
+		t.repeating, t.random, t.screened, t.zeroRich = t.repeating/2, t.random/2, t.screened/2, t.zeroRich/2
 	}
+}
+
+// screen counts the payload of a meter that is not watched, and reports whether its zeros show order.
+func (t *deviceType) screen(payload []byte) bool {
+	if t.screened++; t.screened >= beyondChance*memory {
+		t.screened, t.zeroRich = t.screened/2, t.zeroRich/2
+	}
+	rich := hasManyZeros(payload)
+	if rich {
+		t.count(&t.zeroRich, 1)
+	}
+	return rich
+}
+
+// orderly leaves out zeros that chance explains. Every reading is screened for them, but only
+// the few watched meters can count as random, so in a large fleet chance would outvote those.
+func (t *deviceType) orderly() uint32 {
+	if t.zeroRich*beyondChance < t.screened {
+		return t.repeating
+	}
+	return t.repeating + t.zeroRich
 }
 
 func (w *Watch) compare(now time.Duration, m *meter, r *Reading, thinned bool) {
@@ -151,7 +174,7 @@ func (w *Watch) compare(now time.Duration, m *meter, r *Reading, thinned bool) {
 	t := m.of
 	switch {
 	case int(m.repeated)*orderlyShare > max(int(m.compared), leastBytes, leastPairs*len(m.last)):
-		t.count(&t.orderly, m.pairs+1)
+		t.count(&t.repeating, m.pairs+1)
 		w.Forget(r.Session)
 	case m.pairs >= leastPairs && m.compared >= leastBytes:
 		t.count(&t.random, m.pairs)
@@ -199,7 +222,7 @@ func (w *Watch) Looks() []*api.PayloadLooks {
 			t.named = slices.Sorted(maps.Values(t.meters))
 			t.named = slices.Clone(t.named[:min(len(t.named), Named)])
 		}
-		all = append(all, &api.PayloadLooks{Type: t.name, Orderly: t.orderly, Random: t.random, RandomMeters: uint32(len(t.meters)), RandomDevEuis: t.named})
+		all = append(all, &api.PayloadLooks{Type: t.name, Orderly: t.orderly(), Random: t.random, RandomMeters: uint32(len(t.meters)), RandomDevEuis: t.named})
 	}
 	slices.SortFunc(all, func(a, b *api.PayloadLooks) int { return cmp.Compare(a.Type, b.Type) })
 	return all

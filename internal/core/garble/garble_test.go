@@ -146,3 +146,12 @@ func BenchmarkObserve(b *testing.B) {
 		})
 	}
 }
+
+func TestALargeFleetOfRandomPayloadsNeverLooksOrderly(t *testing.T) {
+	f := newFleet(40)
+	f.rounds(3, 60_000, random)
+	// The first few meters are judged, and the others' fourth readings have yet to come.
+	if looks := f.rounds(1, 50, random); looks.RandomMeters == 0 || Orderly(looks.Orderly, looks.Random) {
+		t.Errorf("the type looks like {%v}", looks)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -23,6 +24,8 @@ type Group struct {
 	// Full means that the shard refuses reports, since its leader's disk is full
 	// or no follower's has room.
 	Full bool `json:"full,omitempty"`
+	// Stalled means that the shard refuses reports, since what its leader writes does not commit, whatever the cause.
+	Stalled bool `json:"stalled,omitempty"`
 	// Placed are the nodes that should hold the group, and Ready those of them
 	// whose replica is trusted and caught up.
 	Placed  []uint32 `json:"placed"`
@@ -31,9 +34,13 @@ type Group struct {
 	// Furthest is the replica that has applied most, or nil if none answered.
 	Furthest *api.ReplicaStatus `json:"-"`
 
+	splitting bool     // the topology has yet to say that its children serve
 	elected   bool     // some node is the leader, though it may not be able to serve yet
 	vouchable []uint32 // the nodes whose replicas would go on at an operator's word
 }
+
+// longestCommit is well past the wait at which a leader begins to refuse reports, so that a hiccup is no problem.
+const longestCommit = 3 * timing.CommitWait
 
 func (g Group) takesReports() bool { return !g.Metadata && !g.Sealed }
 
@@ -62,6 +69,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.elected = g.elected || r.Leader == node.Id
 			if r.Leader == node.Id && r.Ready && r.Term >= leaderTerm[r.Group] {
 				g.Leader, leaderTerm[r.Group] = node.Id, r.Term
+				g.Stalled = r.CommitWaitS > longestCommit.Seconds()
 			}
 			if r.Ready && slices.Contains(g.Placed, node.Id) {
 				g.Ready = append(g.Ready, node.Id)
@@ -88,7 +96,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.Full = !roomy[g.Leader] || fullFollower && !roomyFollower
 		}
 		switch {
-		case g.Leader == 0 || g.Full:
+		case g.Leader == 0 || g.Full || g.Stalled:
 			g.State = Unavailable
 		case len(g.Ready) < len(g.Placed):
 			g.State = Degraded
@@ -96,5 +104,21 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.State = Healthy
 		}
 	}
-	return slices.DeleteFunc(groups, func(g Group) bool { return placements[g.ID].GetState() == api.ShardState_SHARD_STATE_PENDING })
+	return followSplits(groups)
+}
+
+// followSplits leaves out the children that have not begun. The topology calls a parent sealed only once its children
+// serve. But it has taken no report since the first replica of a child began, and from then on all depends on them.
+func followSplits(groups []Group) []Group {
+	var unborn []uint32
+	for i := range groups {
+		g := &groups[i]
+		if g.splitting = len(g.Children) > 0 && !g.Sealed; g.splitting {
+			g.Sealed = slices.ContainsFunc(g.Children, func(child uint32) bool { return int(child) < len(groups) && groups[child].Furthest != nil })
+		}
+		if !g.Sealed {
+			unborn = append(unborn, g.Children...)
+		}
+	}
+	return slices.DeleteFunc(groups, func(g Group) bool { return slices.Contains(unborn, g.ID) })
 }

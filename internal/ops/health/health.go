@@ -20,7 +20,7 @@ const (
 	Healthy State = "healthy"
 	// Degraded means that every group serves, yet something needs attention.
 	Degraded State = "degraded"
-	// Unavailable means that a group refuses work, for want of a leader or of disk space.
+	// Unavailable means that a group refuses work, for want of a leader, of commits or of disk space.
 	Unavailable State = "unavailable"
 )
 
@@ -45,6 +45,8 @@ type Report struct {
 	// WrongPerYear is the expected number of wrong lean or strong deliveries in
 	// a year, at each answering node's mean rate since it started.
 	WrongPerYear float64 `json:"expected_wrong_per_year"`
+	// PlainWrongPerYear is the same for plain deliveries, which have only LoRaWAN's MIC.
+	PlainWrongPerYear float64 `json:"expected_wrong_plain_per_year"`
 }
 
 // Node describes one node. If Error is set, the fields after it are not.
@@ -82,6 +84,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
 		r.WrongPerYear += WrongPerYear(s.ExpectedWrong, s.UptimeS)
+		r.PlainWrongPerYear += WrongPerYear(PlainRisk(s), s.UptimeS)
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 
@@ -129,6 +132,19 @@ func (r *Report) judge() {
 // WrongPerYear extends to a year the expected wrong deliveries of some seconds.
 func WrongPerYear(expected, seconds float64) float64 {
 	return expected / max(seconds, 1) * secondsAYear
+}
+
+// PlainRisk returns the wrong deliveries to be expected of a node's trials of a 32-bit MIC.
+func PlainRisk(s *api.NodeStatus) float64 { return float64(s.FailedMicTrials) / (1 << 32) }
+
+// Answering counts the nodes that gave their status.
+func (r Report) Answering() (nodes int) {
+	for _, n := range r.Nodes {
+		if n.Error == "" {
+			nodes++
+		}
+	}
+	return nodes
 }
 
 func nodeOf(s *api.NodeStatus, top *api.Topology) Node {

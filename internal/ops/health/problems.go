@@ -61,7 +61,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			down = append(down, n.ID)
 		}
 	}
-	var leaderless, full, behind []Group
+	var leaderless, full, stalled, behind []Group
 	for _, g := range r.Groups {
 		// A replica on a node that is down is that node's problem.
 		lags := func(node uint32) bool { return !slices.Contains(g.Ready, node) && !slices.Contains(down, node) }
@@ -70,6 +70,8 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			leaderless = append(leaderless, g)
 		case g.Full:
 			full = append(full, g)
+		case g.Stalled:
+			stalled = append(stalled, g)
 		case slices.ContainsFunc(g.Placed, lags):
 			behind = append(behind, g)
 		}
@@ -77,12 +79,21 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 
 	problems := []Problem{}
 	if len(leaderless) > 0 {
-		problems = append(problems, noLeader(leaderless, down))
+		p := noLeader(leaderless, down)
+		if 2*len(down) >= len(r.Nodes) {
+			p.Details = append(p.Details, "This is the view of a node that reaches no majority. If it is only cut off, the others may be serving.")
+		}
+		problems = append(problems, p)
 	}
 	if len(full) > 0 {
 		problems = append(problems, Problem{Kind: "disk_full", State: Unavailable, Risk: AtRisk, Data: spooled,
 			What: "Disks are full, so reports for " + nameGroups(full) + " are refused.",
 			Do:   "Let the consumers in `reweave consumers list` catch up, or free some space. Service then resumes by itself."})
+	}
+	if len(stalled) > 0 {
+		problems = append(problems, Problem{Kind: "not_committing", State: Unavailable, Details: waits(stalled), Risk: AtRisk, Data: spooled,
+			What: "Writes do not commit in " + nameGroups(stalled) + ", so reports are refused.",
+			Do:   "A write must reach the disks of two nodes. Start any node that is down, and check the others' disks, links and load. Service then resumes by itself."})
 	}
 	for _, n := range r.Nodes {
 		if n.Error == "" {
@@ -90,19 +101,20 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		}
 		p := Problem{Kind: "node_down", subject: fmt.Sprint(n.ID), State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},
 			Risk: AtRisk, Data: "Its disk may hold data that the others need."}
-		if len(leaderless) == 0 { // otherwise its disk may be needed
+		if len(leaderless)+len(stalled) == 0 { // otherwise its disk may be needed
 			p.Risk, p.Data = Safe, "No data is lost: the other nodes hold it. Another failure may stop service."
 			p.Do = fmt.Sprintf("Start it, and it catches up by itself. If its machine is gone for good, run `reweave cluster replace %d`.", n.ID)
 		}
 		problems = append(problems, p)
 	}
+	problems = append(problems, linksCut(status)...)
 	if len(behind) > 0 {
 		problems = append(problems, Problem{Kind: "catching_up", State: Degraded, Details: waits(behind), Risk: Safe, Data: allStored,
 			What: "A replica is still catching up in " + nameGroups(behind) + ".",
 			Do:   "Wait, and stop no other node until it has."})
 	}
 	for _, n := range r.Nodes {
-		if n.State == "not ready" && len(leaderless)+len(behind) == 0 {
+		if n.State == "not ready" && len(leaderless)+len(stalled)+len(behind) == 0 {
 			problems = append(problems, Problem{Kind: "node_not_ready", subject: fmt.Sprint(n.ID), State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
 				Do: "It is starting, stopping or out of touch with a leader. If this lasts, read its log."})
 		}

@@ -67,9 +67,11 @@ func Behind(status *api.ClusterStatus, step uint32) []Laggard {
 			nodes = append(nodes, Laggard{Identity: pki.NodeIdentity(n.Id).String(), Steps: step - own.OwnStep, Connected: true})
 		}
 		for _, h := range n.Credentials.GetHolders() {
-			if h.Step >= step {
+			switch {
+			case pki.HolderRevoked(status.Topology.GetRevoked(), h): // it is not behind, and stands for no other
+			case h.Step >= step:
 				renewedMs[h.Identity] = max(renewedMs[h.Identity], h.LastSeenUnixMs)
-			} else if !pki.HolderRevoked(status.Topology.GetRevoked(), h) {
+			default:
 				old = append(old, h)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 
 // Shards sums up a cluster's shards and their splits.
 type Shards struct {
-	// Live ones take reports, and include those that are Splitting.
+	// Live ones take reports, and include those that are Splitting until their children begin.
 	Live      int      `json:"live"`
 	Sealed    int      `json:"sealed"`
 	Splitting []uint32 `json:"splitting,omitempty"`
@@ -32,13 +32,14 @@ const (
 func shardsOf(groups []Group, status *api.ClusterStatus) (s Shards) {
 	var large []uint32
 	for _, g := range groups {
+		if g.splitting {
+			s.Splitting = append(s.Splitting, g.ID)
+		}
 		switch {
 		case g.Sealed:
 			s.Sealed++
 		case !g.Metadata:
-			if s.Live++; g.Children != nil {
-				s.Splitting = append(s.Splitting, g.ID)
-			} else if g.Furthest.GetTotals().GetSessions() > mostSessionsPerShard {
+			if s.Live++; g.Furthest.GetTotals().GetSessions() > mostSessionsPerShard {
 				large = append(large, g.ID)
 			}
 		}

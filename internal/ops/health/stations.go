@@ -63,25 +63,64 @@ func sendingBacklog(status *api.ClusterStatus, now time.Time) int {
 	return len(sending)
 }
 
-// stationsSilent tells of a network that has stopped reporting, connected or not. A
-// meter's counter shows a loss only when it is next heard, so the mean rate stands in.
-func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
-	const leastDue = 100
-	var lastMs int64
+func lastReportMs(status *api.ClusterStatus) (lastMs int64) {
 	for _, n := range status.Nodes {
 		for _, s := range n.Stations {
 			lastMs = max(lastMs, s.LastReportUnixMs)
 		}
 	}
+	return lastMs
+}
+
+// meanRate is in reports a second, up to the last one.
+func meanRate(r *api.ReportsSince, lastMs int64) float64 {
+	return float64(r.GetReports()) / max(float64(lastMs-r.GetSinceUnixMs())/1000, 1)
+}
+
+// ClusterReports returns what each node should remember of the cluster's traffic, given a status with detail, since a node's
+// own count goes with its disk. The nodes' sum and their memories are all lower bounds, so that with the highest rate stands.
+func ClusterReports(status *api.ClusterStatus, now time.Time) *api.ReportsSince {
+	lastMs := lastReportMs(status)
+	if lastMs == 0 {
+		return nil
+	}
+	var reports uint64
+	var seconds float64
+	for _, n := range status.Nodes {
+		own, within := reportsOf(n, now.Sub(time.UnixMilli(lastMs)))
+		reports, seconds = reports+own, max(seconds, within)
+	}
+	weight := forgottenAfter.Seconds() / max(seconds, forgottenAfter.Seconds()) // so that it fades within days
+	best := &api.ReportsSince{Reports: uint64(float64(reports) * weight), SinceUnixMs: lastMs - int64(seconds*weight*1000)}
+	for _, n := range status.Nodes {
+		if meanRate(n.ClusterReports, lastMs) > meanRate(best, lastMs) {
+			best = n.ClusterReports
+		}
+	}
+	return best
+}
+
+// reportsOf returns how many reports a node took before a silence, and in how long.
+func reportsOf(n *api.NodeStatus, silence time.Duration) (reports uint64, seconds float64) {
+	reports = n.EarlierReports
+	for _, s := range n.Stations {
+		reports += s.Reports
+	}
+	return reports, n.EarlierS + max(n.UptimeS-silence.Seconds(), 0)
+}
+
+// stationsSilent tells of a network that has stopped reporting, connected or not. A
+// meter's counter shows a loss only when it is next heard, so the mean rate stands in.
+func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
+	const leastDue = 100
+	lastMs := lastReportMs(status)
 	silence := (now.Sub(time.UnixMilli(lastMs)) - lastOutage(status, now).since(lastMs)).Truncate(time.Second)
 	var due float64
 	for _, n := range status.Nodes {
-		reports := n.EarlierReports
-		for _, s := range n.Stations {
-			reports += s.Reports
-		}
-		due += float64(reports) / max(n.EarlierS+max(n.UptimeS-silence.Seconds(), 0), 1) * silence.Seconds()
+		reports, seconds := reportsOf(n, silence)
+		due += float64(reports) / max(seconds, 1) * silence.Seconds()
 	}
+	due = max(due, meanRate(ClusterReports(status, now), lastMs)*silence.Seconds())
 	if lastMs == 0 || silence < goneAfter || due < leastDue {
 		return nil, 0
 	}

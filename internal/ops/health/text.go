@@ -19,18 +19,13 @@ import (
 // String is the report as `reweave status` prints it.
 func (r Report) String() string {
 	var b strings.Builder
-	answering, serving := 0, 0
-	for _, n := range r.Nodes {
-		if n.Error == "" {
-			answering++
-		}
-	}
+	serving := 0
 	for _, g := range r.Groups {
 		if g.takesReports() && g.State != Unavailable {
 			serving++
 		}
 	}
-	fmt.Fprintf(&b, "%s: %d of %d nodes answer, and %d of %d shards take reports\n", r.State, answering, len(r.Nodes), serving, r.Shards.Live)
+	fmt.Fprintf(&b, "%s: %d of %d nodes answer, and %d of %d shards take reports\n", r.State, r.Answering(), len(r.Nodes), serving, r.Shards.Live)
 	for _, p := range r.Problems {
 		fmt.Fprintf(&b, "\n! %s\n", report.Printable(p.What))
 		for _, d := range p.Details {
@@ -87,7 +82,7 @@ func (r Report) String() string {
 		fmt.Fprintf(w, "Shards\t%d live, and %d that have been split\n", r.Shards.Live, r.Shards.Sealed)
 	}
 	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
-	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year\n", r.WrongPerYear)
+	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year, and %.2g of plain frames\n", r.WrongPerYear, r.PlainWrongPerYear)
 	for _, c := range r.Consumers {
 		fmt.Fprintf(w, "Consumer %s\t%s readings behind\n", report.Printable(c.Name), count(c.Lag))
 	}

@@ -15,11 +15,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/peers"
 )
 
 var version = sync.OnceValue(func() string {
@@ -52,7 +54,37 @@ func (p PeerService) GetStatus(_ context.Context, r *api.StatusRequest) (*api.No
 
 // GetStatus implements api.AdminServer.
 func (s Service) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.ClusterStatus, error) {
-	return s.clusterStatus(ctx, r), nil
+	cluster := s.clusterStatus(ctx, r)
+	s.askGoBetweens(ctx, r, cluster.Nodes)
+	return cluster, nil
+}
+
+// askGoBetweens fills in the nodes that this one does not hear, by way of one that does.
+func (s Service) askGoBetweens(ctx context.Context, r *api.StatusRequest, nodes []*api.NodeStatus) {
+	ctx, cancel := s.Process.WithTimeout(ctx, time.Second)
+	defer cancel()
+	direct, calls := slices.Clone(nodes), loop.NewGroup(s.Process)
+	for i, missing := range direct {
+		if missing.Error == "" || s.Mesh.Alive(missing.Id) {
+			continue
+		}
+		hears := func(n *api.NodeStatus) bool {
+			return n.Error == "" && n.Id != s.ID && !slices.Contains(n.Unheard, missing.Id)
+		}
+		if via := slices.IndexFunc(direct, hears); via >= 0 {
+			calls.Go(func() {
+				if relayed, err := peers.Ask(ctx, s.Peers, direct[via].Id, control.PeerClient.RelayStatus, &control.RelayStatusRequest{Node: missing.Id, Request: r}); err == nil {
+					nodes[i] = relayed
+				}
+			})
+		}
+	}
+	_ = calls.Wait() // none of them fails
+}
+
+// RelayStatus implements control.PeerServer.
+func (p PeerService) RelayStatus(ctx context.Context, r *control.RelayStatusRequest) (*api.NodeStatus, error) {
+	return peers.Ask(ctx, p.Peers, r.Node, control.PeerClient.GetStatus, cmp.Or(r.Request, new(api.StatusRequest)))
 }
 
 func (s Service) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.ClusterStatus {
@@ -87,6 +119,8 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	}
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.Replicas.Risk()
+	s.FailedMicTrials = n.Replicas.FailedMICTrials()
+	s.Unheard = slices.DeleteFunc(topology.Peers(n.Layout.Get(), n.ID), n.Mesh.Alive)
 	s.CpuS, s.ResidentBytes = usage()
 	s.ReadersMissingSplits, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.SpareMemory()
 	s.HistoryIndexing = n.Historian.Indexing()

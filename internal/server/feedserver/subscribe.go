@@ -10,15 +10,23 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/loop"
 )
+
+// highestHolder leaves Register room to give numbers above any that is in use. It rises each second,
+// since under a fixed limit, the number that follows the highest one would be refused for good.
+func highestHolder(now time.Time) uint64 {
+	const numbers, seconds = 1 << (64 - consumers.HolderTieBits), 1 << 34
+	return uint64(numbers-2*seconds+min(max(now.Unix(), 0), seconds)) << consumers.HolderTieBits
+}
 
 // Subscribe implements api.FeedServer.
 func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeServer) error {
 	if err := checkName(stream.Context(), r.Name); err != nil {
 		return err
 	}
-	if r.Holder == 0 {
+	if r.Holder == 0 || r.Holder > highestHolder(s.cfg.Process.Wall()) {
 		return status.Error(codes.InvalidArgument, "holder must be a number that Register gave")
 	}
 	if err := s.checkShardCount(len(r.Take) + len(r.Resume)); err != nil {

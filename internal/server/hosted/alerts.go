@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,6 +20,9 @@ import (
 func Alerts(set *Set) []string {
 	return slices.Concat(diskAlerts(set), damageAlerts(set), keptAlerts(set), twinAlerts(set))
 }
+
+// hungAfter is far longer than a write takes on a disk that is only slow.
+const hungAfter = 10 * time.Second
 
 // diskAlerts says what is wrong with the disk, and who is the cause.
 func diskAlerts(set *Set) (alerts []string) {
@@ -35,6 +39,9 @@ func diskAlerts(set *Set) (alerts []string) {
 	}
 	if stuck != nil {
 		alerts = append(alerts, fmt.Sprintf("Writes to the disk are failing: %v.", stuck))
+	}
+	if wait := set.env.Host.Health().UnsyncedFor; stuck == nil && wait >= hungAfter {
+		alerts = append(alerts, fmt.Sprintf("The disk hangs: a write has waited for %v. Mend the disk, or replace the node.", wait.Truncate(time.Second)))
 	}
 	if !d.Filling && kept <= d.Free {
 		return alerts

@@ -74,6 +74,8 @@ type env struct {
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals
+	micTrials  atomic.Uint64 // that failed
+	openedAt   time.Duration // all that the log held then came in an earlier process
 	pauses     pauses
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
 	importingUntil atomic.Int64

@@ -189,7 +189,7 @@ func (h *Group) Status() *api.ReplicaStatus {
 	if h.Shard != nil {
 		sum := h.Shard.summary.Load()
 		s.Totals, s.Consumers, s.Damaged = sum.totals, sum.lags, h.Shard.mender.damaged()
-		s.PayloadLooks = sum.looks
+		s.PayloadLooks, s.CommitWaitS = sum.looks, sum.commitWait.Seconds()
 		s.Trend = h.trend.Observe(h.env.Process.Now(), s)
 	}
 	return s

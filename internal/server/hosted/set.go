@@ -40,6 +40,7 @@ func Open(cfg Config, log replica.Config) (set *Set, err error) {
 	log.Keys, log.Locked = cfg.Keys, set.env.spare.RemoveLeftover
 	log.Grown = func() { _ = measureDisk(set) } // survey reports a failure
 	set.env.Host, err = replica.Open(log)
+	set.env.openedAt = cfg.Process.Now()
 	return set, err
 }
 

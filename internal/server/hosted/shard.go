@@ -54,6 +54,7 @@ type Shard struct {
 	state     *shard.State
 	lessons   *historian.Queue // safe for concurrent use
 	appliedAt time.Duration
+	inherited time.Duration // see noteInherited
 	ages      ages
 	budget    *verify.Budget
 	reported  verify.Totals
@@ -123,6 +124,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.Verdicts.Publish()
 	s.kept.Publish()
 	s.appliedAt = s.env.Process.Now()
+	s.noteInherited()
 	s.noteAges()
 	s.endSegments(before)
 	s.inspect(entry)
@@ -156,6 +158,7 @@ func (s *Shard) Lead() {
 	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, inquire: s.newInquirer().inquire}
 	s.term.gather = func(retry *leader.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
 	s.term.sealed = func() bool { return s.state.Children() != nil }
+	s.term.realWait = s.realWaits()
 	s.term.begin()
 	s.summarize()
 	s.lead()

@@ -26,15 +26,16 @@ type summary struct {
 	// forgetErasures is the command that its leader should give, or nil.
 	forgetErasures *control.Command
 
-	at        time.Duration
-	delivered uint64
-	totals    *api.ShardTotals
-	lags      []*api.ConsumerLag
-	worst     []*api.MeterTrouble
-	looks     []*api.PayloadLooks
-	needed    uint64 // it never falls, and may be ahead of the state
-	current   bool
-	prefixes  repair.Prefixes
+	at         time.Duration
+	delivered  uint64
+	totals     *api.ShardTotals
+	lags       []*api.ConsumerLag
+	worst      []*api.MeterTrouble
+	looks      []*api.PayloadLooks
+	needed     uint64 // it never falls, and may be ahead of the state
+	current    bool
+	commitWait time.Duration // see term.commitWait
+	prefixes   repair.Prefixes
 	// overdue is the last survey of the silent meters, and surveying the next.
 	overdue, surveying *stats.Overdue
 	kept               kept.Summary
@@ -79,6 +80,7 @@ func (s *Shard) summarize() {
 			now.worst = s.term.leader.Worst()
 		}
 		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic*env.clusterPart(s.number), delivering/2)
+		now.commitWait = s.term.commitWait(now.at)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}
@@ -99,7 +101,7 @@ func (s *Shard) summarize() {
 	s.budget.SetRate(env.Process.Now(), rate)
 	totals := s.budget.Totals()
 	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
-	env.Metrics.PlainTrialsFailed(int(totals.PlainFailedTrials - s.reported.PlainFailedTrials))
+	env.micTrials.Add(totals.PlainFailedTrials - s.reported.PlainFailedTrials)
 	s.reported = totals
 }
 
@@ -135,6 +137,9 @@ func (set *Set) Disk() *space.Disk { return set.env.disk.Load() }
 
 // Risk returns the failed tag trials of this node's leaders, and the wrong deliveries to be expected of them.
 func (set *Set) Risk() (trials uint64, risk float64) { return set.env.risk.add(0, 0) }
+
+// FailedMICTrials counts the failed checks of plain frames, whose risk is LoRaWAN's own and is stated apart.
+func (set *Set) FailedMICTrials() uint64 { return set.env.micTrials.Load() }
 
 // Prefixes has a bit for each address prefix in this node's shards.
 func (set *Set) Prefixes() []byte {

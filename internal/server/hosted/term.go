@@ -36,6 +36,8 @@ type term struct {
 	order  *registry.Order
 	gather func(*leader.Retry)
 	sealed func() bool
+	// realWait takes a wait that has just ended, by the shard's clock.
+	realWait func(time.Duration) time.Duration
 	// inquire brings a request back later, with what the archive has for it.
 	inquire func(routing.Request, *sessions.Inquiry)
 
@@ -71,11 +73,19 @@ func (t *term) end() {
 // followLevel tells the leader the cluster's level.
 func (t *term) followLevel() { t.leader.Raise(entry.Level(min(t.env.Layout.Level(), topology.Level))) }
 
+// commitWait returns the age of the oldest entry that is not applied.
+func (t *term) commitWait(now time.Duration) time.Duration {
+	if len(t.sentAt) == 0 {
+		return 0
+	}
+	return now - t.sentAt[0]
+}
+
 func (t *term) serve(r routing.Request) {
 	t.followLevel()
 	now := t.env.Process.Now()
 	// A report that is taken while commits are late might be resolved too late.
-	behind := len(t.sentAt) > 0 && now-t.sentAt[0] > timing.CommitWait
+	behind := t.commitWait(now) > timing.CommitWait
 	switch {
 	case r.Kind != routing.Execute && (t.sealed() || t.env.Router.Map().Sealed(t.number)):
 		r.Decline() // its sender then takes it to the children
@@ -146,7 +156,7 @@ func (t *term) carryOut(out *leader.Output) {
 		env.Pool.Add(&search.Copy{Shard: t.number, Number: request.Number, Report: request.Report, Origin: env.ID, Request: request})
 	}
 	for _, wait := range out.Waits {
-		env.Metrics.Resolved(wait)
+		env.Metrics.Resolved(t.realWait(wait))
 	}
 	if out.Retry != nil {
 		t.gather(out.Retry)

@@ -9,10 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
-const (
-	secondsAYear = 365.25 * 24 * 3600
-	plainRisk    = 1.0 / (1 << 32) // that a wrong frame passes a MIC
-)
+const secondsAYear = 365.25 * 24 * 3600
 
 // statusCollector exports what the node's status holds.
 type statusCollector struct{ node *Node }
@@ -26,7 +23,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	out := emitter(ch)
 	out.node(s)
 	out.health(c.node.health.Load())
-	out.risk(s, c.node.plainTrials.Load())
+	out.risk(s)
 	out.groups(s)
 	out.expected(s)
 	out.kept(s, led)
@@ -57,6 +54,7 @@ func (e emitter) health(r *health.Report) {
 		e.gauge("reweave_zone_majority_groups", "Groups that the loss of this zone would stop.", float64(c.Groups), "zone", c.Zone)
 	}
 	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(r.Problems)))
+	e.gauge("reweave_nodes_answering", "The nodes whose status this one then got. Where nodes disagree, believe one that got the most.", float64(r.Answering()))
 	counts := map[[2]string]float64{}
 	for _, p := range r.Problems {
 		counts[[2]string{cmp.Or(p.Kind, "other"), string(p.Risk)}]++
@@ -66,12 +64,12 @@ func (e emitter) health(r *health.Report) {
 	}
 }
 
-func (e emitter) risk(s *api.NodeStatus, plainTrials uint64) {
+func (e emitter) risk(s *api.NodeStatus) {
 	for _, r := range []struct {
 		check  string
 		trials uint64
 		wrong  float64
-	}{{"tag", s.FailedTagTrials, s.ExpectedWrong}, {"mic", plainTrials, float64(plainTrials) * plainRisk}} {
+	}{{"tag", s.FailedTagTrials, s.ExpectedWrong}, {"mic", s.FailedMicTrials, health.PlainRisk(s)}} {
 		e.counter("reweave_failed_trials_total", "Candidates that failed the tag of lean and strong, or the MIC of plain.",
 			float64(r.trials), "check", r.check)
 		e.counter("reweave_expected_wrong_deliveries_total", "The sum of 2^-bits over failed trials.", r.wrong, "check", r.check)

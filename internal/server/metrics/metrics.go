@@ -35,7 +35,6 @@ type Node struct {
 	searchSeconds *prometheus.CounterVec
 	dropped       prometheus.Counter
 	fsync         prometheus.Gauge
-	plainTrials   atomic.Uint64
 }
 
 // New returns the instruments of the node that status describes. It does not
@@ -111,10 +110,6 @@ func (n *Node) WatchWaiting(bytes func() int) {
 
 // SearchDropped counts a search that was left out.
 func (n *Node) SearchDropped() { n.dropped.Inc() }
-
-// PlainTrialsFailed counts failed checks of a plain frame's 32-bit MIC, whose
-// risk is LoRaWAN's own and is stated apart from the budget.
-func (n *Node) PlainTrialsFailed(trials int) { n.plainTrials.Add(uint64(trials)) }
 
 // SetFsync records the recent average time of an fsync.
 func (n *Node) SetFsync(average time.Duration) { n.fsync.Set(average.Seconds()) }

@@ -33,7 +33,7 @@ func busyNode() *Node {
 		looks++
 		totals := &api.ShardTotals{Sessions: 7, ReadingsClean: 1000 + 10*looks, Unrecoverable: []uint64{0, 3 * looks}}
 		lag := []*api.ConsumerLag{{Name: "bill\"ing\n", OldestNeeded: 1000}}
-		return &api.NodeStatus{Id: 1, UptimeS: secondsAYear / 100, ExpectedWrong: 2e-6, Replicas: []*api.ReplicaStatus{
+		return &api.NodeStatus{Id: 1, UptimeS: secondsAYear / 100, ExpectedWrong: 2e-6, FailedMicTrials: 1 << 30, Replicas: []*api.ReplicaStatus{
 			{Group: 0, Leader: 1, Ready: true, Totals: totals, Consumers: lag},
 			{Group: 1, Leader: 2, Ready: true, Totals: totals, Consumers: lag},
 			{Group: 2, Waiting: "node 3"},
@@ -47,7 +47,6 @@ func busyNode() *Node {
 	n.SetHealth(health.Report{CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
 	n.WatchLevel(func() admit.Level { return admit.Batch })
 	n.WatchWaiting(func() int { return 12e6 })
-	n.PlainTrialsFailed(1 << 30)
 	n.SetFsync(time.Millisecond)
 	n.led.update(n.status)
 	return n

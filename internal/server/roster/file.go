@@ -37,6 +37,7 @@ func Open(files vfs.FS, dir string) (*Roster, error) {
 		return r, err
 	}
 	r.merge(&stored)
+	r.clusterReports = stored.ClusterReports
 	weight := meanOver.Seconds() / max(stored.EarlierS, meanOver.Seconds())
 	r.earlier = traffic{uint64(float64(stored.EarlierReports) * weight), stored.EarlierS * weight}
 	r.all, r.stoppedMs, r.news = r.earlier, stored.StoppedUnixMs, false
@@ -59,7 +60,7 @@ func (r *Roster) SaveIfDue(now time.Time) error {
 func (r *Roster) Save(now time.Time) error {
 	r.mu.Lock()
 	stored := &api.NodeStatus{
-		EarlierReports: r.all.reports, EarlierS: r.all.seconds, StoppedUnixMs: now.UnixMilli(),
+		EarlierReports: r.all.reports, EarlierS: r.all.seconds, StoppedUnixMs: now.UnixMilli(), ClusterReports: r.clusterReports,
 		Stations:    r.listStations(func(uint64, *station) bool { return true }),
 		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(string, *holder) bool { return true })},
 	}

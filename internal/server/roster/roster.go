@@ -30,6 +30,8 @@ type Roster struct {
 	newestStep uint32
 	// earlier is the traffic of this node's earlier runs, and all has this run's too.
 	earlier, all traffic
+	// clusterReports is the traffic of all nodes. It is replaced, and never changed.
+	clusterReports *api.ReportsSince
 	// stoppedMs is when the last run stored the roster.
 	stoppedMs int64
 	// news says that there is something to store other than later times.
@@ -50,14 +52,14 @@ type station struct {
 	elsewhere bool
 }
 
-// holding is an identity at one step. Two processes may share an identity, and be renewed apart.
+// holding is one credential. Two processes may share an identity, and be renewed or revoked apart.
 type holding struct {
 	identity string
 	step     uint32
+	serial   string
 }
 
 type holder struct {
-	serial      string
 	expiresUnix int64
 	lastMs      int64
 	connections int
@@ -84,6 +86,13 @@ func (r *Roster) NoteStep(step uint32) {
 	r.mergeStep(step)
 }
 
+// NoteReports takes the best that is known of the whole cluster's traffic, if anything is.
+func (r *Roster) NoteReports(all *api.ReportsSince) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.clusterReports = cmp.Or(all, r.clusterReports)
+}
+
 func (r *Roster) mergeStep(step uint32) {
 	if step > r.newestStep {
 		r.newestStep, r.news = step, true
@@ -91,15 +100,13 @@ func (r *Roster) mergeStep(step uint32) {
 }
 
 func (r *Roster) mergeHolder(told *api.Holder) *holder {
-	key := holding{told.Identity, told.Step}
+	key := holding{told.Identity, told.Step, told.Serial}
 	h := r.holders[key]
 	if h == nil {
 		h, r.news = new(holder), true
 		r.holders[key] = h
 	}
-	if told.LastSeenUnixMs >= h.lastMs {
-		h.serial, h.expiresUnix, h.lastMs = told.Serial, told.ExpiresUnix, told.LastSeenUnixMs
-	}
+	h.expiresUnix, h.lastMs = max(h.expiresUnix, told.ExpiresUnix), max(h.lastMs, told.LastSeenUnixMs)
 	r.mergeStep(told.Step)
 	return h
 }
@@ -174,6 +181,7 @@ func (r *Roster) Describe(status *api.NodeStatus, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status.EarlierReports, status.EarlierS, status.StoppedUnixMs = r.earlier.reports, r.earlier.seconds, r.stoppedMs
+	status.ClusterReports = r.clusterReports
 	listed := make(map[uint64]bool, len(status.Stations))
 	for _, live := range status.Stations {
 		listed[live.Station] = true
@@ -185,10 +193,7 @@ func (r *Roster) Describe(status *api.NodeStatus, now time.Time) {
 
 	r.mergeStep(status.Credentials.OwnStep)
 	status.Credentials.NewestStep = r.newestStep
-	// Before the first rotation nobody can be behind, and only Occasional needs to hear of renewals.
-	status.Credentials.Holders = r.listHolders(now, func(identity string, h *holder) bool {
-		return (r.newestStep > 0 || isOccasional(identity)) && (h.connections > 0 || !h.elsewhere)
-	})
+	status.Credentials.Holders = r.listHolders(now, func(_ string, h *holder) bool { return h.connections > 0 || !h.elsewhere })
 }
 
 // isOccasional is false for a station, which is connected whenever it runs.
@@ -222,11 +227,11 @@ func (r *Roster) listHolders(now time.Time, wanted func(string, *holder) bool) (
 			h.lastMs = max(h.lastMs, now.UnixMilli())
 		}
 		if wanted(key.identity, h) {
-			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: h.serial, ExpiresUnix: h.expiresUnix, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
+			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: key.serial, ExpiresUnix: h.expiresUnix, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
 		}
 	}
 	slices.SortFunc(list, func(a, b *api.Holder) int {
-		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(a.Step, b.Step))
+		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(a.Step, b.Step), cmp.Compare(a.Serial, b.Serial))
 	})
 	return list
 }

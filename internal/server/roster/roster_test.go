@@ -84,3 +84,25 @@ func TestACorruptRosterIsBegunAgainAndALaterOneIsRefused(t *testing.T) {
 	}
 	open(t, dir)
 }
+
+func TestEachCredentialOfAnIdentityIsToldOfBeforeAnyRotation(t *testing.T) {
+	r := open(t, t.TempDir())
+	r.Connect(&api.Holder{Identity: "station:7", Serial: "aa", LastSeenUnixMs: now.Add(-time.Hour).UnixMilli()})
+	r.Connect(&api.Holder{Identity: "station:7", Serial: "bb", LastSeenUnixMs: now.UnixMilli()})(now)
+	if h := described(r).Credentials.Holders; len(h) != 2 || h[0].Serial != "aa" || !h[0].Connected || h[1].Connected {
+		t.Errorf("the holders are %v", h)
+	}
+}
+
+func TestARestartKeepsTheWholeClustersTraffic(t *testing.T) {
+	dir := t.TempDir()
+	r := open(t, dir)
+	r.NoteReports(&api.ReportsSince{Reports: 600})
+	r.NoteReports(nil)
+	if err := r.Save(now); err != nil {
+		t.Fatal(err)
+	}
+	if s := described(open(t, dir)); s.ClusterReports.GetReports() != 600 {
+		t.Errorf("the status is %v", s)
+	}
+}

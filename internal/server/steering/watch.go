@@ -127,7 +127,7 @@ func (w *Watcher) tick(ctx context.Context) {
 		w.Router.AbandonReports()
 	}
 	w.Replicas.Host().Shed(a.Shed)
-	w.Metrics.SetFsync(o.Disk.Fsync)
+	w.Metrics.SetFsync(max(o.Disk.Fsync, o.Disk.Unsynced-timing.DiskLagging)) // a sync that hangs never enters the mean
 
 	if a.Started && !was.Started {
 		w.Logger.Info("ready", "after", w.Process.Now().Round(time.Millisecond).String())

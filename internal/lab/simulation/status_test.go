@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/ops/health"
+)
+
+// healthAt is `reweave status --nodes-only` at one node. It returns nil if that does not answer.
+func (c *cluster) healthAt(m *machine) (report *health.Report) {
+	c.do("the cluster's status", func() {
+		ctx, cancel := c.clients.WithTimeout(c.ctx, 3*time.Second)
+		defer cancel()
+		if s, err := api.NewAdminClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{}); err == nil {
+			report = new(health.Assess(s, c.wall()).OfNodes())
+		}
+	})
+	return report
+}
+
+// Two of three nodes have faults of any kind. What the audit has seen acknowledged decides what status must say.
+func TestStatusIsUnavailableWheneverNothingIsAcknowledged(t *testing.T) {
+	const settling, watched = 6 * time.Second, 8 * time.Second
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		first := c.anyMachine()
+		second := c.other(first)
+		c.withoutMajority(func() {
+			c.strike(pick(c, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.spoils })...), first)
+			second.syncTime = 400 * ms // so that it hands its shard over before it hangs
+			c.wait(settling)
+			second.hungUntil = c.Now() + 2*(settling+watched)
+			c.wait(settling)
+			before := c.history.Progress().Acked
+			c.wait(watched)
+			for _, m := range c.active() {
+				switch r := c.healthAt(m); {
+				case r == nil:
+				case r.State != health.Unavailable && c.history.Progress().Acked == before:
+					c.fail("nothing is acknowledged, and node %d says:\n%s", m.id, r)
+				case r.State == health.Healthy:
+					c.fail("a disk hangs, and node %d says:\n%s", m.id, r)
+				}
+			}
+		})
+	})
+}
+
+func TestEveryNodeCallsACutLinkDegraded(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, 3 }, func(c *cluster) {
+		end := c.anyMachine()
+		c.sever(end, c.other(end))
+		c.wait(15 * time.Second)
+		for _, m := range c.active() {
+			r := c.healthAt(m)
+			if r == nil || r.State != health.Degraded || r.Answering() != 3 || !slices.ContainsFunc(r.Problems, func(p health.Problem) bool { return p.Kind == "link_cut" }) {
+				c.fail("node %d says:\n%s", m.id, r)
+			}
+		}
+	})
+}
+
+// lateByMetrics is what ReweaveDeadlineMissed counts.
+func (c *cluster) lateByMetrics() (late uint64) {
+	for _, m := range c.active() {
+		for _, family := range must(m.life.node.Metrics().Registry().Gather()) {
+			waits := family.Metric[0].GetHistogram()
+			for _, b := range waits.GetBucket() {
+				if family.GetName() == "reweave_resolve_seconds" && b.GetUpperBound() == timing.Deadline.Seconds() {
+					late += waits.GetSampleCount() - b.GetCumulativeCount()
+				}
+			}
+		}
+	}
+	return late
+}
+
+func TestTheTimeForWhichAllNodesWereDownCountsAsAWait(t *testing.T) {
+	for _, down := range []time.Duration{0, 2 * timing.Deadline} {
+		t.Run(down.String(), func(t *testing.T) {
+			scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.damaged = 3, 3, 0.5 }, func(c *cluster) {
+				for _, m := range c.active() {
+					m.stepClock(-m.skew) // only the time of day can measure an outage
+				}
+				c.wait(timing.Deadline)
+				c.withoutMajority(func() {
+					for _, m := range c.active() {
+						m.kill()
+					}
+					c.wait(down)
+				})
+				c.wait(timing.Deadline)
+				if late := c.lateByMetrics(); (late > 0) != (down > timing.Deadline) {
+					c.fail("the metrics count %d late verdicts", late)
+				}
+			})
+		})
+	}
+}

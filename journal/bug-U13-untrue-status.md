@@ -1,0 +1,14 @@
+# Four untrue answers
+
+**Who found it.** They were known from the journal (U13), at 94be405.
+
+**A node that is cut off raised the critical alert.** It sees no leader, and cannot know whether the others serve. Each node now exports how many nodes answered it, and `ReweaveDataAtRisk` believes only those that reach the most, as the command does.
+A minority's `no_leader` also says that it is one. The test is in `deploy/prometheus/alerts_test.yml`.
+
+**A fleet that sends in bursts is called silent.** This is open. Until the next burst, its pause gives the cluster the same input as a dead network.
+Learning the usual pause was considered, but a backhaul that fails every hour would then teach the cluster to ignore it. Waiting for the meters' intervals would put off the alarm for a real fleet from 30 s to half an hour.
+Both would hide a loss to spare a false alarm, so neither was built. `health.TestAFleetThatSendsInBurstsIsNotCalledSilent` is expected to fail.
+
+**Meters that skip counters raise `readings_lost`.** This stays, and docs/report.md defines a loss so. A counter that was never sent and one that no station heard leave the same frames.
+
+**An import whose first answer was lost counts new meters as known.** This stays, as the Go client's documentation says. The meters are stored rightly. To tell, a shard would have to store which call listed each meter.

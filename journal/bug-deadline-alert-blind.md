@@ -1,0 +1,13 @@
+# Verdicts that an outage made late were counted as in time
+
+**Who found it.** A tester, which was a model, found it while it tested `status`, the alerts and `explain` on 94be405.
+
+**How it showed.** All nodes were down for 20 s. Verdicts came after 24 s, and `reweave_resolve_seconds` recorded 4 s.
+
+**The cause.** The wait was taken from the shard's clock, which stands still while no node runs.
+
+**The fix.** A leader whose last entry is older than its process adds the standstill to the waits of the copies that were held then. It takes that from the newest time of hearing among them. The shard's clock is unchanged, and so is every format. The `roster` file's time was rejected, since it lags by up to 10 s.
+
+**The test.** `TestTheTimeForWhichAllNodesWereDownCountsAsAWait` in the simulation, which also checks that a quick restart counts none as late.
+
+**What is left.** If every copy that a shard held at such a restart came in a backlog, the backlog's age counts too. So does a difference between the nodes' times of day. Either can raise the alert after a restart that was in time.
