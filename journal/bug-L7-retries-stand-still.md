@@ -10,6 +10,6 @@ After nine of those the budget starved the first part, which began no search. Th
 One line that keeps the finds of a postponed address made the seed pass on 94be405.
 
 **Fix.** That line. The shared pause was a fault too: one starved address could delay the next page of any other by five minutes, and any settled address reset the pause of one that had to save up.
-Each address now has its own pause, and pages have none. Overlapping seed 30598242 was not traced.
+Each address now has its own pause, and pages have none. Overlapping seed 30598242 was not traced. Both seeds pass now, though the simulation has changed since, so that they may no longer draw the same runs.
 
 **Test.** `TestWhatTheSearchesFoundOutlastsAStarvedRetry` stages the circle, and `TestAnAddressThatIsStarvedForLongDelaysNoOther` the pause.

@@ -95,12 +95,79 @@ func TestAFrameThatAnUnpaidSearchFoundIsNotPaidForLater(t *testing.T) {
 	r.spendFarBudget(m)
 	r.offer(r.heard(m, 5000, 0))
 	r.run(timing.HoldAtMost)
-	r.leader.Budget = verify.NewBudget(r.now, 30_000)
+	r.leader.Budget = verify.NewBudget(r.now, 0) // whose buckets could pay, and which never has a surplus
 	neighbour.session.Profile = frame.Spread
 	r.offer(r.heard(neighbour, 7000, 0)) // whose find has the address tried again
 	r.run(time.Minute)
 	r.wantCounters(neighbour, 7000)
 	r.wantCounters(m)
+}
+
+func TestFramesThatWereSearchedUnpaidAreAllSearchedAgainOnceTheBudgetHasSaved(t *testing.T) {
+	for _, matches := range []bool{true, false} {
+		r, m, spender := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+		r.put(m)
+		r.put(spender)
+		r.spendFarBudget(spender)
+		r.remove(spender)
+		r.offer(r.heard(map[bool]meter{true: m, false: neighbourOf(m, 3)}[matches], 5000, 0))
+		r.run(time.Minute)
+		r.wantCounters(m)
+
+		before := r.leader.Budget.Totals().FailedTrials
+		r.leader.Budget.SetRate(r.now, 30_000.0/12)
+		r.run(time.Minute) // in which no bucket fills
+		if paid := r.leader.Budget.Totals().FailedTrials - before; matches {
+			r.wantCounters(m, 5000)
+		} else if paid < 4096 {
+			t.Errorf("a stranger's frame paid for %d trials, where a match would have been delivered", paid)
+		}
+		if r.leader.Retrying() {
+			t.Error("the frame is searched for ever")
+		}
+	}
+}
+
+// The budget has saved enough long before the first search is over.
+func TestALongUnpaidSearchIsSavedUpFor(t *testing.T) {
+	r, m, spender := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	m.CounterUnknown = true
+	r.put(m)
+	r.put(spender)
+	r.spendFarBudget(spender)
+	r.remove(spender)
+	r.leader.Budget.SetRate(r.now, 30_000.0/12)
+	r.offer(r.heard(m, 15_000_000, 0))
+	r.run(3 * time.Minute)
+	r.wantCounters(m, 15_000_000)
+}
+
+func TestALoneFarFrameIsPaidForByALaterLeaderOnceItsMeterIsSilent(t *testing.T) {
+	r, m, spender := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(m)
+	r.put(spender)
+	r.spendFarBudget(spender)
+	r.remove(spender)
+	r.offer(r.heard(m, 5000, 0))
+	r.run(time.Minute)
+	r.elect()
+	r.wantCounters(m)
+	r.idle(16 * time.Hour)
+	r.wantCounters(m, 5000)
+}
+
+func TestAMeterThatJumpsFarAndChangesItsProfileIsFound(t *testing.T) {
+	for _, jump := range []uint32{20_000, 1_000_000} {
+		r, m := newRig(t), newMeter(1, frame.Spread, 0)
+		r.put(m)
+		r.offer(r.heard(m, 0, 0))
+		m.session.Profile = frame.Full
+		for fcnt := range uint32(3) {
+			r.offer(r.heard(m, jump+fcnt, 0))
+		}
+		r.run(10 * time.Second)
+		r.wantCounters(m, 0, jump, jump+1, jump+2)
+	}
 }
 
 // One station has heard more frames of strangers at the address than a Retry reads, and before those of the meter.

@@ -213,6 +213,7 @@ func TestAMovedFrameKeepsItsTime(t *testing.T) {
 	r.elect()
 	for _, want := range []uint64{1, 0} {
 		r.wait(24*time.Hour + 10*time.Minute)
+		r.run(5 * time.Second)
 		if k := r.state.Kept(); k.Waiting != want || want > 0 && k.Oldest < 48*time.Hour {
 			t.Errorf("at %v: %+v", r.now, k)
 		}

@@ -79,6 +79,10 @@ func TestKeptFramesGoToOneChildEachAndExpireOnTime(t *testing.T) {
 		waiting uint64
 	}{{kept.For - time.Second, 100}, {kept.AtMost + time.Second, 25}, {kept.For + time.Hour - time.Second, 25}, {kept.AtMost + time.Hour + time.Minute, 0}} {
 		f.advance(step.at-parent.now, everyEntry)
+		for range 5 { // expiry waits for the looks at silent meters' addresses
+			f.rest()
+			f.advance(time.Second, everyEntry)
+		}
 		if got := f.totals(); got.KeptAdded != 200 || got.KeptDelivered != 100 || got.KeptWaiting != step.waiting || got.KeptExpired != 100-step.waiting {
 			t.Fatalf("at %v the totals are %v", step.at, got)
 		}

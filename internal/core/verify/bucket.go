@@ -29,6 +29,8 @@ type bucket struct {
 	at      time.Duration // when level was last brought up to date
 	// overflow, if set, gets the income that comes while this bucket is full.
 	overflow *bucket
+	// spilt is the income that it has had no room for, since that was last taken.
+	spilt float64
 	// spare is half of the recent income, less all the recent spending.
 	spare float64
 
@@ -63,6 +65,7 @@ func (p *bucket) advance(now time.Duration) {
 
 func (p *bucket) receive(income float64) {
 	capacity := p.capacity()
+	p.spilt += min(income, max(0, p.level+income-capacity))
 	p.level = min(p.level+income, capacity)
 	// Forgiving visits every debtor, so it waits until there is enough to forgive.
 	p.unforgiven += income

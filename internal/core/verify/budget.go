@@ -47,9 +47,10 @@ type Totals struct {
 // Times are readings of any one monotonic clock. A Budget is not safe for
 // concurrent use.
 type Budget struct {
-	tagged [bucketCount]bucket
-	plain  plainBuckets
-	totals Totals
+	tagged  [bucketCount]bucket
+	plain   plainBuckets
+	surplus surplus
+	totals  Totals
 }
 
 // NewBudget returns the budget of a shard that carries perSecond transmissions
@@ -205,9 +206,14 @@ func (p payer) try(data []byte, meters []Meter, reach Reach) Result {
 
 func (p payer) charge(failed int) {
 	if failed > 0 {
-		risk := float64(failed) * p.cost
-		p.bucket.spend(p.station, risk)
-		p.totals.FailedTrials += uint64(failed)
-		p.totals.Risk += risk
+		p.bucket.spend(p.station, p.count(failed))
 	}
+}
+
+// count adds some failed trials to the totals, and returns their risk.
+func (p payer) count(failed int) float64 {
+	risk := float64(failed) * p.cost
+	p.totals.FailedTrials += uint64(failed)
+	p.totals.Risk += risk
+	return risk
 }

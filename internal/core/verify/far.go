@@ -16,8 +16,8 @@ const (
 	plainFarWraps, plainFarWrapsBehind = 16, 2
 	// A FarSearch looks this many times further for a counter that nobody knows.
 	unknownFactor = 16
-	// For a Remote way it looks only so far ahead of a known counter, which is half a year of readings.
-	// Otherwise a stranger's frames would hold up the others at their address four times as long.
+	// For a Remote way it looks only so far ahead of a known counter, which is half a year of readings,
+	// unless it is Thorough. Otherwise a stranger's frames would hold up the others at their address four times as long.
 	remoteWraps = 64
 	// nearWraps of a frame with a tag are about ten days of readings.
 	nearWraps = 4
@@ -47,7 +47,7 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 		if wrap == 1 && !m.worth(t.Counter, m.Next) && t.try(i, t.guess(m.Next)) { // the Window left it out
 			return false
 		}
-		gaps, last := t.gaps[i], m.wrapsAhead(ahead, odds)
+		gaps, last := t.gaps[i], m.wrapsAhead(ahead, odds, t.thorough)
 		if wrap > max(last, int64(len(gaps))) {
 			continue
 		}
@@ -79,9 +79,9 @@ func (t *trials) takesPart(m *Meter, stage Odds) bool {
 }
 
 // wrapsAhead returns how far one stage of a search looks ahead of a meter's counter.
-func (m *Meter) wrapsAhead(usual int64, stage Odds) int64 {
+func (m *Meter) wrapsAhead(usual int64, stage Odds, thorough bool) int64 {
 	switch {
-	case stage == Remote && m.CounterUnknown:
+	case stage == Remote && (m.CounterUnknown || thorough):
 		return max(usual, remoteWraps)
 	case stage == Remote:
 		return min(usual, remoteWraps)
@@ -112,7 +112,11 @@ type Hint struct {
 type FarSearch struct {
 	// MostWraps, if set, ends it sooner than is usual.
 	MostWraps int
-	wraps     int64
+	// Thorough has the Remote ways looked for as far as any. It may change between steps.
+	Thorough bool
+	// FromSavings has the surplus pay, and no station.
+	FromSavings bool
+	wraps       int64
 	// remote is set once it has only the Remote ways left. They go last, so that they slow no likelier search.
 	remote bool
 }
@@ -125,18 +129,23 @@ func (b *Budget) PayForStep(now time.Duration, from Station, s *FarSearch, l *fr
 	if l.Profile() == frame.Plain {
 		return s.Step(l, data, meters, work), false
 	}
-	p := b.payer(now, from, l, farBucket, terms[farBucket].opening/2)
-	r, paid := s.Step(l, data, meters, work), p.allowance >= mostTrialsAWrap*max(work, len(meters))
-	if paid {
+	p, most := b.payer(now, from, l, farBucket, terms[farBucket].opening/2), mostTrialsAWrap*max(work, len(meters))
+	r := s.Step(l, data, meters, work)
+	switch {
+	case s.FromSavings && b.surplus.far >= float64(most)*p.cost:
+		b.surplus.far -= p.count(r.Failed)
+	case !s.FromSavings && p.allowance >= most:
 		p.charge(r.Failed)
+	default:
+		return r, false
 	}
-	return r, paid
+	return r, true
 }
 
 // Step goes on where the last step stopped, for about so many trials. The result
 // is Starved if guesses are left.
 func (s *FarSearch) Step(l *frame.Layout, data []byte, meters []Meter, work int) Result {
-	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: math.MaxInt}
+	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: math.MaxInt, thorough: s.Thorough}
 	wraps, odds := max(1, work/max(1, len(meters))), Possible
 	if s.remote {
 		odds = Remote

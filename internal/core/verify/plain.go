@@ -51,10 +51,14 @@ const (
 )
 
 type plainBuckets struct {
-	risk    [groundsCount]bucket
-	work    bucket
-	opening float64 // of which reserves are a part
-	unsaved []byte  // the charges since AppendPlain or AppendCharges
+	risk     [groundsCount]bucket
+	work     bucket
+	opening  float64 // of which reserves are a part
+	unsaved  []byte  // the charges since AppendPlain or AppendCharges
+	refilled bool    // by ShareSurplus, since AppendPlain
+	// Each has its own, so that a list which has been put right is not held back by its earlier failures.
+	onArrival, afterPut caution
+	putFailedAt         time.Duration
 	// charged has the failed trials that are paid for: the same one is no new
 	// risk. contested has the stations that heard an unverified frame near a meter's counter.
 	charged, contested Seen
@@ -111,7 +115,7 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 		return Result{Starved: true}
 	}
 	var r Result
-	var match guess
+	var match int
 	counter, matches, nearby := CounterOf(f.Layout, f.Data), 0, false
 	p.guesses = p.guesses[:0]
 	for i := range f.Meters {
@@ -124,7 +128,7 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 		p.guesses = append(p.guesses, g)
 		nearby = nearby || m.Overdue || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
 		if g.matched {
-			match, r.Meter, r.FCnt = g, i, g.fcnt
+			match, r.Meter, r.FCnt = len(p.guesses)-1, i, g.fcnt
 			matches++
 		}
 	}
@@ -133,16 +137,17 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 	if p.contested.Has(nil, addr, f.Station) {
 		contested = allGrounds &^ (1 << paired)
 	}
+	p.sitOut(&p.onArrival, p.guesses, contested)
 	switch matches {
 	case 0:
 		contested |= p.guessBesideUnconfirmed(f)
-		r.Failed = b.charge(now, f, p.guesses, contested)
+		r.Failed = b.charge(now, f, p.guesses, contested, &p.onArrival)
 		p.work.spend(f.Station, float64(len(f.Meters)))
 		if nearby {
 			p.contested.Add(nil, addr, f.Station)
 		}
 	case 1: // a counter that is used delivers nothing, so it needs no grounds
-		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.payers(now, f, match, contested) != 0
+		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.payers(now, f, p.guesses[match], contested) != 0
 	}
 	r.Unconfirmed = matches > 0 && !r.OK
 	return r
@@ -180,6 +185,8 @@ func reserve(which int, contested bool, ahead uint32) (part float64) {
 	switch {
 	case contested && which == overdue:
 		part += 0.5
+	case contested && which == imported:
+		part += cautionBelow
 	case contested:
 		part += 0.25
 	}
@@ -201,7 +208,7 @@ func (p *plainBuckets) payers(now time.Duration, f Frame, g guess, contested gro
 
 // charge pays for the guesses that would have been believed, when none has
 // matched, and returns their number.
-func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested grounds) (paid int) {
+func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested grounds, c *caution) (paid int) {
 	p := &b.plain
 	payers := make([]grounds, 0, 16) // as they stand before any is charged
 	for _, g := range guesses {
@@ -211,8 +218,11 @@ func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested g
 		trial := uint64(f.Meters[g.meter].ID)<<32 | uint64(g.fcnt)
 		switch {
 		case payers[i] != 0 && p.charged.Add(f.Data, trial, 0):
-			p.enter(debit{bucket: bits.TrailingZeros8(uint8(payers[i])), station: f.Station})
-			paid++
+			which := bits.TrailingZeros8(uint8(payers[i]))
+			p.enter(debit{bucket: which, station: f.Station})
+			if paid++; which == imported {
+				*c = p.cautionDue()
+			}
 		// A meter has one Unconfirmed counter. Beside another, a failure is found only at
 		// the next look, and a station must not gain by being shut out in between.
 		case payers[i] == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):

@@ -285,21 +285,41 @@ func (s *Resolver) judgePlain() {
 			heard[f.Station] = heard[f.Station].plus(s.guesses[i], 1)
 		}
 	}
+	p := &s.budget.plain
+	if s.now-p.putFailedAt >= correctionTakes {
+		p.afterPut = 0
+	}
 	for i, f := range s.frames {
-		guesses := s.guesses[i]
+		guesses, others := s.guesses[i], heard[f.Station]
 		if f.Layout.Profile() != frame.Plain {
 			continue
 		}
 		if !s.hasMatch(i) {
-			s.budget.charge(s.now, f, guesses, heard[f.Station].plus(guesses, -1).contested())
+			others = others.plus(guesses, -1)
+		}
+		contested := others.contested()
+		if !s.Unprompted {
+			contested |= 1 << imported
+		}
+		if p.sitOut(&p.afterPut, guesses, contested); !s.hasMatch(i) {
+			if s.budget.charge(s.now, f, guesses, contested, &p.afterPut) > 0 && s.Unprompted {
+				p.putFailedAt = s.now
+			}
 			continue
 		}
 		first := guesses[0]
 		open := slices.DeleteFunc(guesses, func(g guess) bool { return !f.Meters[g.meter].open(g.fcnt) })
+		var payers grounds
+		if len(open) == 1 {
+			payers = p.payers(s.now, f, open[0], contested)
+		}
+		if payers == 1<<imported { // keys are being put right
+			p.onArrival = 0
+		}
 		switch {
 		case len(open) == 0:
 			s.prove(i, first)
-		case len(open) == 1 && s.budget.plain.payers(s.now, f, open[0], heard[f.Station].contested()) != 0:
+		case payers != 0:
 			s.prove(i, open[0])
 		default:
 			s.leaveUnconfirmed(Match{f.Meters[open[0].meter].ID, open[0].fcnt})

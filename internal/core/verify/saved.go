@@ -73,7 +73,7 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 			word(math.Float64bits(p.debts[station]))
 		}
 	}
-	b.plain.unsaved = nil
+	b.plain.unsaved, b.plain.refilled = nil, false
 	return dst
 }
 

@@ -124,6 +124,7 @@ type trials struct {
 	meters    []Meter
 	allowance int
 	gaps      [][]uint32 // by meter, once Far needs them
+	thorough  bool       // see FarSearch
 	lastWrap  int64      // if it is known, gaps need go no further
 }
 

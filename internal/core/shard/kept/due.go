@@ -22,6 +22,8 @@ const (
 	Advanced
 	// Put says that a change to a session made it due, and no frame did.
 	Put
+	// Saved says that the risk budget has saved enough to pay for its frames' far searches.
+	Saved
 )
 
 // Addr leaves out the flags.

@@ -208,8 +208,12 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 			reason = api.Reason_REASON_UNCONFIRMED
 		}
 		refusal := c.unverified(now, u.report, reason, entry.FollowsSearch)
-		if result.Behind && refusal == taken && c.KeptRoom > 0 {
+		switch {
+		case refusal != taken || c.KeptRoom == 0:
+		case result.Behind:
 			c.retries.postpone(u.addr, briefPause)
+		case u.layout.Profile() == frame.Plain:
+			c.retries.lookBesideMatches(u.addr)
 		}
 		return refusal
 	default:

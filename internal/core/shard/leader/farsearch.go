@@ -33,6 +33,9 @@ type farFrame struct {
 	report record.Report
 	name   uint64
 	cause  searchCause
+	// failed counts its trials, and unpaid says that some were.
+	failed int
+	unpaid bool
 	// basis is what basisOf gave at its last step, if it has made one.
 	basis uint64
 }
@@ -52,6 +55,8 @@ const (
 	onArrival searchCause = iota
 	// afterPut is for a Retry that a change to a session called for.
 	afterPut
+	// afterSaving is for one that searchUnpaid did. The frame has had its search, so this one goes only as far as it is paid for.
+	afterSaving
 	// afterSearch is for any other Retry. The frame's own match may have set that off, while the frames that
 	// matched nothing are left alone. So paying for such a search would not count its risk.
 	afterSearch
@@ -116,12 +121,15 @@ func newFarSearches() farSearches {
 
 func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCause) {
 	s, station, name, ofRetry := &k.far, r.Station(), nameOf(r), cause != onArrival
+	if cause == afterSaving && k.layoutOf(r).Profile() == frame.Plain {
+		return
+	}
 	here := s.byAddr[addr]
 	if here == nil {
 		here = &addrSearches{}
 		s.byAddr[addr] = here
 	}
-	if here.idleFrom = k.workedAt; ofRetry && here.done[name] {
+	if here.idleFrom = k.workedAt; ofRetry && cause != afterSaving && here.done[name] {
 		return
 	}
 	own := s.byStation[station]
@@ -131,10 +139,13 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCau
 	}
 	at := slices.IndexFunc(here.running, func(other *farSearch) bool { return other.station == station })
 	switch room := (admit.Quota[int]{Limit: k.limits.MostFarFrames, Used: s.count}); {
-	case at >= 0 && slices.ContainsFunc(here.running[at].frames, func(f farFrame) bool { return f.name == name }):
+	case at >= 0 && here.running[at].takeOver(name, cause):
 		return
 	case at >= 0 && (len(here.running[at].frames) == mostInASearch || !room.Allows(own.count)):
-		here.leftOut = true
+		here.leftOut = here.leftOut || cause != afterSaving
+		return
+	case cause == afterSaving && !room.Allows(own.count):
+		k.queueUnpaid(addr, 0)
 		return
 	case !room.Allows(own.count):
 		k.postpone(addr, briefPause)
@@ -149,6 +160,15 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCau
 	one := here.running[at]
 	one.frames = append(one.frames, farFrame{report: slices.Clone(r), name: name, cause: cause})
 	s.recount(one, 1)
+}
+
+// takeOver reports whether a search has a frame already. If so, it will not end sooner than one for this cause would.
+func (one *farSearch) takeOver(name uint64, cause searchCause) bool {
+	at := slices.IndexFunc(one.frames, func(f farFrame) bool { return f.name == name })
+	if at >= 0 && one.frames[at].cause == afterSaving {
+		one.frames[at].cause = cause
+	}
+	return at >= 0
 }
 
 func (s *farSearches) recount(one *farSearch, by int) {
@@ -254,21 +274,31 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 		}
 		f.basis = basis
 	}
-	f.MostWraps = k.limits.FarWraps
+	// The last frame of a search goes furthest, since it holds up no other, and one that is found proves all of its run.
+	f.MostWraps, f.FromSavings = k.limits.FarWraps, f.cause == afterSaving
+	f.Thorough = f.FromSavings || len(one.frames) == 1 && !here.leftOut && k.far.count <= 1+k.limits.MostFarFrames/8
 	var result verify.Result
 	var paid bool
 	if f.cause == afterSearch {
 		result = f.Step(layout, f.report.Frame(), meters, searchTurn)
 	} else {
 		result, paid = k.Budget.PayForStep(now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
+		if layout.Profile() != frame.Plain && !paid && !f.unpaid { // whatever the step has found
+			f.unpaid = true
+			k.queueUnpaid(one.addr, leastWanted+2*f.failed)
+		} else if f.FromSavings && result.OK && meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
+			k.queueUnpaid(one.addr, 0) // for the other frames, whose searches end here
+		}
 	}
-	if result.Starved {
+	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
 		return result.Failed + 1
 	}
 	if here.done == nil {
 		here.done = map[uint64]bool{}
 	}
-	here.done[name], here.idleFrom = true, k.workedAt
+	if here.idleFrom = k.workedAt; !result.Starved {
+		here.done[name] = true
+	}
 	if result.OK { // the Retry begins the others again, if they are still needed
 		k.hints[one.addr] = append(k.hints[one.addr], hint{k.shard.Sessions.At(k.proof(result).Session).ID(), result.FCnt, paid})
 		here.found = append(here.found, name)

@@ -34,6 +34,7 @@ type retries struct {
 	*term
 	copies    verify.Seen // of the frames that it has kept, with the minute
 	hinted    verify.Seen // the frames whose counters a far search has found
+	noted     verify.Seen // the addresses at which it has found a plain frame that must wait
 	unapplied uint64      // bytes of frames
 	ownHeld   uint64      // the first copy that was held in this term
 	// writtenByRetry is stepsWritten as of the end of the last Retry.
@@ -49,6 +50,7 @@ type retries struct {
 	retryFrom time.Duration // when the next may begin
 	later     postponed
 	unread    unread
+	unpaid    unpaid
 	far       farSearches
 	pages     map[frame.DevAddr]*pages
 	hints     map[frame.DevAddr][]hint // what far searches have found
@@ -219,7 +221,10 @@ func (k *retries) tick(now time.Duration) {
 	}
 	if now-k.tendedAt >= time.Second {
 		k.tendedAt = now
+		k.Budget.ShareSurplus(now)
+		k.saveRisk(now)
 		k.seekSilent(now + k.skew)
+		k.searchUnpaid(now)
 		k.sayHowFar(now)
 		k.forgetIdle(now)
 	}

@@ -275,11 +275,14 @@ func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 	if plain {
 		k.step(entry.Step{Code: entry.PlainDelivered, Number: uint64(addr)})
 	}
-	k.noteUnconfirmed(result.Unconfirmed)
+	k.noteUnconfirmed(addr, result.Unconfirmed)
 	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {
 		k.legacyProlong(addr)
 	} else {
 		k.reportEmptied(r, a.frames)
+	}
+	if why := r.why[addr]; why&kept.Saved != 0 && (result.Starved || why&kept.Changed != 0) { // it gets no paid searches now
+		k.queueUnpaid(addr, 0)
 	}
 	switch {
 	case result.Starved:
@@ -311,9 +314,11 @@ func (k *retries) searchUnknown(r *Retry, result *verify.Resolution) {
 	cause := afterSearch
 	if a.resolver.Unprompted {
 		cause = afterPut
+	} else if r.why[addr]&kept.Changed == 0 {
+		cause = afterSaving
 	}
 	for _, i := range slices.Backward(result.Unknown) {
-		if r.why[addr]&kept.Changed != 0 && len(a.meters[i].meters) > 0 {
+		if r.why[addr]&(kept.Changed|kept.Saved) != 0 && len(a.meters[i].meters) > 0 {
 			k.searchFar(addr, a.frames[i].report, cause)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -41,7 +42,12 @@ func (k *retries) seekSilent(clock time.Duration) {
 	from, to := place(max(k.soughtAt, clock-silenceRound)), place(clock)
 	k.soughtAt = clock
 	for at := from; at < to && k.shard.Kept.Counts().Waiting > 0; at++ {
-		if m := k.shard.Sessions.At(table.Row(at % rows)); m.UnitsSinceHeard(clock) >= silentUnits && m.UnitsSinceHeard(clock) <= lastUnit && m.SendsOnlyPlain() && m.Live() {
+		m := k.shard.Sessions.At(table.Row(at % rows))
+		switch units := m.UnitsSinceHeard(clock); {
+		case units < silentUnits || !m.Live():
+		case !m.SendsOnlyPlain():
+			k.queueUnpaid(m.Addr(), 0)
+		case units <= lastUnit:
 			k.markDue(m.Addr(), 0)
 		}
 	}
@@ -66,11 +72,30 @@ func (t *term) withSilences(meters []verify.Meter, offset uint64, clock time.Dur
 	return meters
 }
 
-// noteUnconfirmed stores the matches that must wait for a second frame.
-func (t *term) noteUnconfirmed(matches []verify.Match) {
+// noteUnconfirmed stores the matches that must wait for a second frame. After a meter's first, its
+// address gets one more look, for the frames that have come since this one began.
+func (k *retries) noteUnconfirmed(addr frame.DevAddr, matches []verify.Match) {
 	for _, m := range matches {
-		if known, ok := t.shard.Kept.Unconfirmed(table.Row(m.Meter)); !ok || known != m.FCnt {
-			t.step(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
+		known, ok := k.shard.Kept.Unconfirmed(table.Row(m.Meter))
+		if !ok || known != m.FCnt {
+			k.step(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
 		}
+		if !ok && k.noted.Add(nil, uint64(addr), uint64(m.FCnt)+1) {
+			k.noted.Add(nil, uint64(addr), 0)
+			k.markDue(addr, 0)
+		}
+	}
+}
+
+// lookBesideMatches is for a plain frame that has matched nothing. A match would have set off a look, and been believed beside any
+// that waits there. So a failure sets off the same look, in which it pays.
+func (k *retries) lookBesideMatches(addr frame.DevAddr) {
+	waits := k.noted.Has(nil, uint64(addr), 0)
+	for r := range k.shard.Sessions.Find(addr) {
+		_, noted := k.shard.Kept.Unconfirmed(r)
+		waits = waits || noted
+	}
+	if waits {
+		k.markDue(addr, 0)
 	}
 }

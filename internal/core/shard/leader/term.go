@@ -165,12 +165,11 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 // where a match's delivery would have, and no election loses the one and keeps the other.
 func (t *term) saveRisk(now time.Duration) {
 	switch {
-	case !t.Budget.PlainChanged():
-	case now-t.riskSavedAt < time.Second:
-		t.step(entry.Step{Code: entry.AddPlainRisk, Data: t.Budget.AppendCharges(nil)})
-	default:
+	case now-t.riskSavedAt >= time.Second && (t.Budget.PlainChanged() || t.Budget.PlainRefilled()):
 		t.step(entry.Step{Code: entry.SetPlainRisk, Data: t.Budget.AppendPlain(nil, now)})
 		t.riskSavedAt = now
+	case t.Budget.PlainChanged():
+		t.step(entry.Step{Code: entry.AddPlainRisk, Data: t.Budget.AppendCharges(nil)})
 	}
 }
 

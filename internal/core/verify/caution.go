@@ -1,0 +1,42 @@
+package verify
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A list with wrong keys makes every meter's first frame fail. It would empty the bucket for imported counters,
+// and no later list's first frames would be believed. So once that bucket is low, each failure that it
+// pays for has the next few frames sit out: they are not believed, and so cost nothing.
+//
+// Only trials that are paid for change a caution. So nothing that a frame's own MIC did for free can get it believed later.
+
+// cautionBelow is the part of its opening below which the bucket is low. One station alone cannot take it there.
+// Only a frame's arrival and a put can spend from that part, and only if the station has heard no other unverified frame at the address.
+const cautionBelow = 0.4
+
+// caution is how many frames have yet to sit out.
+type caution int
+
+// correctionTakes is the least time from a list to its correction. A put that comes so long after the last failure starts with no caution.
+const correctionTakes = time.Minute
+
+// cautionDue grows so fast that a shard's bucket outlasts a million wrong keys.
+func (p *plainBuckets) cautionDue() caution {
+	return caution(math.Pow(p.opening*cautionBelow/max(p.risk[imported].level, micRisk), 3))
+}
+
+// sitOut takes the imported ground from a frame's guesses, if it is that frame's turn.
+func (p *plainBuckets) sitOut(c *caution, guesses []guess, contested grounds) {
+	const ground = grounds(1) << imported
+	if *c == 0 || contested&ground != 0 || !slices.ContainsFunc(guesses, func(g guess) bool { return g.grounds&ground != 0 }) {
+		return
+	}
+	if *c = min(*c, p.cautionDue()); *c > 0 {
+		*c--
+		for i := range guesses {
+			guesses[i].grounds &^= ground
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package verify
+
+import "time"
+
+// The searches' bucket gets what all the others have no room for. What it has no room for either is the
+// surplus, which would be thrown away. It has been earned and is spent once, so it adds nothing to the cap.
+
+// mostSurplus is what each of its two uses can save: two million trials of a tag.
+const mostSurplus = 2 * micRisk
+
+// surplus is what is saved for plain's buckets, and for the far searches that went unpaid.
+type surplus struct{ plain, far float64 }
+
+// refilled are the grounds that get any. Strangers use up whatever the others have.
+var refilled = [...]int{imported, expected, skipped, paired}
+
+// ShareSurplus divides what has come since the last call, which should be about a second ago. Plain's
+// half goes to the emptiest of its buckets, a whole trial at a time, so that they seldom need saving.
+func (b *Budget) ShareSurplus(now time.Duration) {
+	search, s, p := &b.tagged[searchBucket], &b.surplus, &b.plain
+	search.advance(now)
+	forPlain := min(search.spilt/2, mostSurplus-s.plain)
+	s.plain, s.far, search.spilt = s.plain+forPlain, min(s.far+search.spilt-forPlain, mostSurplus), 0
+	for s.plain >= micRisk {
+		emptiest := &p.risk[refilled[0]]
+		for _, which := range refilled {
+			if p.risk[which].level < emptiest.level {
+				emptiest = &p.risk[which]
+			}
+		}
+		if emptiest.level+micRisk > plainOpening {
+			return
+		}
+		emptiest.receive(micRisk)
+		s.plain, p.refilled = s.plain-micRisk, true
+	}
+}
+
+// PlainRefilled reports whether plain's buckets have had any surplus since AppendPlain.
+func (b *Budget) PlainRefilled() bool { return b.plain.refilled }
+
+// FarTrials returns how many trials have been saved for the searches that are FromSavings.
+func (b *Budget) FarTrials() int {
+	const tagRisk = 0x1p-52
+	return int(b.surplus.far / tagRisk)
+}
+
+// SaveForFar is for those that should not wait until the searches' bucket is full. It may be called once a
+// second, and takes half of what that bucket has to spare, which is at most a quarter of its income.
+func (b *Budget) SaveForFar(now time.Duration) {
+	search := &b.tagged[searchBucket]
+	search.advance(now)
+	taken := max(0, min(search.spare/2, search.rate/4, search.level-search.opening, mostSurplus-b.surplus.far))
+	search.level, b.surplus.far = search.level-taken, b.surplus.far+taken
+}

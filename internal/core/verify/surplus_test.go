@@ -1,0 +1,34 @@
+package verify
+
+import (
+	"testing"
+	"time"
+)
+
+// Whatever is taken from the surplus, and from the buckets that it refills, was earned or was there at the start.
+func TestTheSurplusAddsNothingToTheCap(t *testing.T) {
+	const perSecond, lasts = 2500, 24 * time.Hour
+	b := NewBudget(0, perSecond)
+	saved := func() (sum float64) {
+		for _, p := range append(b.tagged[:], b.plain.risk[:]...) {
+			sum += p.level
+		}
+		return sum + b.surplus.plain + b.surplus.far
+	}
+	opening, taken := saved(), 0.0
+	for now := time.Duration(0); now <= lasts; now += time.Second {
+		b.SetRate(now, perSecond)
+		b.ShareSurplus(now)
+		if now/time.Hour%2 == 0 {
+			b.SaveForFar(now)
+		}
+		if now%time.Minute == 0 {
+			taken += b.surplus.far + b.plain.risk[imported].level
+			b.surplus.far, b.plain.risk[imported].level = 0, 0
+		}
+	}
+	income := RiskPerTransmission * perSecond * lasts.Seconds()
+	if used := (taken + saved() - opening) / income; used > 1+1e-9 || used < 0.99 {
+		t.Errorf("%v of the income was spent or saved", used)
+	}
+}
