@@ -204,6 +204,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.placed, g.checkpointed = nil, p.Applied
 	opts := consensus.Options{
 		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), KeepVote: g.host.cfg.KeepVote,
+		Process: g.host.log.Writer(),
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
 	g.core = consensus.New(opts, world{g}, stored, p)

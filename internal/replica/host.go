@@ -206,6 +206,9 @@ func open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}
+	for _, s := range h.resting {
+		s.Writer = h.log.WriterOf(uint64(s.Newest))
+	}
 	h.scheduler = newScheduler(cfg.Process, cmp.Or(cfg.Cores, replayCores), h.flush)
 	h.gate = vfs.NewGate(cfg.Process, h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())

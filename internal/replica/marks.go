@@ -16,6 +16,16 @@ type Marks interface {
 	Store(group uint32, mark []byte)
 }
 
+// noMark is stored for a group that has been started here, and has no mark. No release can parse it.
+var noMark = []byte{0}
+
+// markBirth gives a child its first mark, unless it has been started on this machine before.
+func (h *Host) markBirth(id GroupID, m *consensus.Mark) {
+	if marks := h.cfg.Marks; marks != nil && m != nil && len(marks.Load(uint32(id))) == 0 {
+		marks.Store(uint32(id), m.AppendTo(nil))
+	}
+}
+
 // noticeOldDisk tells every group if the log ends before any group's mark. An idle
 // one may have lost nothing, but no part of a restored disk should count as current.
 func (h *Host) noticeOldDisk() {
@@ -46,7 +56,7 @@ func (g *Group) mark() *consensus.Mark {
 	}
 	m, err := consensus.ParseMark(marks.Load(uint32(g.id)))
 	if err != nil {
-		marks.Store(uint32(g.id), nil) // it would not be renewed
+		marks.Store(uint32(g.id), noMark) // it would not be renewed
 		return nil
 	}
 	return &m
@@ -57,8 +67,10 @@ func (w world) Keep(m *consensus.Mark) {
 	if marks == nil {
 		return
 	}
-	if w.scratch = w.scratch[:0]; m != nil {
-		w.scratch = m.AppendTo(w.scratch)
+	if m == nil {
+		marks.Store(uint32(w.id), noMark)
+		return
 	}
+	w.scratch = m.AppendTo(w.scratch[:0])
 	marks.Store(uint32(w.id), w.scratch)
 }

@@ -55,6 +55,9 @@ func (g *Group) Beget(id GroupID, machineFor func(*Group) Machine) bool {
 	if !suits {
 		return false
 	}
+	if stored.Term == 0 {
+		h.markBirth(id, birth.Mark)
+	}
 	child := newGroup(h, id)
 	child.machine = machineFor(child)
 	loop.Try(child.busy) // until runFrom has said that it has no checkpoint

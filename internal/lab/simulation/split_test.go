@@ -89,6 +89,46 @@ func TestLeaderIsLostAsItsShardIsSealed(t *testing.T) {
 	})
 }
 
+// No machine reboots, so the children must not wait, whether or not the restarted process had applied the entry.
+func TestAProcessRestartsAtASplitAndAnotherNodeIsLost(t *testing.T) {
+	scenario(t, 12, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
+		c.leader()
+		restarted := c.anyMachine()
+		lost := c.other(restarted)
+		c.splitUntil(begotten, 1+c.IntN(3))
+		restarted.kill()
+		c.wait(pick(c, 0, 0, c.spell(2*time.Second)))
+		lost.kill()
+		restarted.start()
+		c.await("the end of the split", 8*time.Second, func() bool { return !c.splitting() })
+		c.wait(12 * time.Second)
+	})
+}
+
+// The mark and the disk on its first machine are from about the entry, but it has stored the children's entries on another.
+func TestAMarkFromBeforeASplitIsJudgedByTheChildren(t *testing.T) {
+	scenario(t, 25, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
+		leader, moved, behind := c.trio()
+		c.splitUntil(begotten, 1+c.IntN(3))
+		moved.move()
+		moved.start()
+		c.await("the end of the split", patience, func() bool { return !c.splitting() })
+		c.settle()
+		c.isolate(behind, true, true)
+		c.wait(3 * time.Second)
+		c.withoutMajority(func() {
+			leader.kill()
+			moved.moveBack(true)
+			clear(c.cut)
+			c.sever(moved, behind) // so that the parent's roster comes too late, if it can apply the entry by itself
+			moved.start()
+			c.wait(time.Second)
+			clear(c.cut)
+			c.wait(5 * time.Second)
+		})
+	})
+}
+
 // The children have acknowledged reports and have been split in turn, and only the first parent has a checkpoint.
 func TestPowerFailsBeforeTheChildrenHaveCheckpoints(t *testing.T) {
 	scenario(t, 25, shortLog, func(c *cluster) {

@@ -113,6 +113,8 @@ type Options struct {
 	ID NodeID
 	// Seed must be new at each start: the boot nonce comes from it.
 	Seed uint64
+	// Process names the process, and must be new for each. Its lowest bit does not count.
+	Process uint32
 	// Spread staggers the groups of a node, so that they do not all pick the same next leader.
 	Spread uint32
 	// TailBytes is how much of the applied log stays in memory.
@@ -187,7 +189,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		now:   retainEntriesFor, // so that tick 0 is long ago
 	}
 	c.Dropped, c.loading = false, opts.Loading
-	c.boot = c.rand.Uint64() | 1
+	c.boot = c.rand.Uint64()<<32 | uint64(opts.Process) | 1
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.resume(p)

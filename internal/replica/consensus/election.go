@@ -42,8 +42,8 @@ type earlyRequest struct {
 // grant is a vote for this replica.
 type grant struct {
 	weight Trust
-	// from is that of the voter's roster.
-	from uint64
+	// from is that of the voter's roster, which names this replica's own lives after namesAfter.
+	from, namesAfter uint64
 }
 
 func (c *Core) tickElection() {
@@ -220,6 +220,7 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 		for _, id := range voters {
 			r.from = max(r.from, c.grants[id].from)
 		}
+		c.renewMark()
 	}
 	for _, id := range voters {
 		c.step(id, m)
@@ -232,7 +233,8 @@ func (c *Core) grantOf(from NodeID, m *Message) grant {
 	}
 	// The voter judged its mark by this replica's roster, which speaks only for this replica's halves.
 	unwitnessed := m.testimony != nil && m.testimony.byMark && !c.members.accompanies(c.opts.ID, from)
-	return grant{weight(m.Trust, m.Commit == 1 && !unwitnessed), c.rosterOf(from, m).from}
+	theirs := c.rosterOf(from, m)
+	return grant{weight(m.Trust, m.Commit == 1 && !unwitnessed), theirs.from, theirs.namesAfter(c.opts.ID)}
 }
 
 // granted is invariant 6 for the votes of the present round.
@@ -243,7 +245,7 @@ func (c *Core) granted(id NodeID) (Trust, bool) {
 	}
 	intact := c.intact
 	for _, other := range c.grants {
-		intact = intact && (!c.inherited || other.from <= c.mark.proven)
+		intact = intact && (!c.inherited || other.namesAfter <= c.mark.proven)
 	}
 	return weight(g.weight, intact), ok
 }

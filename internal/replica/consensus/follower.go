@@ -40,6 +40,7 @@ type peer struct {
 	// worked when it last did so with a disk that takes writes.
 	answered, worked ticks
 	// served is when it last led, followed or answered this replica with such a disk, or was in reserve.
+	// Another voter may have told of it, so it may be negative. 0 means that it is not known.
 	served ticks
 }
 
@@ -106,6 +107,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	case Heartbeat:
 		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
 		c.mark.backed = max(c.mark.backed, m.Log.Index)
+		c.hearOfThird(from, m)
 		if c.mark.roster.told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
 		}

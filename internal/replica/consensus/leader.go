@@ -72,6 +72,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 		p.answered, p.blank = c.now, m.has(flagBlank)
 		if m.Kind == HeartbeatReply {
 			p.full, p.bridge = m.has(flagFull), m.has(flagBridge)
+			c.hearOfThird(from, m)
 		}
 		if !m.has(flagStalled) {
 			p.worked, p.served = c.now, c.now

@@ -87,6 +87,8 @@ type memory struct {
 	intact, lost bool
 	// inherited says that only the mark shows it to be intact.
 	inherited bool
+	// recalled is the term in which that mark was proven, unless it has been given up.
+	recalled uint64
 }
 
 // recall compares the disk with the mark that an earlier process left, if any.
@@ -97,10 +99,11 @@ func (c *Core) recall(m *Mark) {
 	case !c.keeps(m):
 		c.disown(true)
 	default:
-		c.intact, c.inherited = true, true
+		c.intact, c.inherited, c.recalled = true, true, m.proven
 		c.mark.proven, c.mark.lives, c.mark.backed = m.proven, m.lives, m.backed
-		// A disk that has gone further may have done so on another machine, and heard of other lives there.
-		if c.Term == m.Term && c.Vote == m.Vote && c.log.last().Term == m.Last.Term {
+		// If another process took the disk further, it may have heard of other lives.
+		ownWork := c.Writer != 0 && lifeOf(uint64(c.Writer)) == m.lives[0]
+		if ownWork || c.Term == m.Term && c.Vote == m.Vote && c.log.last().Term == m.Last.Term {
 			c.mark.roster = m.roster
 		}
 		c.ownLife() // before anyone can name it
@@ -111,7 +114,7 @@ func (c *Core) recall(m *Mark) {
 // judgeMark gives the mark up if a roster names a life that came after it, elsewhere.
 func (c *Core) judgeMark(r *roster) {
 	for _, a := range r.admissions() {
-		if a.node == c.opts.ID && a.term > c.mark.proven && !slices.Contains(c.mark.lives[:], a.life) {
+		if a.node == c.opts.ID && a.term > c.mark.proven && a.life != unnamed && !slices.Contains(c.mark.lives[:], a.life) {
 			c.disown(c.mark.Last.Term < a.term) // or else the disk may have come back from there too
 			return
 		}
@@ -120,7 +123,7 @@ func (c *Core) judgeMark(r *roster) {
 
 // disown must come before any promise: a newer copy of the disk would match the mark, and lack that promise.
 func (c *Core) disown(lost bool) {
-	c.intact, c.inherited, c.lost = false, false, lost
+	c.intact, c.inherited, c.lost, c.recalled = false, false, lost, 0
 	c.mark.proven, c.mark.lives = 0, [markedLives]life{}
 	if lost {
 		c.env.Keep(new(Mark))

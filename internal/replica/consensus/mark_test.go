@@ -45,7 +45,7 @@ func TestMarkOfVersion1IsRead(t *testing.T) {
 	}
 }
 
-// However rosters overflow and are joined, one lists every admission that it has met after its from.
+// However rosters overflow and are joined, one lists every admission that it has met, in the terms for which it claims to.
 func TestRosterKnowsWhatItHasForgotten(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -55,7 +55,7 @@ func TestRosterKnowsWhatItHasForgotten(t *testing.T) {
 		)
 		for term := range uint64(40) {
 			i, j := random.IntN(3), random.IntN(3)
-			if a := (admission{NodeID(1 + random.IntN(3)), lifeOf(random.Uint64N(12)), term + 1}); i == j {
+			if a := (admission{NodeID(1 + random.Uint64N(3+seed%3)), lifeOf(random.Uint64N(12)), term + 1}); i == j {
 				rosters[i].add(a)
 				met[i] = append(met[i], a)
 			} else {
@@ -64,7 +64,7 @@ func TestRosterKnowsWhatItHasForgotten(t *testing.T) {
 			}
 			for _, a := range met[i] {
 				listed := slices.ContainsFunc(rosters[i].admissions(), func(b admission) bool { return b.node == a.node && b.life == a.life && b.term >= a.term })
-				if !listed && a.term > rosters[i].from {
+				if !listed && a.term > rosters[i].namesAfter(a.node) {
 					t.Fatalf("seed %d: %+v lacks %+v", seed, rosters[i], a)
 				}
 			}
@@ -83,5 +83,15 @@ func TestTestimonyIsAnEntryOfVersion1(t *testing.T) {
 	wire[1] = byte(Append) // whose entries this release reads as that one does
 	if got, err := ParseMessage(wire); err != nil || len(got.Entries) != 1 {
 		t.Errorf("read as entries: %+v, %v", got, err)
+	}
+}
+
+// A mark of an earlier term leaves room for a life elsewhere that began the child. One of a later term may be of a restored disk.
+func TestOnlyAMarkOfTheEntrysTermPassesToAChild(t *testing.T) {
+	for recalled, want := range map[uint64]bool{0: false, 6: false, 7: true, 8: false} {
+		c := Core{boot: 3, fencedAt: 9, applied: EntryID{7, 40}, memory: memory{intact: true, recalled: recalled}}
+		if got := c.birthMark(EntryID{1, 1}) != nil; got != want {
+			t.Errorf("a mark of term %d passes on: %t", recalled, got)
+		}
 	}
 }

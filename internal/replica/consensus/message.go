@@ -87,6 +87,7 @@ type Message struct {
 	Term uint64
 	// Log is Raft's LogTerm and Index; in a Hello, the last entry that the sender could go on from alone.
 	// Its Index is the last backed entry in a Heartbeat, and a whole sender's commit index in the reply.
+	// In those two, its Term has the third voter in its low half, and the ticks since that one served in its high half.
 	Log EntryID
 	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64

@@ -13,6 +13,8 @@ type Birth struct {
 	first bool
 	// vouched says that an operator has vouched for its disk.
 	vouched bool
+	// Mark, if set, is for a child that has never been started on this machine.
+	Mark *Mark
 }
 
 // Beget returns the birth of a group that the entry being applied begins. It is for Env.Apply.
@@ -21,7 +23,16 @@ type Birth struct {
 func (c *Core) Beget() Birth {
 	c.write(c.log.last(), nil)
 	id := EntryID{Lineage(c.applied.Term)<<lineageShift + 1, 1}
-	return Birth{Point{id, newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0}
+	return Birth{Point{id, newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0, c.birthMark(id)}
+}
+
+// birthMark returns the mark of a child that has promised nothing. The child's rosters name any life that it has had elsewhere,
+// but for one that was its first. So there is a mark only if the life that followed the entry's leader ran on this machine.
+func (c *Core) birthMark(id EntryID) *Mark {
+	if !c.witnessed() && c.recalled != c.Point().Applied.Term {
+		return nil
+	}
+	return &Mark{Promises: Promises{Term: id.Term}, Last: id, proven: id.Term, lives: [markedLives]life{lifeOf(c.boot)}, roster: unwitting(id.Term)}
 }
 
 // witnessed says whether the last applied entry was made after this replica started.

@@ -116,6 +116,7 @@ func (c *Core) forward(r *pb.Message) {
 		return
 	case m.Kind == Heartbeat:
 		m.Hint, m.Config, m.Log.Index = c.commit, c.members.id, c.backed()
+		c.tellOfThird(to, &m)
 		if c.spares(to) {
 			m.Flags |= flagSpared
 		}
@@ -130,6 +131,7 @@ func (c *Core) forward(r *pb.Message) {
 			m.Flags |= flagBridge
 		}
 		c.describeGap(&m)
+		c.tellOfThird(to, &m)
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
 	}
@@ -162,7 +164,7 @@ func isProposal(e *pb.Entry) bool { return e.GetType() != pb.EntryConfChangeV2 &
 func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 	r := &Record{Promises: c.Promises, Commit: c.commit, Prev: prev, Entries: entries, Gap: c.gap}
 	c.assertWritable(r)
-	c.Newest = c.env.Write(r)
+	c.Newest, c.Writer = c.env.Write(r), c.opts.Process
 	c.log.append(r, c.Newest)
 	if c.promised != c.Promises {
 		c.promised, c.promisedAt = c.Promises, c.Newest

@@ -127,6 +127,8 @@ type Stored struct {
 	Dropped bool
 	// Newest is the position of the last record.
 	Newest Position
+	// Writer is the Options.Process of whoever wrote that, or 0 if it is not known.
+	Writer uint32
 	commit uint64
 	log    entryLog
 	gap    *Point
@@ -136,6 +138,7 @@ type Stored struct {
 // damaged, the log starts afresh where this one begins.
 func (s *Stored) Replay(r *Record, at Position) {
 	s.Promises, s.Dropped, s.commit, s.gap, s.Newest = r.Promises, r.Dropped, r.Commit, r.Gap, at
+	s.Writer = 0
 	s.log.index(r, at)
 }
 

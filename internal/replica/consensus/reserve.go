@@ -1,6 +1,12 @@
 package consensus
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
 
 // Demoting a voter lets the other two restart on any disk, but then neither can be lost until
 // it is back. So one that does not follow keeps its vote for as long as it could still be half
@@ -24,7 +30,37 @@ func (c *Core) forfeits(id NodeID) bool {
 		p.served = c.now
 		return false
 	}
-	return c.now-max(p.served, c.startedAt) >= ticks(c.opts.KeepVote/TickInterval)
+	return c.now-cmp.Or(p.served, c.startedAt) >= ticks(c.opts.KeepVote/TickInterval)
+}
+
+// tellOfThird adds to a heartbeat, or its reply, for how long the remaining voter has not served. A restart then does not set that time back.
+func (c *Core) tellOfThird(to NodeID, m *Message) {
+	id := c.third(to)
+	if p := c.peers[id]; p != nil && p.served != 0 {
+		m.Log.Term = uint64(min(c.now-p.served, math.MaxUint32))<<32 | uint64(id)
+	}
+}
+
+// hearOfThird takes that in. A leader that has a time keeps it, or each round trip would make it later.
+func (c *Core) hearOfThird(from NodeID, m *Message) {
+	id := c.third(from)
+	if id == 0 {
+		return
+	}
+	switch p, served := c.peer(id), c.now-ticks(m.Log.Term>>32); {
+	case NodeID(m.Log.Term) != id: // the sender knows no better
+		p.served = cmp.Or(p.served, c.startedAt)
+	case p.served == 0 || c.role != raft.StateLeader && served > p.served:
+		p.served = served
+	}
+}
+
+// third returns the voter beside this replica and another voter, if there is one.
+func (c *Core) third(other NodeID) NodeID {
+	if !c.members.votes(other) || !c.members.votes(c.opts.ID) {
+		return 0
+	}
+	return first(c.members.voters, func(id NodeID) bool { return id != other && id != c.opts.ID })
 }
 
 func (p *peer) noteService(m *Message, now ticks) {

@@ -15,14 +15,17 @@ import (
 // later vote beside the old disk has therefore heard of the newer life, or knows that it
 // may have missed one.
 //
-// The roster is kept in the Mark, not on the disk. A replica with no mark is no witness
-// until it is Trusted, and by then its leader has told it everything.
+// The roster is kept in the Mark, not on the disk, and before any vote or entry that it covers is written.
+// A replica with no mark is no witness until it is Trusted, and by then its leader has told it everything.
 
 // rosterLength is how many admissions a roster lists. It must fit in a mark.
 const rosterLength = 8
 
-// life stands for a boot, in half the bytes. It is never 0.
+// life names a process, by the low half of its replicas' boots. It is never 0.
 type life uint32
+
+// unnamed stands for any lives of its node up to its term. A release that takes it for one life gives its mark up, which is safe.
+const unnamed life = 1
 
 func lifeOf(boot uint64) life { return life(boot) | 1 }
 
@@ -60,7 +63,7 @@ func (r *roster) admissions() []admission {
 func (r *roster) add(a admission) {
 	list := r.admissions()
 	i := slices.IndexFunc(list, func(b admission) bool { return b.node == a.node && b.life == a.life })
-	if i >= 0 && list[i].term >= a.term {
+	if i >= 0 && list[i].term >= a.term || a.term <= r.unnamedTo(a.node) {
 		return
 	}
 	list = slices.Clone(list)
@@ -72,10 +75,43 @@ func (r *roster) add(a admission) {
 	slices.SortFunc(list, func(a, b admission) int {
 		return cmp.Or(cmp.Compare(b.term, a.term), cmp.Compare(a.node, b.node), cmp.Compare(a.life, b.life))
 	})
-	if copy(r.list[:], list) < len(list) {
-		r.from = max(r.from, list[rosterLength].term)
+	if len(list) > rosterLength {
+		list = r.shorten(list)
 	}
+	copy(r.list[:], list)
 }
+
+// shorten makes one unnamed admission of the oldest two that share a node, so that one node's restarts void no other's mark.
+// Only a list that has more nodes than can vote gives up its oldest, which is how former members leave it.
+func (r *roster) shorten(list []admission) []admission {
+	oldest, pair := map[NodeID]int{}, -1
+	for i, a := range slices.Backward(list) {
+		if _, met := oldest[a.node]; met {
+			pair = max(pair, i)
+		} else {
+			oldest[a.node] = i
+		}
+	}
+	if len(oldest) > MaxVoters {
+		r.from = max(r.from, list[rosterLength].term)
+		return list[:rosterLength]
+	}
+	list[pair].life = unnamed
+	i := oldest[list[pair].node]
+	return slices.Delete(list, i, i+1)
+}
+
+func (r *roster) unnamedTo(node NodeID) (term uint64) {
+	for _, a := range r.admissions() {
+		if a.node == node && a.life == unnamed {
+			term = max(term, a.term)
+		}
+	}
+	return term
+}
+
+// namesAfter returns the term after which the list names every life of a node.
+func (r *roster) namesAfter(node NodeID) uint64 { return max(r.from, r.unnamedTo(node)) }
 
 // join takes in what another replica knows.
 func (r *roster) join(other *roster) {
@@ -130,6 +166,7 @@ func (c *Core) admitLives() {
 			c.mark.roster.add(admission{id, lifeOf(p.boot), c.Term})
 		}
 	}
+	c.renewMark()
 }
 
 // announceRoster tells the members what their new leader knows, ahead of its first entry.
@@ -146,7 +183,7 @@ func (c *Core) witness(from NodeID, m *Message) {
 	before := c.mark.roster
 	theirs := c.rosterOf(from, m)
 	c.mark.roster.join(theirs)
-	c.peer(from).doubts = theirs.from > c.mark.proven
+	c.peer(from).doubts = theirs.namesAfter(c.opts.ID) > c.mark.proven
 	if c.inherited {
 		c.judgeMark(theirs)
 	}

@@ -21,8 +21,9 @@ type disk struct {
 }
 
 type storedRecord struct {
-	at   consensus.Position
-	data []byte
+	at     consensus.Position
+	data   []byte
+	writer uint32
 }
 
 // node is a machine that outlives its processes.
@@ -36,6 +37,8 @@ type node struct {
 	landmarks []int
 	// bad says that the disk has lost something and the replica is not yet Trusted and whole.
 	bad bool
+	// process names its latest, on whichever machine.
+	process uint32
 	// mark is in the machine's memory.
 	mark []byte
 	// abodes are its other machines.
@@ -91,7 +94,7 @@ func (n *node) bootstrap(members []id) {
 		point, genesis = consensus.Seed(members, 1, 1)
 		n.disk.point, n.disk.state = point.AppendTo(nil), n.newMachine(n.world).save()
 	}
-	n.disk.records = []storedRecord{{1, genesis.AppendTo(nil)}}
+	n.disk.records = []storedRecord{{at: 1, data: genesis.AppendTo(nil)}}
 }
 
 func (n *node) status() consensus.Status {
@@ -109,7 +112,9 @@ func (n *node) start() {
 	var stored consensus.Stored
 	for _, r := range n.disk.records {
 		stored.Replay(new(must(consensus.ParseRecord(r.data))), r.at)
+		stored.Writer = r.writer
 	}
+	n.process += 2
 	n.begin(stored)
 }
 
@@ -125,7 +130,7 @@ func (n *node) begin(stored consensus.Stored) {
 	}
 	n.life = l
 	n.release(stored.Needs(p))
-	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
+	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Process: n.process, Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
 	if n.mark != nil {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))
 	}
@@ -291,7 +296,7 @@ func (l *life) Write(r *consensus.Record) consensus.Position {
 		l.counts.skips++
 	}
 	l.gap = r.Gap
-	l.unsynced = append(l.unsynced, storedRecord{at, r.AppendTo(nil)})
+	l.unsynced = append(l.unsynced, storedRecord{at, r.AppendTo(nil), l.process})
 	l.opensTerm = l.opensTerm || r.OpensTerm()
 	l.sync()
 	if l.bug == ackBeforeFsync {

@@ -7,13 +7,14 @@ import (
 
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // expectWait stages failures that leave two nodes up, and expects the group to miss its deadline all the same.
-func expectWait(t *testing.T, bug string, stage func(*world)) {
+func expectWait(t *testing.T, bug string, keepVote time.Duration, stage func(*world)) {
 	knownbug.Expect(t, bug, func() error {
 		w, staged := newWorld(1, newToy), false
-		w.keepVote = voteTimes[0]
+		w.keepVote = keepVote
 		err := w.play(3, trio, func() {
 			w.settle()
 			w.awaitAck(time.Second)
@@ -30,7 +31,7 @@ func expectWait(t *testing.T, bug string, stage func(*world)) {
 }
 
 func TestTwoOfThreeServeAfterAPowerCut(t *testing.T) {
-	expectWait(t, "T1", func(w *world) {
+	expectWait(t, "T1", voteTimes[0], func(w *world) {
 		for _, n := range w.nodes {
 			n.crash()
 		}
@@ -39,5 +40,42 @@ func TestTwoOfThreeServeAfterAPowerCut(t *testing.T) {
 }
 
 func TestANodeThatWasLongAwayStandsInAtOnce(t *testing.T) {
-	expectWait(t, "T2", func(w *world) { w.loseOneAndThenAnother(timing.Demote + 2*time.Second) })
+	expectWait(t, "T2", voteTimes[0], func(w *world) { w.loseOneAndThenAnother(timing.Demote + 2*time.Second) })
+}
+
+// No replica may skip at level 2 of the formats, nor in a shard that is being split.
+func TestANodeThatMayNotSkipStandsInAtOnce(t *testing.T) {
+	expectWait(t, "T3", timing.MarksLast, func(w *world) {
+		_, b, c := w.cast()
+		w.unfinished = true
+		w.fallBehind(c)
+		b.kill()
+		c.start()
+	})
+}
+
+func TestANodeStandsInAtOnceForOneWithAGap(t *testing.T) {
+	expectWait(t, "T5", timing.MarksLast, func(w *world) {
+		_, b, c := w.leaveGap()
+		missed := w.leader().status().Commit
+		w.intercept = func(_, to id, m consensus.Message) bool { // they are so many that they take an hour
+			return to == b.id && m.Kind == consensus.Append && m.Log.Index < missed && m.Log.Index <= b.status().LastIndex
+		}
+		c.kill()
+		b.start()
+	})
+}
+
+func TestTwoRestartsAtOncePutOffNoDemotion(t *testing.T) {
+	expectWait(t, "two-restarts-postpone-demotion", time.Minute, func(w *world) {
+		a, b, c := w.cast()
+		c.kill()
+		w.wait(40 * time.Second)
+		a.kill()
+		b.kill()
+		w.start(a, b)
+		w.wait(30 * time.Second)
+		b.crash()
+		b.start()
+	})
 }

@@ -32,6 +32,7 @@ type Log struct {
 	closed     chan struct{}
 	durable    atomic.Uint64
 	deleting   loop.Lock
+	writer     uint32
 
 	oldestWrite time.Time
 
@@ -165,7 +166,7 @@ func (l *Log) Wait(ctx context.Context) error {
 // Read returns the payload of the durable record at a position that Append or Open gave.
 func (l *Log) Read(at uint64) ([]byte, error) {
 	l.mu.Lock()
-	i := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > at })
+	i := l.segmentAfter(at)
 	if i == 0 {
 		l.mu.Unlock()
 		return nil, ErrReleased
@@ -178,6 +179,26 @@ func (l *Log) Read(at uint64) ([]byte, error) {
 	// If the file is reused meanwhile, the CRC fails.
 	offset, room := int64(at-s.start), int64(end-at)
 	return s.readRecord(io.NewSectionReader(s.seal.ReaderAt(s.file), offset, room), offset, room, nil)
+}
+
+// segmentAfter returns the index of the first that starts beyond a position. It needs l.mu.
+func (l *Log) segmentAfter(at uint64) int {
+	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > at })
+}
+
+// Writer returns a random number that names this opening of the log.
+func (l *Log) Writer() uint32 { return l.writer }
+
+// WriterOf returns the Writer of a durable record, or 0 if it has been released.
+// Where a release drew each salt by itself, it is a number that names nobody.
+func (l *Log) WriterOf(at uint64) uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := l.segmentAfter(at)
+	if i == 0 {
+		return 0
+	}
+	return l.segments[i-1].salt ^ stir(l.segments[i-1].start)
 }
 
 // Bounds returns the lowest position still kept, and that of the next record.

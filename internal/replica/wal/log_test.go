@@ -168,3 +168,27 @@ func FuzzSegment(f *testing.F) {
 		check(t, err)
 	})
 }
+
+func TestEachRecordNamesItsWriter(t *testing.T) {
+	dir, writers, salts := t.TempDir(), map[uint64]uint32{}, map[uint32]bool{}
+	for range 3 {
+		l, _ := open(t, dir)
+		for range 10 {
+			writers[add(l, make([]byte, 200)).at] = l.Writer()
+		}
+		check(t, l.Close())
+	}
+	l, _ := open(t, dir)
+	for at, want := range writers {
+		if got := l.WriterOf(at); got != want || got == l.Writer() {
+			t.Errorf("the record at %d is by %x, and names %x", at, want, got)
+		}
+	}
+	for _, s := range l.segments {
+		salts[s.salt] = true
+	}
+	if len(salts) != len(l.segments) {
+		t.Errorf("%d segments have %d salts", len(l.segments), len(salts))
+	}
+	check(t, l.Close())
+}

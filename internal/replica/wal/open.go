@@ -40,7 +40,7 @@ type Options struct {
 // also be given records that had been released. A read that fails is no damage, and fails Open.
 func Open(dir string, opts Options, replay func(at uint64, payload []byte) error) (*Log, error) {
 	opts.FS, opts.Process = cmp.Or(opts.FS, vfs.System), cmp.Or(opts.Process, loop.System)
-	l := &Log{dir: dir, opts: opts, work: loop.NewBell(), closed: make(chan struct{}), deleting: loop.NewLock(1)}
+	l := &Log{dir: dir, opts: opts, work: loop.NewBell(), closed: make(chan struct{}), deleting: loop.NewLock(1), writer: uint32(opts.Process.Uint64())}
 	l.open, l.beginClose = context.WithCancel(context.Background())
 	if err := l.recover(replay); err != nil {
 		return nil, errors.Join(err, l.closeFiles())

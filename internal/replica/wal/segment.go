@@ -12,6 +12,7 @@
 // are reused without being renamed or cleared, so that an fsync seldom has
 // metadata to write. The header alone orders them, and each record's CRC begins
 // from the header's random salt, so that a former life's records do not pass.
+// The salt is a hash of the start, xored with a number that is drawn at each Open.
 package wal
 
 import (
@@ -49,6 +50,9 @@ type header struct {
 	salt     uint32
 	seal     *seal.Seal
 }
+
+// stir makes the salts of one writer differ.
+func stir(start uint64) uint32 { return crc32.ChecksumIEEE(le.AppendUint64(nil, start)) }
 
 // recordsAt returns the offset of the first record in a segment with some seal.
 func recordsAt(s *seal.Seal) uint64 { return headerSize + uint64(len(s.Header())) }

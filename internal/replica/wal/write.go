@@ -152,7 +152,7 @@ func (l *Log) roll(c cut) error {
 	if err != nil {
 		return err
 	}
-	h := header{start: c.start, previous: l.written, salt: uint32(l.opts.Process.Uint64()), seal: c.seal}
+	h := header{start: c.start, previous: l.written, salt: l.writer ^ stir(c.start), seal: c.seal}
 	_, err = f.WriteAt(h.encode(), 0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
