@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -27,24 +29,45 @@ var errRefused = errors.New("the snapshot is not wanted now")
 type patientConn struct {
 	net.Conn
 	process loop.Process
+	// steps counts the beginnings and ends of reads and writes, which never overlap. So it is odd during one.
+	steps atomic.Uint64
 }
 
-func (c patientConn) Read(p []byte) (int, error) {
+func (c *patientConn) Read(p []byte) (int, error) {
+	c.steps.Add(1)
+	defer c.steps.Add(1)
 	if err := c.SetReadDeadline(c.process.Wall().Add(streamTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Read(p)
 }
 
-func (c patientConn) Write(p []byte) (int, error) {
+func (c *patientConn) Write(p []byte) (int, error) {
+	c.steps.Add(1)
+	defer c.steps.Add(1)
 	if err := c.SetWriteDeadline(c.process.Wall().Add(streamTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(p)
 }
 
-func (h *Host) framed(conn net.Conn) (*frameReader, *frameWriter) {
-	return &frameReader{r: patientConn{conn, h.cfg.Process}}, &frameWriter{w: patientConn{conn, h.cfg.Process}}
+func (c *patientConn) framed() (*frameReader, *frameWriter) {
+	return &frameReader{r: c}, &frameWriter{w: c}
+}
+
+// watch closes a stream of some term when ctx ends, until stop is called. It also closes one that waits for a peer which is lost,
+// or may have restarted, since the group can send or take no other snapshot meanwhile.
+func (g *Group) watch(ctx context.Context, c *patientConn, peer NodeID, term uint64) (stop func()) {
+	unhook := g.host.closeOn(ctx, c)
+	ctx, cancel := context.WithCancel(ctx)
+	g.process.Go(func() {
+		for before := c.steps.Load(); loop.Sleep(ctx, g.process, timing.Patience); before = c.steps.Load() {
+			if before%2 == 1 && c.steps.Load() == before && (world{g}.Lost(peer) || g.Status().Term > term) {
+				_ = c.Close() // only to interrupt it
+			}
+		}
+	})
+	return func() { unhook(); cancel() }
 }
 
 // closeOn closes conn when ctx ends, until stop is called.
@@ -95,8 +118,9 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 		return err
 	}
 	defer conn.Close()
-	defer g.host.closeOn(ctx, conn)()
-	r, w := g.host.framed(conn)
+	stream := &patientConn{Conn: conn, process: g.process}
+	defer g.watch(ctx, stream, to, offer.Term)()
+	r, w := stream.framed()
 	if w.frame(offer.AppendTo(appendGroup(nil, g.id))) != nil {
 		return errRefused
 	}
@@ -130,7 +154,8 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 	}
 	defer h.receiving.Release()
 	defer h.closeOn(h.ctx, conn)()
-	r, w := h.framed(conn)
+	stream := &patientConn{Conn: conn, process: h.cfg.Process}
+	r, w := stream.framed()
 	opening, err := r.frame()
 	if err != nil {
 		return
@@ -152,7 +177,7 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 	}) != nil || life == nil {
 		return
 	}
-	defer h.closeOn(life, conn)()
+	defer g.watch(life, stream, from, offer.Term)()
 	if err := g.receiveSnapshot(life, r, w, have); err != nil {
 		if life.Err() == nil && !errors.Is(err, errRefused) {
 			g.logger.Warn("a snapshot did not arrive whole", "from", from, "error", err)

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -29,5 +31,23 @@ func TestNodeReturnsAfterMinutesAsAnotherIsLost(t *testing.T) {
 			survivor.unplug()
 			survivor.restore(fake.Image{})
 		})
+	})
+}
+
+// The sender closes no connection, since it has lost its power. It may be back at once.
+func TestASnapshotsSenderFallsSilent(t *testing.T) {
+	scenario(t, 25, func(s *shape) { shortLog(s); s.keepVote = timing.MarksLast }, func(c *cluster) {
+		sender, behind, _ := c.trio()
+		behind.kill()
+		c.wait(20 * time.Second)
+		c.delay[sender.id] = 60 * ms
+		behind.start()
+		c.await("a snapshot", patience, func() bool {
+			return slices.ContainsFunc(c.statusOf(behind).GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Waiting == "receiving a snapshot" })
+		})
+		if sender.unplug(); c.chance(0.5) {
+			sender.start()
+		}
+		c.await("another snapshot", timing.Deadline, behind.ready)
 	})
 }
