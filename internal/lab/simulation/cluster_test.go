@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"math"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
@@ -124,8 +123,8 @@ type cluster struct {
 	history  *audit.Auditor
 	replicas replicas
 	erasures erasures
-	// unreadAt is when a verdict was last found to have gone unread, on the clients' clock.
-	unreadAt time.Duration
+	// erasedAt is when a verdict was last found erased, on the clients' clock. skippedOn is when some had last aged out, on the calendar.
+	erasedAt, skippedOn time.Duration
 	counts
 	// slowestAnswer is the longest that a node has taken to answer a report since watchedFrom, on the clients' clock.
 	slowestAnswer, watchedFrom time.Duration
@@ -389,23 +388,20 @@ func (c *cluster) drain() {
 	c.clients.After(0, c.stopFleet)
 	resolved := func() bool {
 		owed := c.history.Pending()
-		return c.inTheAir == 0 && owed.Unacked == 0 && owed.Unresolved <= c.unreadVerdicts()
+		return c.inTheAir == 0 && owed.Unacked == 0 && owed.Unresolved <= c.unreadVerdicts() && c.allJudged()
 	}
 	c.wait(ms)
 	c.await("every verdict", patience+c.backlogTime(), resolved)
 	c.excuseAtTheEnd()
 	c.sendSecondFrames()
-	// Far frames are found a few at a time, with no deadline but their three days. So only a standstill fails.
-	for owed := int64(math.MaxInt64); owed > 0; owed = c.history.Pending().Readings {
-		c.await("every reading", patience, func() bool {
-			if !resolved() {
-				return false
-			}
-			c.excuseAtTheEnd()
-			c.excuseForgottenCounters()
-			return c.history.Pending().Readings < owed
-		})
-	}
+	c.await("every reading", patience, func() bool {
+		if !resolved() {
+			return false
+		}
+		c.excuseAtTheEnd()
+		c.excuseForgottenCounters()
+		return c.history.Pending().Readings == 0
+	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the operator's questions", c.inquire)
 	c.do("the feeds afresh", func() {
@@ -421,11 +417,6 @@ func (c *cluster) drain() {
 			}
 		}
 	})
-}
-
-// unreadVerdicts counts those that were rightly gone before anyone read them. So many reports may seem to have none.
-func (c *cluster) unreadVerdicts() int64 {
-	return int64(c.seen[verdictAgedOut] + c.seen[verdictErased])
 }
 
 // backlogTime is how long the stations may need to hand in what they still have, if all of it is damaged

@@ -97,7 +97,7 @@ func (c *cluster) skipToOldestVerdict(node, shard uint32, cursor *uint64) {
 		for w, ok := c.agedOut(shard, *cursor); ok && *cursor < oldest; w, ok = c.agedOut(shard, *cursor) {
 			next := min(w.end, oldest)
 			c.seen[verdictAgedOut] += int(min(next-*cursor, w.count))
-			*cursor, c.unreadAt = next, c.clients.Now()
+			*cursor, c.skippedOn = next, c.calendar()
 		}
 		return false, err
 	})

@@ -32,12 +32,13 @@ type meter struct {
 	sent    []*transmission // in its present session
 	// While its keys are on their way to the cluster, early has what it has sent.
 	unknown bool
-	early   []audit.Origin
+	early   []*transmission
 }
 
 // transmission is one frame on the air, and what has become of it.
 type transmission struct {
 	origin  audit.Origin
+	addr    frame.DevAddr
 	fcnt    uint32
 	frame   []byte
 	profile frame.Profile
@@ -179,11 +180,13 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 	c.chores.Go(func() {
 		c.transmit(m)
 		loop.Sleep(c.ctx, c.clients, late)
-		c.register(m)
 		// A frame that finds no room is refused. A plain one that is taken only after its keys have come needs a second.
-		if c.keptBytes == 0 {
-			for _, origin := range m.early {
-				c.history.Settleable(c.wall(), origin)
+		refused := slices.DeleteFunc(slices.Clone(m.early), func(tx *transmission) bool { return tx.stored })
+		sure := len(m.early)
+		c.register(m)
+		for i, tx := range m.early {
+			if c.keptBytes == 0 || tx.profile != frame.Plain || i < sure && !slices.Contains(refused, tx) {
+				c.history.Settleable(c.wall(), tx.origin)
 			}
 		}
 		m.unknown, m.early = false, nil
@@ -207,7 +210,7 @@ func (c *cluster) transmit(m *meter) {
 	tx, damaged := c.encode(m.eui, &m.session, m.fcnt, c.nextReading(m), m.unknown), c.damaged
 	m.fcnt, c.fleetFrames = m.fcnt+1, c.fleetFrames+1
 	if m.sent = append(m.sent, tx); m.unknown {
-		m.early, c.aroundRejoins, damaged = append(m.early, tx.origin), append(c.aroundRejoins, tx), 0
+		m.early, c.aroundRejoins, damaged = append(m.early, tx), append(c.aroundRejoins, tx), 0
 	}
 	c.broadcast(tx, damaged, time.Second)
 }
@@ -236,7 +239,7 @@ func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []by
 	}
 	phy, err := frame.AppendPHYPayload(nil, s, uplink)
 	c.check(err)
-	return &transmission{fcnt: fcnt, frame: sent, profile: profile, layout: layout, origin: c.history.Sent(audit.Transmission{
+	return &transmission{addr: s.Addr, fcnt: fcnt, frame: sent, profile: profile, layout: layout, origin: c.history.Sent(audit.Transmission{
 		DevEUI: eui, Session: record.SessionID(listing(eui, *s)), FCnt: fcnt, Payload: uplink.Payload, Frame: sent, PHYPayload: phy, Kept: mayBeKept,
 	})}
 }

@@ -341,7 +341,7 @@ func (c *cluster) reviewVerdicts(batch *api.VerdictBatch, askedAt time.Duration)
 		switch first := c.reviewPlace(c.erasures.verdicts, at, v.DevEui, v.Erased); {
 		case first && v.Erased:
 			c.see(verdictErased)
-			c.unreadAt = c.clients.Now()
+			c.erasedAt = c.clients.Now()
 		case first:
 			if c.stations[v.Station-1].noteVerdict(v.Report.GetId()) {
 				c.history.Untimed(v.Station, v.Report.GetId())

@@ -35,6 +35,7 @@ type station struct {
 type offer struct {
 	*api.Report
 	heardAt, notBefore, sentAt time.Duration // sentAt is 0 unless an answer is owed
+	heardOn                    time.Duration // on the calendar
 	acked                      bool
 	sent, resent               bool
 	of, clean                  *transmission // of which it is a copy, and a clean one, if any
@@ -48,7 +49,7 @@ func (o *offer) noteResent() {
 
 // hear takes a copy of a transmission, or noise if that is nil.
 func (s *station) hear(report *api.Report, of *transmission) {
-	o, origin := &offer{Report: report, of: of, heardAt: s.Now()}, audit.Noise
+	o, origin := &offer{Report: report, of: of, heardAt: s.Now(), heardOn: s.c.calendar()}, audit.Noise
 	if of != nil {
 		origin, of.heardAt = of.origin, cmp.Or(of.heardAt, s.c.calendar())
 		if bytes.Equal(report.Frame, of.frame) {
@@ -71,7 +72,7 @@ func (s *station) noteVerdict(id uint64) (maybeSecond bool) {
 	if delete(s.unjudged, id); o.of != nil {
 		o.of.judged++
 	}
-	return o.resent && s.c.unreadAt >= o.heardAt
+	return o.resent && s.c.mayBeUnread(o)
 }
 
 func (s *station) run(ctx context.Context) {

@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"slices"
+)
+
+// unreadVerdicts counts those that were rightly gone before anyone read them. At most so many reports may seem to have none.
+func (c *cluster) unreadVerdicts() int64 {
+	return int64(c.seen[verdictAgedOut] + c.seen[verdictErased])
+}
+
+// mayBeUnread reports whether a report's verdict can be one of those: the report was older than
+// the history when the reader last had to skip, or it is from an address of an erased meter.
+func (c *cluster) mayBeUnread(o *offer) bool {
+	if c.skippedOn > 0 && c.skippedOn+clockSlack >= o.heardOn+c.keepHistory && c.skippedOn >= o.heardOn {
+		return true
+	}
+	return o.of != nil && c.erasedAt >= o.heardAt && slices.ContainsFunc(c.sessions, func(s *session) bool {
+		return s.Addr == o.of.addr && c.erasures.begun[s.eui]
+	})
+}
+
+// allJudged reports whether every acknowledged report has had its verdict, or has such a reason.
+func (c *cluster) allJudged() bool {
+	for _, s := range c.stations {
+		for _, o := range s.unjudged {
+			if o.acked && !c.mayBeUnread(o) {
+				return false
+			}
+		}
+	}
+	return true
+}
