@@ -17,6 +17,7 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/lab/play"
@@ -236,4 +237,19 @@ func TestAccuracy(t *testing.T) {
 			check(t, report, truths, within)
 		})
 	}
+}
+
+func TestThePilotIsNotTooHopefulWhereAStormDestroysFramesWhole(t *testing.T) {
+	t.Parallel()
+	tr := trial{model: "weak-bursts", weather: "storm", payloads: []string{"gas"}, readings: 12_000}
+	admin, o := tr.play(t)
+	report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
+	knownbug.Expect(t, "pilot-too-hopeful", func() (err error) {
+		for i, profile := range pilot.Profiles {
+			if over := report.Fleet.Savings[i].Recovered.Value - truths[i].RecoveredShare(); over > 0.02 {
+				err = errors.Join(err, fmt.Errorf("%s is %.1f points too high", profile, 100*over))
+			}
+		}
+		return err
+	})
 }

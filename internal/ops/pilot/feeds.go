@@ -163,8 +163,9 @@ func (f feed[R]) findJump(ctx context.Context, shard uint32, from uint64) (end, 
 	return from + 1, resumed, nil
 }
 
-// held returns what a shard holds of a time.
-func (f feed[R]) held(ctx context.Context, shard uint32, from, to time.Time) (span, error) {
+// held returns what a shard holds of a time. A station's backlog puts times out of order, and can mislead
+// the search where little else comes beside it. So a feed of up to some number of records is returned whole.
+func (f feed[R]) held(ctx context.Context, shard uint32, from, to time.Time, wholeUpTo int) (span, error) {
 	oldest, end, err := f.next(ctx, shard, 0)
 	for offset := oldest; err == nil && api.Jumps(offset, end); {
 		var jumpAt uint64
@@ -174,7 +175,11 @@ func (f feed[R]) held(ctx context.Context, shard uint32, from, to time.Time) (sp
 	if err != nil {
 		return span{}, err
 	}
-	return f.during(ctx, shard, span{oldest, f.position(shard, end)}, from, to)
+	all := span{oldest, f.position(shard, end)}
+	if all.len() <= uint64(wholeUpTo) {
+		return all, nil
+	}
+	return f.during(ctx, shard, all, from, to)
 }
 
 // each visits the records of a span.

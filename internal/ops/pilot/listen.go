@@ -41,7 +41,7 @@ type stray struct{ size, marginDB int }
 func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, error) {
 	spans := make([]span, len(f.forks))
 	err := f.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
-		spans[shard], err = f.held(ctx, shard, o.From.Add(-fringe), o.To.Add(fringe))
+		spans[shard], err = f.held(ctx, shard, o.From.Add(-fringe), o.To.Add(fringe), min(o.Reports, mostAtOnce)/len(f.shards.All()))
 		return err
 	})
 	if err != nil {

@@ -86,6 +86,8 @@ type prefixes [1 << frame.PrefixBits]bool
 type matcher struct {
 	verified map[counter]*reading
 	loose    []heard
+	// unverified are the clean copies that gave no reading, as of a meter whose keys are missing. No profile would help those.
+	unverified []reading
 	// strays are the damaged copies that finish could give to no reading of the fleet.
 	strays []heard
 }
@@ -120,7 +122,9 @@ func (m *matcher) add(v *api.Verdict) {
 		if r := m.verified[key]; len(r.sent) == size && len(r.copies) < mostCopies {
 			r.copies = append(r.copies, h)
 		}
-	case !h.clean():
+	case h.clean():
+		m.unverified = append(m.unverified, reading{slices.Clone(sent), []heard{h}})
+	default:
 		m.loose = append(m.loose, h)
 	}
 }
@@ -141,12 +145,18 @@ func (m *matcher) finish(inUse *prefixes) (all []*reading) {
 			index.add(h.damaged, r)
 		}
 	}
-	for _, r := range m.verified {
-		inUse[plain.Addr(r.sent).Prefix()] = true
+	takeSiblings := func(r *reading) {
 		for sibling := index.find(r.sent, r.copies[0]); sibling != nil; sibling = index.find(r.sent, r.copies[0]) {
 			r.copies, sibling.copies = append(r.copies, sibling.copies...), nil
 		}
+	}
+	for _, r := range m.verified {
+		inUse[plain.Addr(r.sent).Prefix()] = true
+		takeSiblings(r)
 		all = append(all, r)
+	}
+	for i := range m.unverified {
+		takeSiblings(&m.unverified[i])
 	}
 	all = slices.DeleteFunc(append(all, lost...), func(r *reading) bool {
 		slices.SortFunc(r.copies, compareCopies)

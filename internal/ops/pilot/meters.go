@@ -31,7 +31,7 @@ type meters struct {
 	bySession map[uint64]*meter
 	below     uint64 // the sample is of the sessions whose hash is below this
 	list      []*meter
-	from      time.Time // gaps count from here
+	from, to  time.Time // gaps count between these
 }
 
 type meter struct {
@@ -40,7 +40,7 @@ type meter struct {
 	deviceType string
 
 	// Its first and last readings were bound to be delivered, so gaps count between them.
-	last               uint32
+	counters           []uint32
 	delivered, missing int
 	recent             []uplink // oldest first
 }
@@ -53,14 +53,14 @@ type uplink struct {
 // sampleMeters reads whole shards with their descendants, which are even samples of the fleet, until it has read enough.
 func sampleMeters(ctx context.Context, f feed[*api.Reading], o Options) (*meters, error) {
 	o.Logf("reading payloads")
-	m := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: o.From}
+	m := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: o.From, to: o.To}
 	left := uint64(o.Reports)
 	for i, first := range streamReservoir.rand(o.Seed).Perm(f.shards.First()) {
 		family := slices.DeleteFunc(slices.Clone(f.shards.All()), func(shard int) bool { return f.shards.Lineage(shard)[0] != first })
 		spans, total := make([]span, len(family)), uint64(0)
 		for n, shard := range family {
 			var err error
-			if spans[n], err = f.held(ctx, uint32(shard), time.Time{}, o.To); err != nil { // history may be older than the pilot
+			if spans[n], err = f.held(ctx, uint32(shard), time.Time{}, o.To, o.Reports/len(f.shards.All())); err != nil { // history may be older than the pilot
 				return nil, err
 			}
 			total += spans[n].len()
@@ -79,6 +79,7 @@ func sampleMeters(ctx context.Context, f feed[*api.Reading], o Options) (*meters
 		}
 	}
 	for _, session := range slices.Sorted(maps.Keys(m.bySession)) {
+		m.bySession[session].countGaps()
 		m.list = append(m.list, m.bySession[session])
 	}
 	return m, nil
@@ -87,7 +88,7 @@ func sampleMeters(ctx context.Context, f feed[*api.Reading], o Options) (*meters
 func hash(session uint64) uint64 { return session * 0x9e3779b97f4a7c15 }
 
 func (s *meters) add(r *api.Reading) {
-	if r.Profile != api.Profile_PROFILE_PLAIN || hash(r.Session) > s.below {
+	if r.Profile != api.Profile_PROFILE_PLAIN || hash(r.Session) > s.below || !timeOf(r).Before(s.to) {
 		return
 	}
 	m := s.bySession[r.Session]
@@ -95,29 +96,33 @@ func (s *meters) add(r *api.Reading) {
 		m = &meter{eui: r.DevEui, addr: frame.DevAddr(r.DevAddr)}
 		s.bySession[r.Session] = m
 	}
-	if timeOf(r).Before(s.from) || m.delivered == 0 {
-		m.last, m.delivered, m.missing = r.Fcnt, 0, 0
+	if !timeOf(r).Before(s.from) {
+		m.counters = append(m.counters, r.Fcnt)
 	}
-	m.add(r)
+	m.remember(r)
 	if len(s.bySession) > mostMeters {
 		s.below -= s.below / 4
 		maps.DeleteFunc(s.bySession, func(session uint64, _ *meter) bool { return hash(session) > s.below })
 	}
 }
 
-func (m *meter) add(r *api.Reading) {
-	m.delivered++
-	if r.Fcnt < m.last { // it was late
-		m.missing = max(m.missing-1, 0)
-		return
+// countGaps comes after the last reading, since a backlog gives them in any order.
+func (m *meter) countGaps() {
+	slices.Sort(m.counters)
+	for i := 1; i < len(m.counters); i++ {
+		if step := m.counters[i] - m.counters[i-1]; step > 0 && step <= longestGap {
+			m.missing += int(step - 1)
+		}
 	}
-	if step := r.Fcnt - m.last; step > 0 && step <= longestGap {
-		m.missing += int(step - 1)
-	}
-	m.last = r.Fcnt
+	m.delivered, m.counters = len(m.counters), nil
+}
+
+func (m *meter) remember(r *api.Reading) {
 	// Only a reading with no MAC commands beside it can be sent in another profile.
 	if n := len(r.Payload); r.GetFport() != 0 && n > 0 && n <= frame.MaxReadingLen && len(r.PhyPayload) == n+plainOverhead {
-		m.recent = append(m.recent[max(len(m.recent)+1-mostKept, 0):], uplink{sim.Sent{FCnt: r.Fcnt, Payload: slices.Clone(r.Payload)}, r.GetFport()})
+		at, _ := slices.BinarySearchFunc(m.recent, r.Fcnt, func(u uplink, fcnt uint32) int { return cmp.Compare(u.FCnt, fcnt) })
+		m.recent = slices.Insert(m.recent, at, uplink{sim.Sent{FCnt: r.Fcnt, Payload: slices.Clone(r.Payload)}, r.GetFport()})
+		m.recent = m.recent[max(len(m.recent)-mostKept, 0):]
 	}
 }
 

@@ -167,11 +167,12 @@ func TestDamageThatRecursGrowsWithTheFrame(t *testing.T) {
 }
 
 func TestGapsCountBetweenTheFirstReadingAndTheLast(t *testing.T) {
-	s := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: epoch}
+	s := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: epoch, to: epoch.Add(24 * time.Hour)}
 	for i, fcnt := range []uint32{1, 5, 6, 9, 8, 10, 5000, 5002} {
 		at := epoch.Add(time.Duration(i-2) * time.Hour) // two are history only
 		s.add(&api.Reading{Profile: api.Profile_PROFILE_PLAIN, Fcnt: fcnt, TimeUnixMs: at.UnixMilli()})
 	}
+	s.bySession[0].countGaps()
 	if m := s.bySession[0]; m.missing != 2 {
 		t.Errorf("%d are missing, want 7 and 5001", m.missing)
 	}
@@ -314,5 +315,43 @@ func TestLostCopiesWeakerThanAnyKnownDamageWidenTheRange(t *testing.T) {
 		if got.High-got.Low > 0.9 != wantWide || strings.Contains(text.String(), "No copy with known damage is as weak") != wantWide {
 			t.Errorf("at an SNR of %d dB, the report is\n%s", snr/4, &text)
 		}
+	}
+}
+
+func TestAFrameWithACleanCopyIsNotLostThoughNoSessionVerifiesIt(t *testing.T) {
+	unverified := copyOf(2, 1, 0)
+	unverified.Session, unverified.Reason = 0, api.Reason_REASON_BAD_TAG
+	if got := match(copyOf(1, 1, 0), unverified, copyOf(2, 2, 0, 20)); len(got) != 1 || !got[0].delivered() {
+		t.Errorf("got %d readings, want only the verified one", len(got))
+	}
+}
+
+// feedOf is one shard's.
+func feedOf[R record](records []R) feed[R] {
+	return feed[R]{shardmap.Even(1), make([]numbering.Forks, 1), func(_ context.Context, o client.ReadOptions, handle func([]R, uint64, uint64) error) error {
+		return handle(records[o.Cursors[0]:], uint64(len(records)), uint64(len(records)))
+	}}
+}
+
+func TestABacklogChangesNoFigure(t *testing.T) {
+	const older, live = 6000, 4000
+	var verdicts []*api.Verdict
+	var readings []*api.Reading
+	// One backlog is from before the pilot's time, and one comes after its end.
+	for _, run := range [][2]int{{0, 1000}, {-older, 0}, {1100, 2000}, {2030, live + 3000}, {1000, 1100}, {2000, 2030}} {
+		for second := run[0]; second < run[1]; second++ {
+			v := copyOf(uint64(older+second), 1, time.Duration(second)*time.Second)
+			v.Offset, verdicts = uint64(len(verdicts)), append(verdicts, v)
+			if second%100 != 50 {
+				readings = append(readings, &api.Reading{Offset: uint64(len(readings)), Profile: api.Profile_PROFILE_PLAIN, Fcnt: uint32(older + second), TimeUnixMs: v.TimeUnixMs})
+			}
+		}
+	}
+	o := Options{From: epoch, To: epoch.Add(live * time.Second), Reports: DefaultReports, Logf: t.Logf}
+	if rec, err := listen(t.Context(), feedOf(verdicts), o); err != nil || len(rec.readings) != live {
+		t.Errorf("%d readings were heard, want %d: %v", len(rec.readings), live, err)
+	}
+	if s, err := sampleMeters(t.Context(), feedOf(readings), o); err != nil || s.list[0].missing != live/100 || s.list[0].delivered != live-live/100 {
+		t.Errorf("%d were delivered and %d are missing, want a hundredth of %d missing: %v", s.list[0].delivered, s.list[0].missing, live, err)
 	}
 }
