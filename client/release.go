@@ -32,7 +32,7 @@ func (s *Subscription) part(ctx context.Context, shard uint32, h *holding) error
 	both.Go(func() error { return s.report(ctx, shard, h) })
 	err := s.release(ctx, shard, h)
 	reported := both.Wait()
-	if err == nil || errors.Is(err, ErrFenced) {
+	if errors.Is(err, ErrFenced) {
 		reported = s.report(ctx, shard, h)
 	}
 	return errors.Join(err, reported)
@@ -47,8 +47,9 @@ func (s *Subscription) release(ctx context.Context, shard uint32, h *holding) er
 	}
 	_, err := call[api.ReleaseResponse](ctx, s.client, api.Feed_Release_FullMethodName,
 		&api.ReleaseRequest{Name: s.name, Holder: was.holder, Cursors: Cursors{shard: was.given}.list()})
-	err = asFenced(err)
-	s.lapse(h, was.given) // a later holder's claim, or a node that gave this one up, may have listed what was not yet confirmed
+	if err = asFenced(err); errors.Is(err, ErrFenced) {
+		s.lapse(h, was.given) // the later holder's claim has listed what was handled and not yet confirmed
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.released = err == nil && h.given == was.given

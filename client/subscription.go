@@ -67,8 +67,8 @@ type holding struct {
 	released  bool   // the cluster counts nothing from given on as sent
 	handled   uint64 // all before it has been handled
 	confirmed uint64 // the cluster knows as much
-	// When a stream ends, any of the offsets from first up to lapsedTo may
-	// fall into doubt. They are settled as handled passes them.
+	// When a stream breaks below format level 4, or the holder is fenced, any of the offsets from
+	// first up to lapsedTo may fall into doubt. They are settled as handled passes them.
 	first, lapsedTo uint64
 	lapses, settled int // how often that has happened, and been seen to
 	news, urgent    chan struct{}

@@ -1,14 +1,14 @@
-# A killed forwarder's readings were listed only at its next start
+# A killed forwarder's readings are listed only at its next start
+
+This bug is open.
 
 **Found** by a tester, which was a model, while it tested the forwarders on 94be405.
 
-**How it showed.** After SIGKILL, `consumers list` showed nothing in doubt, and `--replay` sent nothing. The next start then listed about 10,000 readings.
+**How it shows.** After SIGKILL, `consumers list` shows nothing in doubt, and `--replay` sends nothing. The next start then lists about 10,000 readings. None is lost or doubled.
 
-**Cause.** Only a later claim listed what a holder had left.
+**Cause.** Only a later claim lists what a holder has left.
 
-**Fix.** When a holder that keeps its readings hangs up, its node waits 3 s. If the holder has neither resumed nor released the shard, the node makes a claim in its name, which lists them and fences nobody.
-A holder that comes back later settles them as it handles them. Nothing is listed early if the node dies too, or for a sealed shard whose stream had ended.
+**What was tried.** A node listed a holder's readings 3 s after it had hung up. That [doubled the readings of a forwarder that was only cut off](bug-cut-off-forwarder-sends-listed.md), and was undone.
+Having `--replay` take the subscription was dropped, since it too cannot tell a dead forwarder from one that is waiting.
 
-Having `--replay` take the subscription was dropped, since it cannot tell a dead forwarder from one that is waiting.
-
-**Test.** `TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne`.
+**Test.** `TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne` is expected to fail, as `crashed-holder-listed-late`.

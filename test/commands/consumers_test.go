@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestTailKeepsItsPlace(t *testing.T) {
@@ -203,6 +205,7 @@ func TestClientsOutliveAPausedAndAKilledNode(t *testing.T) {
 	tr.expectNoDoubt()
 }
 
+// A node cannot tell this holder from one that is cut off, and is still using its readings.
 func TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne(t *testing.T) {
 	s := newSite(t)
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(10)...)
@@ -213,5 +216,14 @@ func TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne(t *testing.T) {
 		}
 		return nil
 	})
-	await.Until(s, fmt.Sprint("the readings of a holder that ended with: ", err), func() bool { return len(s.lines("consumers replay billing")) == 10 })
+	time.Sleep(5 * time.Second)
+	knownbug.Expect(t, "crashed-holder-listed-late", func() error {
+		if listed := len(s.lines("consumers replay billing")); listed != 10 {
+			return fmt.Errorf("%d of 10 readings are listed, after the holder ended with: %w", listed, err)
+		}
+		return nil
+	})
+	if again, listed := s.lines("tail --no-follow --subscription billing"), s.lines("consumers replay billing"); len(again) > 0 || len(listed) != 10 {
+		t.Errorf("the next holder got %d readings, and %d are listed", len(again), len(listed))
+	}
 }

@@ -54,7 +54,6 @@ func (s *Server) Beat() {
 
 // Run sounds the slow beat until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	defer s.stop()
 	loop.Every(ctx, s.cfg.Process, slowBeatEvery, func() {
 		s.slowBeat.sound()
 		for i := range s.beats {

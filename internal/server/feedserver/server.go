@@ -67,9 +67,6 @@ type Replica struct {
 type Server struct {
 	api.UnimplementedFeedServer
 	cfg Config
-	// running ends with Run.
-	running context.Context
-	stop    context.CancelFunc
 
 	beats            [64]beat
 	applied          atomic.Uint64 // a bit for each of those
@@ -89,7 +86,6 @@ func New(cfg Config) *Server {
 		cfg.CheckShard = func(context.Context, uint32) error { return nil }
 	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
-	s.running, s.stop = context.WithCancel(context.Background())
 	s.earlier.seen = map[string]earlierReader{}
 	return s
 }

@@ -76,33 +76,10 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 func (s *subscription) serve(ctx context.Context, f *follower) error {
 	var granted atomic.Uint64
 	granted.Store(f.offset)
-	defer func(began uint64) {
-		if s.keeps && s.out.Context().Err() != nil {
-			f.server.cfg.Process.Go(func() { s.listUnlessResumed(f, began) })
-		}
-	}(f.offset)
 	tasks, ctx := loop.WithGroup(ctx, f.server.cfg.Process)
 	tasks.Try(func() error { return s.advance(ctx, f, &granted) })
 	tasks.Try(func() error { return f.pump(ctx, granted.Load, s.out) })
 	return tasks.Wait()
-}
-
-// resumeWithin is ample for a holder that has hung up to resume at another node, or to release the shard.
-const resumeWithin = 3 * time.Second
-
-// listUnlessResumed puts in doubt what a holder that has hung up for good left unconfirmed, so that it can be
-// replayed before there is a next holder. If this fails, that one's claim lists it. It fences nobody: a
-// holder that keeps what it was sent, and comes back later still, settles the readings as it handles them.
-func (s *subscription) listUnlessResumed(f *follower, began uint64) {
-	ctx, process, shards := f.server.running, f.server.cfg.Process, f.server.cfg.Shards()
-	if !loop.Sleep(ctx, process, resumeWithin) {
-		return
-	}
-	still := &control.Advance{Name: s.name, Holder: s.holder, Stream: s.stream, To: began, Began: began}
-	if result, err := shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Advance{Advance: still}}); err == nil && result.Confirmed < result.Sent {
-		claim := &control.Claim{Name: s.name, Holder: s.holder, Stream: process.Uint64() | 1, Handled: &result.Confirmed}
-		_, _ = shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Claim{Claim: claim}})
-	}
 }
 
 func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic.Uint64) error {
