@@ -74,7 +74,9 @@ type Client struct {
 	suspects map[string]bool
 	topology *api.Topology // the newest seen
 	surveyed time.Time
-	turn     int
+
+	firstTurn int
+	turns     map[string]int // by method
 }
 
 // New returns a client, which connects when it is first used.
@@ -83,8 +85,8 @@ func New(credential *Credential, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
-	c := &Client{credential: credential, options: options, channels: map[string]*channel{}, suspects: map[string]bool{}, turn: rand.N(1 << 20)}
-	c.ticketing = make(chan struct{}, 1)
+	c := &Client{credential: credential, options: options, channels: map[string]*channel{}, suspects: map[string]bool{}, firstTurn: rand.N(1 << 20)}
+	c.turns, c.ticketing = map[string]int{}, make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -126,7 +128,7 @@ func call[Response any](ctx context.Context, c *Client, method string, request a
 				return nil, err
 			}
 		}
-		for _, server := range c.servers() {
+		for _, server := range c.servers(method) {
 			response := new(Response)
 			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error {
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -255,13 +257,13 @@ func (c *Client) known() []string {
 }
 
 // servers returns the order in which a single call tries nodes: each in its
-// turn, with suspects last.
-func (c *Client) servers() []string {
+// turn, with suspects last. Methods take turns apart, or else two that alternate could each miss half of the nodes.
+func (c *Client) servers(method string) []string {
 	servers := c.known()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.turn++
-	first := c.turn % max(len(servers), 1)
+	c.turns[method]++
+	first := (c.firstTurn + c.turns[method]) % max(len(servers), 1)
 	return c.suspectsLast(slices.Concat(servers[first:], servers[:first]))
 }
 

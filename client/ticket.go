@@ -24,8 +24,9 @@ func callOnName[Response any](ctx context.Context, c *Client, method string, req
 			return response, err
 		}
 		if refused = ticket; round > 0 { // the first refusal may be of a ticket from long ago
-			if time.Now().After(giveUp) {
-				return nil, refusal{status.New(codes.Unavailable, "the shards' leaders keep changing, or do not all reach one node: try again")}
+			err = refusal{status.New(codes.Unavailable, "the shards' leaders keep changing, or do not all reach one node: try again")}
+			if time.Now().After(giveUp) || !c.retries(err) {
+				return nil, err
 			}
 			sleep(ctx, backoff(round, 500*time.Millisecond))
 		}
