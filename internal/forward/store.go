@@ -88,16 +88,35 @@ type StoreConn interface {
 // ErrWrongStore marks an error of Store.Open that waiting cannot mend.
 var ErrWrongStore = errors.New("these readings do not belong there")
 
-// CheckUnused keeps a new store from sharing the default name with another by accident.
-// Each would confirm readings that the other lacks, and the cluster would delete them.
+// CheckUnused must come before an empty store is given cursors. It keeps one from sharing the default name with
+// another by accident: each would confirm readings that the other lacks, and the cluster would delete them.
 func (s Source) CheckUnused(initial Initial) error {
-	for _, offset := range initial.Lacking(nil) {
-		if offset > 0 && !s.Named && !s.unused {
-			return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
-				"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
-		}
+	used := !s.unused && slices.ContainsFunc(slices.Collect(maps.Values(initial.Lacking(nil))), func(offset uint64) bool { return offset > 0 })
+	if used && !s.Named {
+		return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
+			"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
+	}
+	err := s.CheckNotBegun()
+	if used && err == nil {
+		s.Log.Warn("this table or topic is new, and will lack the readings that its consumer name has already confirmed", "consumer", s.Name)
+	}
+	return err
+}
+
+// CheckNotBegun keeps a running forwarder from replacing cursors that have vanished. The store
+// may be in the middle of a restore, and new cursors would lie past the readings that it lacks.
+func (s Source) CheckNotBegun() error {
+	if s.begun {
+		return errors.New("the store's cursors are gone: the forwarder waits for them to be restored, and makes new ones only if you restart it")
 	}
 	return nil
+}
+
+// Own returns the families of the forwarder's share.
+func (s Source) Own(initial Initial) Initial {
+	own := maps.Clone(initial)
+	maps.DeleteFunc(own, func(first uint32, _ client.Cursors) bool { return !slices.Contains(s.first, first) })
+	return own
 }
 
 // storeError marks a failure that is worth waiting out.
@@ -106,7 +125,6 @@ type storeError struct{ error }
 type storer struct {
 	Source
 	store          Store
-	first          []uint32  // the shards that the cluster began with
 	lost           *api.Span // or nil
 	gapAcceptedAt  time.Time
 	commitReadings int
@@ -166,7 +184,7 @@ func (f *storer) register(ctx context.Context, call func(context.Context, string
 	}
 	f.unused = f.unused || consumer.Unused
 	shards := shardmap.Of(topology)
-	f.first = client.Share{}.Of(shards.First())
+	f.first = f.Share.Of(shards.First())
 	return initialOf(consumer, shards), nil
 }
 
@@ -209,11 +227,12 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 		}
 	}
 	defer conn.Close(ctx)
+	f.begun = true
 	if err := f.skipLost(ctx, conn, cursors); err != nil {
 		return err
 	}
 	if f.acceptsGap() {
-		if err := f.skipGap(ctx, conn, cursors, initial.Lacking(nil)); err != nil {
+		if err := f.skipGap(ctx, conn, cursors, f.Own(initial).Lacking(nil)); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,9 @@ type Source struct {
 	Log     *slog.Logger
 	Counts  *Counts
 
-	unused bool // the name has confirmed nothing, though it may begin where others have got to
+	unused bool     // the name has confirmed nothing, though it may begin where others have got to
+	begun  bool     // this process has had cursors in its store
+	first  []uint32 // the share's part of the shards that the cluster began with
 }
 
 // CheckNew must come before the name is registered. A new name has to reach its

@@ -128,8 +128,8 @@ func (c *connection) prepare(ctx context.Context, from forward.Source, initial f
 			return err
 		}
 		if missing {
-			if err := from.CheckUnused(initial); err != nil {
-				return err
+			if from.CheckNotBegun() != nil { // even tables that are rolled back would hold up a restore
+				return from.CheckUnused(initial)
 			}
 			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, c.readings.Sanitize(), c.cursors.Sanitize(), pgx.Identifier{c.readings[len(c.readings)-1] + "_meter"}.Sanitize(), definitions())); err != nil {
 				return err
@@ -138,9 +138,9 @@ func (c *connection) prepare(ctx context.Context, from forward.Source, initial f
 		if stored, err = c.lockCursors(ctx, tx); err != nil {
 			return err
 		}
-		lacking := initial.Lacking(stored)
-		if err := c.afterLastRows(ctx, tx, lacking); err != nil {
-			return err
+		lacking, err := c.newCursors(ctx, tx, from, initial, stored)
+		if err != nil {
+			return err // and the tables are not made
 		}
 		if err := c.addCursors(ctx, tx, from.Cluster, lacking); err != nil {
 			return err
@@ -163,23 +163,29 @@ func isMissing(ctx context.Context, tx pgx.Tx, table pgx.Identifier) (missing bo
 	return missing, err
 }
 
-// afterLastRows lowers new cursors to just after the rows that the table has. If it has
-// any, its cursors were deleted, and it may lack readings that its forwarder's name has confirmed.
-func (c *connection) afterLastRows(ctx context.Context, tx pgx.Tx, cursors client.Cursors) (err error) {
-	if len(cursors) > 0 {
-		err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+c.readings.Sanitize()+")").Scan(&c.reopened)
+// newCursors returns those that the table lacks. If it has rows, its cursors were deleted, and it may lack readings that its name has
+// confirmed, so each begins just after its shard's rows. Each share then makes its own, since only their maker knows that a gap was accepted.
+func (c *connection) newCursors(ctx context.Context, tx pgx.Tx, from forward.Source, initial forward.Initial, stored client.Cursors) (client.Cursors, error) {
+	own := from.Own(initial).Lacking(stored)
+	if len(own) == 0 && len(stored) > 0 {
+		return own, nil
 	}
-	if !c.reopened || err != nil {
-		return err
+	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+c.readings.Sanitize()+")").Scan(&c.reopened); err != nil {
+		return nil, err
 	}
-	for shard, confirmed := range cursors {
+	if !c.reopened && len(stored) == 0 {
+		return initial.Lacking(stored), from.CheckUnused(initial)
+	} else if err := from.CheckNotBegun(); err != nil || !c.reopened {
+		return initial.Lacking(stored), err
+	}
+	for shard, confirmed := range own {
 		var next uint64
 		if err := tx.QueryRow(ctx, "SELECT coalesce(max(feed_offset) + 1, 0) FROM "+c.readings.Sanitize()+" WHERE shard = $1", shard).Scan(&next); err != nil {
-			return err
+			return nil, err
 		}
-		cursors[shard] = min(confirmed, next)
+		own[shard] = min(confirmed, next)
 	}
-	return nil
+	return own, nil
 }
 
 func (t *Table) addCursors(ctx context.Context, tx pgx.Tx, cluster string, initial client.Cursors) error {
