@@ -1005,7 +1005,9 @@ type SessionInfo struct {
 	// It has been replaced, and has had new readings since.
 	StillHeard bool `protobuf:"varint,40,opt,name=still_heard,json=stillHeard,proto3" json:"still_heard,omitempty"`
 	// The day of its last reading, counted from 1970, or 0 if it has had none.
-	LastDay       uint32 `protobuf:"varint,41,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	LastDay uint32 `protobuf:"varint,41,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	// Only in GetMeter, and for a session whose readings are expected.
+	Silence       *Silence `protobuf:"bytes,42,opt,name=silence,proto3" json:"silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1175,77 @@ func (x *SessionInfo) GetLastDay() uint32 {
 	return 0
 }
 
+func (x *SessionInfo) GetSilence() *Silence {
+	if x != nil {
+		return x.Silence
+	}
+	return nil
+}
+
+// Silence is the time since a meter with an interval was last heard.
+type Silence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A reading is due each interval after this.
+	SinceUnixMs int64 `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// The station that last heard it, or 0.
+	LastStation uint64 `protobuf:"fixed64,2,opt,name=last_station,json=lastStation,proto3" json:"last_station,omitempty"`
+	// A session that replaces this one goes on with it.
+	Heritable     bool `protobuf:"varint,3,opt,name=heritable,proto3" json:"heritable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Silence) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *Silence) GetLastStation() uint64 {
+	if x != nil {
+		return x.LastStation
+	}
+	return 0
+}
+
+func (x *Silence) GetHeritable() bool {
+	if x != nil {
+		return x.Heritable
+	}
+	return false
+}
+
 type ExplainRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DevEui uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
@@ -1185,7 +1258,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1270,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1283,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -1239,21 +1312,23 @@ type Explanation struct {
 	Meter *MeterInfo             `protobuf:"bytes,1,opt,name=meter,proto3" json:"meter,omitempty"`
 	// At most one a session.
 	Readings []*Reading `protobuf:"bytes,2,rep,name=readings,proto3" json:"readings,omitempty"`
-	// Reports of that counter in the meter's shard, and unrecoverable reports
+	// Reports of that counter, and unrecoverable reports
 	// that seem to bear its address and counter.
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// False if the search, newest first, ran out of time.
+	// False if the search, newest first, ran out of time, or a shard that may have a copy did not answer.
 	Complete bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	// For a session with no reading of that counter: those with the nearest counters below and
 	// above it. A report that shows no counter is listed only if it came between them.
-	Neighbours    []*Reading `protobuf:"bytes,5,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	Neighbours []*Reading `protobuf:"bytes,5,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	// The meter has been erased, and its earlier records are withheld.
+	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1340,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1353,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -1316,6 +1391,13 @@ func (x *Explanation) GetNeighbours() []*Reading {
 	return nil
 }
 
+func (x *Explanation) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 type MeterHistoryRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	DevEui      uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
@@ -1328,7 +1410,7 @@ type MeterHistoryRequest struct {
 
 func (x *MeterHistoryRequest) Reset() {
 	*x = MeterHistoryRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1422,7 @@ func (x *MeterHistoryRequest) String() string {
 func (*MeterHistoryRequest) ProtoMessage() {}
 
 func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1435,7 @@ func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MeterHistoryRequest) GetDevEui() uint64 {
@@ -1388,14 +1470,20 @@ type MeterHistory struct {
 	ReadingsFromUnixMs int64 `protobuf:"varint,4,opt,name=readings_from_unix_ms,json=readingsFromUnixMs,proto3" json:"readings_from_unix_ms,omitempty"`
 	FailuresFromUnixMs int64 `protobuf:"varint,5,opt,name=failures_from_unix_ms,json=failuresFromUnixMs,proto3" json:"failures_from_unix_ms,omitempty"`
 	// False if the search, newest first, found too much or ran out of time.
-	Complete      bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Each session's first reading after the period, to show where a gap ends. Only its session, counter and time are set.
+	Later []*Reading `protobuf:"bytes,7,rep,name=later,proto3" json:"later,omitempty"`
+	// When the search began. 0 if a node of an earlier release took part, which gives no later readings.
+	AsOfUnixMs int64 `protobuf:"varint,8,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	// As in an Explanation.
+	Erased        bool `protobuf:"varint,9,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterHistory) Reset() {
 	*x = MeterHistory{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1495,7 @@ func (x *MeterHistory) String() string {
 func (*MeterHistory) ProtoMessage() {}
 
 func (x *MeterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1508,7 @@ func (x *MeterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
 func (*MeterHistory) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MeterHistory) GetMeter() *MeterInfo {
@@ -1465,6 +1553,27 @@ func (x *MeterHistory) GetComplete() bool {
 	return false
 }
 
+func (x *MeterHistory) GetLater() []*Reading {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *MeterHistory) GetAsOfUnixMs() int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return 0
+}
+
+func (x *MeterHistory) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 type ListMetersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1485,7 +1594,7 @@ type ListMetersRequest struct {
 
 func (x *ListMetersRequest) Reset() {
 	*x = ListMetersRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1606,7 @@ func (x *ListMetersRequest) String() string {
 func (*ListMetersRequest) ProtoMessage() {}
 
 func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1619,7 @@ func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
 func (*ListMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListMetersRequest) GetShard() uint32 {
@@ -1569,7 +1678,7 @@ type MeterPage struct {
 
 func (x *MeterPage) Reset() {
 	*x = MeterPage{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1690,7 @@ func (x *MeterPage) String() string {
 func (*MeterPage) ProtoMessage() {}
 
 func (x *MeterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1703,7 @@ func (x *MeterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
 func (*MeterPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MeterPage) GetSessions() []*ListedSession {
@@ -1643,7 +1752,7 @@ type ListedSession struct {
 
 func (x *ListedSession) Reset() {
 	*x = ListedSession{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1764,7 @@ func (x *ListedSession) String() string {
 func (*ListedSession) ProtoMessage() {}
 
 func (x *ListedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1777,7 @@ func (x *ListedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
 func (*ListedSession) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListedSession) GetInfo() *SessionInfo {
@@ -1726,7 +1835,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1847,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1860,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1779,7 +1888,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1900,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1913,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -1881,7 +1990,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2002,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2015,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2151,7 +2260,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2272,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2285,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -2210,7 +2319,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2331,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2344,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -2277,7 +2386,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2398,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2411,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -2381,7 +2490,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2502,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2515,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2531,6 +2640,8 @@ func (x *ReplicaStatus) GetPayloadLooks() []*PayloadLooks {
 // Trend is what a replica has lately seen of its shard.
 type Trend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The median rate of verdicts, over the last ten minutes in which there were any. Absent until it is known.
+	UsualVerdictsPerS *float64 `protobuf:"fixed64,20,opt,name=usual_verdicts_per_s,json=usualVerdictsPerS,proto3,oneof" json:"usual_verdicts_per_s,omitempty"`
 	// The counts are of this long: about ten minutes, or less after a start.
 	Seconds  float64 `protobuf:"fixed64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	Verdicts uint64  `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
@@ -2546,7 +2657,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2669,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2682,14 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Trend) GetUsualVerdictsPerS() float64 {
+	if x != nil && x.UsualVerdictsPerS != nil {
+		return *x.UsualVerdictsPerS
+	}
+	return 0
 }
 
 func (x *Trend) GetSeconds() float64 {
@@ -2668,13 +2786,17 @@ type ShardTotals struct {
 	// Current sessions that have an interval, and those of them that have missed their last two readings.
 	ScheduledMeters uint64 `protobuf:"varint,51,opt,name=scheduled_meters,json=scheduledMeters,proto3" json:"scheduled_meters,omitempty"`
 	SilentMeters    uint64 `protobuf:"varint,52,opt,name=silent_meters,json=silentMeters,proto3" json:"silent_meters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Current sessions with no interval that have had a reading, but none yesterday or today.
+	SilentUnscheduledMeters uint64 `protobuf:"varint,53,opt,name=silent_unscheduled_meters,json=silentUnscheduledMeters,proto3" json:"silent_unscheduled_meters,omitempty"`
+	// These counts date from a time at which the replica was not known to be up to date.
+	Behind        bool `protobuf:"varint,54,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2808,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2821,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -2905,6 +3027,20 @@ func (x *ShardTotals) GetSilentMeters() uint64 {
 	return 0
 }
 
+func (x *ShardTotals) GetSilentUnscheduledMeters() uint64 {
+	if x != nil {
+		return x.SilentUnscheduledMeters
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 type ConsumerLag struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2917,7 +3053,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3065,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3078,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -2987,7 +3123,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3135,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3148,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -3086,7 +3222,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3234,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3247,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -3167,7 +3303,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3315,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3328,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -3327,7 +3463,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3475,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3488,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -3373,7 +3509,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3521,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3534,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -3424,7 +3560,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3572,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3585,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -3467,7 +3603,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3615,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3628,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type AcceptLossRequest struct {
@@ -3504,7 +3640,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3652,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3665,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -3549,7 +3685,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3697,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3710,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -3665,7 +3801,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\x8e\x05\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xbd\x05\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -3688,11 +3824,16 @@ const file_admin_proto_rawDesc = "" +
 	"interval_s\x18\x1e \x01(\rR\tintervalS\x12\x1f\n" +
 	"\vstill_heard\x18( \x01(\bR\n" +
 	"stillHeard\x12\x19\n" +
-	"\blast_day\x18) \x01(\rR\alastDay\"W\n" +
+	"\blast_day\x18) \x01(\rR\alastDay\x12-\n" +
+	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\"n\n" +
+	"\aSilence\x12\"\n" +
+	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12!\n" +
+	"\flast_station\x18\x02 \x01(\x06R\vlastStation\x12\x1c\n" +
+	"\theritable\x18\x03 \x01(\bR\theritable\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +
-	"\asession\x18\x03 \x01(\x06R\asession\"\xed\x01\n" +
+	"\asession\x18\x03 \x01(\x06R\asession\"\x85\x02\n" +
 	"\vExplanation\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
@@ -3700,18 +3841,23 @@ const file_admin_proto_rawDesc = "" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x123\n" +
 	"\n" +
 	"neighbours\x18\x05 \x03(\v2\x13.reweave.v1.ReadingR\n" +
-	"neighbours\"v\n" +
+	"neighbours\x12\x16\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\"v\n" +
 	"\x13MeterHistoryRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x9f\x02\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x85\x03\n" +
 	"\fMeterHistory\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
 	"\bfailures\x18\x03 \x03(\v2\x13.reweave.v1.VerdictR\bfailures\x121\n" +
 	"\x15readings_from_unix_ms\x18\x04 \x01(\x03R\x12readingsFromUnixMs\x121\n" +
 	"\x15failures_from_unix_ms\x18\x05 \x01(\x03R\x12failuresFromUnixMs\x12\x1a\n" +
-	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"\xdf\x01\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\x12)\n" +
+	"\x05later\x18\a \x03(\v2\x13.reweave.v1.ReadingR\x05later\x12!\n" +
+	"\ras_of_unix_ms\x18\b \x01(\x03R\n" +
+	"asOfUnixMs\x12\x16\n" +
+	"\x06erased\x18\t \x01(\bR\x06erased\"\xdf\x01\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
@@ -3811,8 +3957,9 @@ const file_admin_proto_rawDesc = "" +
 	"\tvouchable\x18\x0e \x01(\bR\tvouchable\x12\"\n" +
 	"\rcommit_wait_s\x18\x1e \x01(\x01R\vcommitWaitS\x12'\n" +
 	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\x12=\n" +
-	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\"\x90\x02\n" +
-	"\x05Trend\x12\x18\n" +
+	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\"\xdf\x02\n" +
+	"\x05Trend\x124\n" +
+	"\x14usual_verdicts_per_s\x18\x14 \x01(\x01H\x00R\x11usualVerdictsPerS\x88\x01\x01\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\x12$\n" +
 	"\runrecoverable\x18\x03 \x03(\x04R\runrecoverable\x12\x1c\n" +
@@ -3821,7 +3968,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tstalled_s\x18\x06 \x03(\v2\x1f.reweave.v1.Trend.StalledSEntryR\bstalledS\x1a;\n" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc9\b\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x17\n" +
+	"\x15_usual_verdicts_per_s\"\x9d\t\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -3853,7 +4001,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fapp_key_changes\x18< \x01(\x04R\rappKeyChanges\x12\x18\n" +
 	"\aunheard\x182 \x01(\x04R\aunheard\x12)\n" +
 	"\x10scheduled_meters\x183 \x01(\x04R\x0fscheduledMeters\x12#\n" +
-	"\rsilent_meters\x184 \x01(\x04R\fsilentMeters\"d\n" +
+	"\rsilent_meters\x184 \x01(\x04R\fsilentMeters\x12:\n" +
+	"\x19silent_unscheduled_meters\x185 \x01(\x04R\x17silentUnscheduledMeters\x12\x16\n" +
+	"\x06behind\x186 \x01(\bR\x06behind\"d\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
@@ -3931,7 +4081,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),              // 0: reweave.v1.SessionState
 	(*Meter)(nil),                  // 1: reweave.v1.Meter
@@ -3947,123 +4097,126 @@ var file_admin_proto_goTypes = []any{
 	(*GetMeterRequest)(nil),        // 11: reweave.v1.GetMeterRequest
 	(*MeterInfo)(nil),              // 12: reweave.v1.MeterInfo
 	(*SessionInfo)(nil),            // 13: reweave.v1.SessionInfo
-	(*ExplainRequest)(nil),         // 14: reweave.v1.ExplainRequest
-	(*Explanation)(nil),            // 15: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),    // 16: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),           // 17: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),      // 18: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),              // 19: reweave.v1.MeterPage
-	(*ListedSession)(nil),          // 20: reweave.v1.ListedSession
-	(*StatusRequest)(nil),          // 21: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),          // 22: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),             // 23: reweave.v1.NodeStatus
-	(*ReportsSince)(nil),           // 24: reweave.v1.ReportsSince
-	(*Credentials)(nil),            // 25: reweave.v1.Credentials
-	(*Holder)(nil),                 // 26: reweave.v1.Holder
-	(*ReplicaStatus)(nil),          // 27: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                  // 28: reweave.v1.Trend
-	(*ShardTotals)(nil),            // 29: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),            // 30: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),          // 31: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),           // 32: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),         // 33: reweave.v1.TopologyChange
-	(*Split)(nil),                  // 34: reweave.v1.Split
-	(*Replacement)(nil),            // 35: reweave.v1.Replacement
-	(*VouchRequest)(nil),           // 36: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),          // 37: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),      // 38: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 39: reweave.v1.AcceptLossResponse
-	nil,                            // 40: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                   // 41: reweave.v1.Profile
-	(*Reading)(nil),                // 42: reweave.v1.Reading
-	(*Verdict)(nil),                // 43: reweave.v1.Verdict
-	(*Topology)(nil),               // 44: reweave.v1.Topology
-	(*PayloadLooks)(nil),           // 45: reweave.v1.PayloadLooks
-	(*Position)(nil),               // 46: reweave.v1.Position
-	(*Node)(nil),                   // 47: reweave.v1.Node
-	(*Revocation)(nil),             // 48: reweave.v1.Revocation
-	(*CorrectReadingsRequest)(nil), // 49: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),        // 50: reweave.v1.AccountsRequest
-	(*Corrections)(nil),            // 51: reweave.v1.Corrections
-	(*Accounts)(nil),               // 52: reweave.v1.Accounts
+	(*Silence)(nil),                // 14: reweave.v1.Silence
+	(*ExplainRequest)(nil),         // 15: reweave.v1.ExplainRequest
+	(*Explanation)(nil),            // 16: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),    // 17: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),           // 18: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),      // 19: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),              // 20: reweave.v1.MeterPage
+	(*ListedSession)(nil),          // 21: reweave.v1.ListedSession
+	(*StatusRequest)(nil),          // 22: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),          // 23: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),             // 24: reweave.v1.NodeStatus
+	(*ReportsSince)(nil),           // 25: reweave.v1.ReportsSince
+	(*Credentials)(nil),            // 26: reweave.v1.Credentials
+	(*Holder)(nil),                 // 27: reweave.v1.Holder
+	(*ReplicaStatus)(nil),          // 28: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                  // 29: reweave.v1.Trend
+	(*ShardTotals)(nil),            // 30: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),            // 31: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),          // 32: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),           // 33: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),         // 34: reweave.v1.TopologyChange
+	(*Split)(nil),                  // 35: reweave.v1.Split
+	(*Replacement)(nil),            // 36: reweave.v1.Replacement
+	(*VouchRequest)(nil),           // 37: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),          // 38: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),      // 39: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 40: reweave.v1.AcceptLossResponse
+	nil,                            // 41: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                   // 42: reweave.v1.Profile
+	(*Reading)(nil),                // 43: reweave.v1.Reading
+	(*Verdict)(nil),                // 44: reweave.v1.Verdict
+	(*Topology)(nil),               // 45: reweave.v1.Topology
+	(*PayloadLooks)(nil),           // 46: reweave.v1.PayloadLooks
+	(*Position)(nil),               // 47: reweave.v1.Position
+	(*Node)(nil),                   // 48: reweave.v1.Node
+	(*Revocation)(nil),             // 49: reweave.v1.Revocation
+	(*CorrectReadingsRequest)(nil), // 50: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),        // 51: reweave.v1.AccountsRequest
+	(*Corrections)(nil),            // 52: reweave.v1.Corrections
+	(*Accounts)(nil),               // 53: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	41, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	42, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
 	13, // 5: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	41, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	42, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 7: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 8: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	41, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	12, // 10: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	42, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	43, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	42, // 13: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	12, // 14: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	42, // 15: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	43, // 16: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	32, // 17: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	20, // 18: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	13, // 19: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	32, // 20: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	44, // 21: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	23, // 22: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	27, // 23: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	31, // 24: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	32, // 25: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	42, // 26: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	25, // 27: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	24, // 28: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	26, // 29: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	29, // 30: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	30, // 31: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	28, // 32: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	45, // 33: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	40, // 34: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 35: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	46, // 36: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	41, // 37: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	47, // 38: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	35, // 39: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	48, // 40: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	34, // 41: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	47, // 42: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 43: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 44: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 45: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 46: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 47: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	14, // 48: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	16, // 49: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	49, // 50: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	18, // 51: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	50, // 52: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	21, // 53: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	33, // 54: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	38, // 55: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	36, // 56: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 57: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 58: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 59: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 60: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 61: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	15, // 62: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	17, // 63: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	51, // 64: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	19, // 65: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	52, // 66: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	22, // 67: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	44, // 68: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	39, // 69: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	37, // 70: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	57, // [57:71] is the sub-list for method output_type
-	43, // [43:57] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	42, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	14, // 10: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	12, // 11: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	43, // 12: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	44, // 13: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	43, // 14: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	12, // 15: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	43, // 16: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	44, // 17: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	43, // 18: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	33, // 19: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	21, // 20: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	13, // 21: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	33, // 22: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	45, // 23: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	24, // 24: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	28, // 25: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	32, // 26: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	33, // 27: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	43, // 28: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	26, // 29: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	25, // 30: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	27, // 31: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	30, // 32: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	31, // 33: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	29, // 34: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	46, // 35: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	41, // 36: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 37: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	47, // 38: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	42, // 39: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	48, // 40: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	36, // 41: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	49, // 42: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	35, // 43: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	48, // 44: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 45: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 46: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 47: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 48: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 49: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	15, // 50: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	17, // 51: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	50, // 52: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	19, // 53: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	51, // 54: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	22, // 55: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	34, // 56: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	39, // 57: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	37, // 58: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 59: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 60: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 61: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 62: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 63: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	16, // 64: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	18, // 65: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	52, // 66: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	20, // 67: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	53, // 68: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	23, // 69: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	45, // 70: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	40, // 71: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	38, // 72: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	59, // [59:73] is the sub-list for method output_type
+	45, // [45:59] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4077,8 +4230,9 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[32].OneofWrappers = []any{
+	file_admin_proto_msgTypes[23].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[33].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -4093,7 +4247,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

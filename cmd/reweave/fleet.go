@@ -22,7 +22,10 @@ type metersHistoryCmd struct {
 
 func (c *metersHistoryCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		request := report.HistoryRequest(c.DevEUI, report.Period{Since: c.Since.time, Until: c.Until.time})
+		request, err := report.HistoryRequest(c.DevEUI, report.Period{Since: c.Since.time, Until: c.Until.time})
+		if err != nil {
+			return err
+		}
 		found, err := admin.GetMeterHistory(ctx, request)
 		if err != nil {
 			return err

@@ -878,8 +878,10 @@ type SessionRef struct {
 	Pending bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
 	// suspend: that of the AppSKey which the network server has instead. supersede_suspended: that of the successor's.
 	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
+	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SessionRef) Reset() {
@@ -947,6 +949,13 @@ func (x *SessionRef) GetAppSKeyFingerprint() []byte {
 	return nil
 }
 
+func (x *SessionRef) GetExpectedUntilUnixMs() int64 {
+	if x != nil {
+		return x.ExpectedUntilUnixMs
+	}
+	return 0
+}
+
 type SessionRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
@@ -1011,7 +1020,9 @@ type Put struct {
 	// For each meter: it has another session, which this one replaces only if it is new.
 	Replaces []bool `protobuf:"varint,5,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
 	// For each meter: its interval applies to a live session too.
-	SetInterval   []bool `protobuf:"varint,30,rep,packed,name=set_interval,json=setInterval,proto3" json:"set_interval,omitempty"`
+	SetInterval []bool `protobuf:"varint,30,rep,packed,name=set_interval,json=setInterval,proto3" json:"set_interval,omitempty"`
+	// For each meter, up to the last that has one: the silence of the session that it replaces. Fourth level only.
+	Silences      []*api.Silence `protobuf:"bytes,31,rep,name=silences,proto3" json:"silences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1095,13 @@ func (x *Put) GetReplaces() []bool {
 func (x *Put) GetSetInterval() []bool {
 	if x != nil {
 		return x.SetInterval
+	}
+	return nil
+}
+
+func (x *Put) GetSilences() []*api.Silence {
+	if x != nil {
+		return x.Silences
 	}
 	return nil
 }
@@ -2170,17 +2188,18 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdd\x01\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x19\n" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
 	"\apending\x18\x04 \x01(\bR\apending\x121\n" +
-	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\"f\n" +
+	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\x123\n" +
+	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\"f\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
-	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"\xd2\x01\n" +
+	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"\x83\x02\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -2188,7 +2207,8 @@ const file_command_proto_rawDesc = "" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
 	"\breplaces\x18\x05 \x03(\bR\breplaces\x12!\n" +
-	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\"I\n" +
+	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\x12/\n" +
+	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\"I\n" +
 	"\tConfigure\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xd1\x01\n" +
 	"\x0eSettingsChange\x120\n" +
@@ -2319,10 +2339,11 @@ var file_command_proto_goTypes = []any{
 	(*api.Node)(nil),           // 25: reweave.v1.Node
 	(*api.HashRange)(nil),      // 26: reweave.v1.HashRange
 	(*api.Meter)(nil),          // 27: reweave.v1.Meter
-	(*api.Span)(nil),           // 28: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 29: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 30: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 31: reweave.v1.KeyConflict
+	(*api.Silence)(nil),        // 28: reweave.v1.Silence
+	(*api.Span)(nil),           // 29: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 30: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 31: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 32: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
@@ -2356,26 +2377,27 @@ var file_command_proto_depIdxs = []int32{
 	23, // 28: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
 	6,  // 29: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
 	27, // 30: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	10, // 31: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 32: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	27, // 33: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 34: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 35: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	28, // 36: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 37: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 38: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	29, // 39: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	28, // 40: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	30, // 41: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	31, // 42: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 43: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 44: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	11, // 45: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	28, // 31: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	10, // 32: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 33: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	27, // 34: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 35: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 36: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	29, // 37: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 38: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 39: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	30, // 40: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	29, // 41: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	31, // 42: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	32, // 43: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 44: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 45: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	11, // 46: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

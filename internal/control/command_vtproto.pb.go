@@ -1083,6 +1083,11 @@ func (m *SessionRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedUntilUnixMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.AppSKeyFingerprint) > 0 {
 		i -= len(m.AppSKeyFingerprint)
 		copy(dAtA[i:], m.AppSKeyFingerprint)
@@ -1205,6 +1210,20 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Silences) > 0 {
+		for iNdEx := len(m.Silences) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Silences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.SetInterval) > 0 {
 		for iNdEx := len(m.SetInterval) - 1; iNdEx >= 0; iNdEx-- {
@@ -2340,6 +2359,10 @@ func (m *Put) ResetVT() {
 		f3 := m.KeepLength[:0]
 		f4 := m.Replaces[:0]
 		f5 := m.SetInterval[:0]
+		for _, mm := range m.Silences {
+			mm.Reset()
+		}
+		f6 := m.Silences[:0]
 		m.Reset()
 		m.Meters = f0
 		m.KeepSettings = f1
@@ -2347,6 +2370,7 @@ func (m *Put) ResetVT() {
 		m.KeepLength = f3
 		m.Replaces = f4
 		m.SetInterval = f5
+		m.Silences = f6
 	}
 }
 func (m *Put) ReturnToVTPool() {
@@ -2888,6 +2912,9 @@ func (m *SessionRef) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectedUntilUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedUntilUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2937,6 +2964,12 @@ func (m *Put) SizeVT() (n int) {
 	}
 	if len(m.SetInterval) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SetInterval))) + len(m.SetInterval)*1
+	}
+	if len(m.Silences) > 0 {
+		for _, e := range m.Silences {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5414,6 +5447,25 @@ func (m *SessionRef) UnmarshalVT(dAtA []byte) error {
 				m.AppSKeyFingerprint = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedUntilUnixMs", wireType)
+			}
+			m.ExpectedUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5968,6 +6020,47 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetInterval", wireType)
 			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Silences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.Silences) == cap(m.Silences) {
+				m.Silences = append(m.Silences, &api.Silence{})
+			} else {
+				m.Silences = m.Silences[:len(m.Silences)+1]
+				if m.Silences[len(m.Silences)-1] == nil {
+					m.Silences[len(m.Silences)-1] = &api.Silence{}
+				}
+			}
+			if err := m.Silences[len(m.Silences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

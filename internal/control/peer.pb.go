@@ -432,12 +432,14 @@ func (x *Clock) GetNow() uint64 {
 
 // TraceRequest asks a replica for what its feeds hold of one transmission.
 type TraceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
-	Session       *api.SessionInfo       `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
-	Fcnt          uint32                 `protobuf:"varint,3,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEui  uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	Session *api.SessionInfo       `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Fcnt    uint32                 `protobuf:"varint,3,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
+	// If set, the shard is not the session's, and only the verdicts since then that name the transmission are wanted.
+	CopiesSinceUnixMs int64 `protobuf:"varint,4,opt,name=copies_since_unix_ms,json=copiesSinceUnixMs,proto3" json:"copies_since_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TraceRequest) Reset() {
@@ -487,6 +489,13 @@ func (x *TraceRequest) GetSession() *api.SessionInfo {
 func (x *TraceRequest) GetFcnt() uint32 {
 	if x != nil {
 		return x.Fcnt
+	}
+	return 0
+}
+
+func (x *TraceRequest) GetCopiesSinceUnixMs() int64 {
+	if x != nil {
+		return x.CopiesSinceUnixMs
 	}
 	return 0
 }
@@ -1558,11 +1567,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x06Models\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\fR\x05saved\"\x19\n" +
 	"\x05Clock\x12\x10\n" +
-	"\x03now\x18\x01 \x01(\x06R\x03now\"n\n" +
+	"\x03now\x18\x01 \x01(\x06R\x03now\"\x9f\x01\n" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
-	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"t\n" +
+	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\x12/\n" +
+	"\x14copies_since_unix_ms\x18\x04 \x01(\x03R\x11copiesSinceUnixMs\"t\n" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x02of\x18\x02 \x01(\v2\x1f.reweave.v1.MeterHistoryRequestR\x02of\x12\x1b\n" +

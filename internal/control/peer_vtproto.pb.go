@@ -412,6 +412,11 @@ func (m *TraceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiesSinceUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesSinceUnixMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Fcnt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fcnt))
 		i--
@@ -1591,6 +1596,9 @@ func (m *TraceRequest) SizeVT() (n int) {
 	}
 	if m.Fcnt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fcnt))
+	}
+	if m.CopiesSinceUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiesSinceUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2793,6 +2801,25 @@ func (m *TraceRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fcnt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesSinceUnixMs", wireType)
+			}
+			m.CopiesSinceUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesSinceUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -205,7 +205,7 @@ func (s *site) totals() (all []*api.ShardTotals) {
 				if r.Group >= shards {
 					continue
 				}
-				if r.Totals == nil || all[r.Group] != nil && !proto.Equal(all[r.Group], r.Totals) {
+				if r.Totals == nil || r.Totals.Behind || all[r.Group] != nil && !proto.Equal(all[r.Group], r.Totals) {
 					return false
 				}
 				all[r.Group] = r.Totals
@@ -213,6 +213,9 @@ func (s *site) totals() (all []*api.ShardTotals) {
 		}
 		return true
 	})
+	for _, totals := range all {
+		totals.SilentUnscheduledMeters = 0 // it is not stored, and follows from today's date
+	}
 	return all
 }
 

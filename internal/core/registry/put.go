@@ -146,6 +146,9 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 		return err
 	}
 	replaced := slices.Concat(listed.earlier, listed.overtaken, late)
+	for _, ref := range replaced {
+		ref.ExpectedUntilUnixMs = stored.expectedUntil[nameOf(ref)]
+	}
 	replaced, err = g.supersedeSuspended(ctx, replaced, stored.suspended, meters)
 	if err != nil {
 		return err

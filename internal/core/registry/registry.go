@@ -22,6 +22,9 @@ import (
 
 // Registry serves the meter calls of the admin API. It keeps no state.
 type Registry struct {
+	// NowMs is the time of a call that has no ticket. Without either, sessions are described without their silences.
+	NowMs int64
+
 	Shards control.Shards
 	// Reached, if set, says whether the cluster has taken up a level of formats. It is asked only about calls that need that.
 	Reached func(ctx context.Context, level uint32) (bool, error)
@@ -96,7 +99,7 @@ func (g Registry) described(ctx context.Context, refs []*control.SessionRef) (ma
 // of refs. It returns those that are freed.
 func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) ([]*control.SessionRef, error) {
 	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
-		return &control.Command{Op: &control.Command_Describe{Describe: refs}}
+		return &control.Command{Op: &control.Command_Describe{Describe: refs}, UnixMs: g.NowMs}
 	})
 	if err != nil {
 		return nil, err

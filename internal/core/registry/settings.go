@@ -65,7 +65,8 @@ func checkOtherFormats(m *api.Meter) error {
 type completed struct {
 	*api.Meter
 	noProfile, noType, noLength, noInterval bool
-	replaces                                bool // its meter has another session
+	replaces                                bool         // its meter has another session
+	silence                                 *api.Silence // that it inherits
 }
 
 // complete gives m the settings that it lacks, from its earlier session if it had one.
@@ -118,6 +119,12 @@ func putCommand(meters []completed) *control.Command {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)
 		put.Replaces, put.SetInterval = append(put.Replaces, m.replaces), append(put.SetInterval, !m.noInterval)
+		if m.silence != nil {
+			for len(put.Silences) < len(put.Meters)-1 {
+				put.Silences = append(put.Silences, &api.Silence{})
+			}
+			put.Silences = append(put.Silences, m.silence)
+		}
 	}
 	return &control.Command{Op: &control.Command_Put{Put: put}}
 }

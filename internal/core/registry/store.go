@@ -18,6 +18,8 @@ type storing struct {
 	conflicts []*api.KeyConflict
 	appKeys   []*control.AppKeyChange
 	unlist    []*control.SessionRef
+	// expectedUntil is for the references of the sessions that these replace.
+	expectedUntil map[name]int64
 }
 
 func (s storing) leftOut(ref *control.SessionRef) bool {
@@ -87,6 +89,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		}
 	}
 	sessions, changes := s.plan(meters, listed, k)
+	s.expectedUntil = k.handOverSilences(sessions, listed)
 	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
 	_, err = control.Scatter(ctx, g.Shards, changes, func(c *control.SettingsChange) int { return g.shardOf(c.Ref.DevAddr) }, func(changes []*control.SettingsChange) *control.Command {
 		return &control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: changes}}}

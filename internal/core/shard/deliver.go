@@ -99,8 +99,8 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if f.Reason = reason; receipt.First() {
 		d.arrived.Add(o.layout, o.data)
 		d.appendReading(o, m, &keys)
-	} else if !o.Rebuilt && reason == api.Reason_REASON_UNSPECIFIED {
-		d.heardClean(f.Session, fcnt) // a kept frame gets no further verdict
+	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.fourth()) {
+		d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
 	}
 
 	// A meter waits for the acknowledgement of its latest frame alone.
@@ -194,7 +194,7 @@ func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
 	d.verdicts.Append(verdict)
 	d.totals.CountVerdict(reason)
 	if reason == api.Reason_REASON_UNSPECIFIED && !rebuilt {
-		d.heardClean(session, fcnt)
+		d.heardClean(session, fcnt, verdict[:findingAt])
 	}
 }
 
@@ -205,10 +205,22 @@ func (d *delivery) release(h *held.Copy) {
 }
 
 // heardClean notes a clean copy of a reading that has been delivered.
-func (d *delivery) heardClean(session uint64, fcnt uint32) {
+func (d *delivery) heardClean(session uint64, fcnt uint32, clean record.Report) {
 	if r, wasRescue := d.accounts.HeardClean(session, fcnt); wasRescue {
 		if r = d.sessions.Present(r); d.sessions.Holds(r, session) {
 			d.counters.TakeBackRecovery(r)
+			d.accounts.Unrescue(r, fcnt, true, clean)
+		}
+		return
+	}
+	if !d.accounts.MayLackNote(clean) {
+		return
+	}
+	if layout := clean.Layout(d.format); layout != nil {
+		for r := range d.sessions.Find(layout.Addr(clean.Frame())) {
+			if d.sessions.Holds(r, session) {
+				d.accounts.Unrescue(r, fcnt, false, clean)
+			}
 		}
 	}
 }

@@ -48,6 +48,7 @@ func (p *parts) raiseTo(level entry.Level) {
 		p.counters.Legacy().AddRings()
 		p.sessions.Legacy().Prolong()
 		p.directory.LegacyKeepStruck()
+		p.accounts.LegacyAddLedgers(p.sessions.Present)
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -28,11 +29,12 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 		if !ok {
 			continue
 		}
-		l.accounts.Schedule.StopExpecting(r, l.nowMs)
 		if !l.fourth() {
+			l.accounts.Schedule.StopExpecting(r, l.nowMs)
 			legacy{l.parts}.supersede(r)
 			continue
 		}
+		l.accounts.Schedule.StopExpecting(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs))
 		if l.sessions.Doubts().Explain(r, ref.AppSKeyFingerprint) {
 			l.sessionChanged(r)
 		}
@@ -113,6 +115,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		}
 		if !l.third() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
 			l.counters.Free(r)
+			l.accounts.Ledgers.Free(r)
 			l.sessions.Free(r, l.tombstones)
 		}
 	}
@@ -124,6 +127,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		l.counters.FollowRows()
 		l.traces.Truncate(l.sessions.Rows())
 		l.accounts.Schedule.Truncate(l.sessions.Rows())
+		l.accounts.Ledgers.Truncate(l.sessions.Rows())
 	}
 	if most := int(work.GetSpillAt()); most > 0 && l.tombstones.Count() >= most {
 		l.tombstones.MoveTo(l.archive)
@@ -138,6 +142,7 @@ func (l *lifecycle) moveDown(from table.Row) {
 		l.kept.SessionMoved(from, to)
 		l.traces.Move(from, to)
 		l.accounts.Schedule.MoveSession(from, to)
+		l.accounts.Ledgers.MoveSession(from, to)
 	}
 }
 
@@ -153,6 +158,7 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			if l.fourth() {
 				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			}
+			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)
 			result.Sessions = append(result.Sessions, info)
 		} else if l.tombstones.Has(ref) || archived.Has(ref) {
 			result.Refs = append(result.Refs, ref)

@@ -71,6 +71,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			return sessions.ErrTooManyKinds
 		case m.GetIntervalS() > 0 && !m.Pending: // a pending session may never be used
 			r, _ := l.sessions.RowOf(p.Origin)
+			if l.fourth() && i < len(put.Silences) && put.Silences[i].GetHeritable() {
+				l.accounts.Schedule.Inherit(r, put.Silences[i].SinceUnixMs, l.nowMs, put.Silences[i].LastStation)
+			}
 			l.accounts.Schedule.Expect(r, l.nowMs, flagged(put.Replaces, i))
 		}
 	}
@@ -148,7 +151,7 @@ func (l *lifecycle) joinPast(r table.Row, p *past) {
 
 func (p *parts) join(r, other table.Row) {
 	if p.third() {
-		p.counters.Join(r, other, p.kept.End(), p.clock)
+		p.accounts.Join(r, other, func() { p.counters.Join(r, other, p.kept.End(), p.clock) })
 	} else {
 		legacy{p}.join(r, other)
 	}

@@ -98,14 +98,14 @@ func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, r
 	one := new(api.MeterTrouble)
 	for _, r := range rows {
 		m := p.sessions.At(r)
-		if !m.Live() || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(stats.Trouble(m, one), request.WorseThan) >= 0 {
+		if !m.Live() || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(p.accounts.Trouble(r, one), request.WorseThan) >= 0 {
 			continue
 		}
 		page.Count++
 		if !request.CountOnly {
 			info := p.sessions.Info(m)
 			info.Shard = request.Shard
-			listed := &api.ListedSession{Info: info, Trouble: stats.Trouble(m, new(api.MeterTrouble)), LastDay: uint32(m.LastDay())}
+			listed := &api.ListedSession{Info: info, Trouble: p.accounts.Trouble(r, new(api.MeterTrouble)), LastDay: uint32(m.LastDay())}
 			page.Sessions = append(page.Sessions, p.accounts.Schedule.DescribeBeat(r, request.NowUnixMs, listed))
 		}
 	}

@@ -88,7 +88,7 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)
 	s.accounts = stats.NewAccounts(stats.Sessions{
-		Rows: s.sessions.Table(), TypeOf: s.sessions.TypeOf, IsOpen: s.isOpen,
+		Rows: s.sessions.Table(), TypeOf: s.sessions.TypeOf, IsOpen: s.isOpen, OpenFrom: s.counters.OpenFrom,
 		IntervalMs: s.sessions.IntervalMs, LeastIntervalMs: s.sessions.LeastIntervalMs,
 	})
 	s.delivery, s.lifecycle = delivery{parts: &s.parts, readings: readings, verdicts: verdicts}, lifecycle{parts: &s.parts}

@@ -17,6 +17,7 @@ type Shard struct {
 	mu        sync.Mutex
 	samples   []sample // oldest first
 	consumers map[string]progress
+	usual     usualRate
 }
 
 type sample struct {
@@ -34,7 +35,7 @@ type progress struct {
 func (s *Shard) Observe(now time.Duration, r *api.ReplicaStatus) *api.Trend {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !r.Ready || r.Totals == nil {
+	if !r.Ready || r.Totals == nil || r.Totals.Behind && len(s.samples) == 0 {
 		return nil
 	}
 	if n := len(s.samples); n > 0 && r.Totals.Verdicts < s.samples[n-1].totals.Verdicts { // a loss was accepted
@@ -52,6 +53,7 @@ func (s *Shard) Observe(now time.Duration, r *api.ReplicaStatus) *api.Trend {
 		Delivered: growth(was.Delivered, is.Delivered), Lost: growth(was.Lost, is.Lost),
 		Unrecoverable: slices.Clone(r.Totals.Unrecoverable), StalledS: s.stalls(now, r.Consumers, is.Delivered),
 	}
+	t.UsualVerdictsPerS = s.usual.observe(now, r.Totals.Verdicts)
 	for reason := range min(len(t.Unrecoverable), len(first.totals.Unrecoverable)) {
 		t.Unrecoverable[reason] = growth(first.totals.Unrecoverable[reason], t.Unrecoverable[reason])
 	}

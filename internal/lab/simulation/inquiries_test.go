@@ -111,7 +111,7 @@ func (c *cluster) missedCounters() uint64 {
 		for _, tx := range s.inOrder { // a meter may have counted again from below its first
 			lowest = min(lowest, uint64(tx.fcnt))
 		}
-		passed += (s.top - lowest) * (1 + s.removals) // a new row may count a gap again
+		passed += (s.top - lowest) * (1 + s.removals) // below the fourth level, a new row may count a gap again
 	}
 	return passed - uint64(c.history.Progress().Delivered)
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -168,9 +170,12 @@ func TestBrowserTracesOneMeter(t *testing.T) {
 
 	b.enter("meter", eui)
 	b.click("#meter-choice button")
-	b.sees("#history", "5,000 delivered")
+	// A page does not end among readings that have one time.
+	b.run(`window.delivered = () => parseInt(document.querySelector("#history b")?.textContent.replace(",", "")); 0`)
+	b.until(`(window.firstPage = delivered()) >= 5000 && firstPage < 5003`)
 	b.click("#history a[href*=until]")
 	b.until(`[...document.querySelectorAll("#history td a")].filter((a) => a.textContent === "2").length === 2`)
+	b.until(`firstPage + delivered() === 5208`)
 }
 
 func TestBrowserTellsABacklogFromALoss(t *testing.T) {
@@ -215,4 +220,40 @@ func TestBrowserReportsAcrossMidnightAndWithoutALeader(t *testing.T) {
 	must(0, s.Node(1).Start())
 	must(0, s.Node(2).Start())
 	b.sees("#accounts", "600 delivered")
+}
+
+func TestBrowserListsTheWorstServedOfALargeFleetOrSaysThatItCannot(t *testing.T) {
+	s := newSite(t)
+	const meters, troubled, firstAddr = 120_000, 60, 0x26000000
+	var list []*api.Meter
+	for i := range frame.DevAddr(meters) {
+		list = append(list, &api.Meter{DevEui: fakeMeter + uint64(i), DevAddr: uint32(firstAddr + i), Profile: api.Profile_PROFILE_LEAN, Fport: 2,
+			NwkSKey: sessionAt(firstAddr + i).NwkSKey[:], AppSKey: []byte("an app key of 16")})
+	}
+	for part := range slices.Chunk(list, 5000) {
+		must(s.admin.PutMeters(t.Context(), part...))
+	}
+	b := open(t, s.link)
+	b.sees("#accounts", "No reading was expected")
+
+	station := s.station()
+	s.offer(station, sessionAt(firstAddr+1), 0, time.Now().AddDate(0, 0, -3), 0)
+	for i := range uint32(troubled) {
+		s.send(station, sessionAt(frame.DevAddr(firstAddr+i*meters/troubled)), 0, 2+i*7%troubled)
+	}
+	b.sees("#accounts", fmt.Sprint(1+2*troubled, " delivered"))
+	var exported []string
+	for _, m := range must(report.FindWorst(t.Context(), s.admin, 20)).Meters {
+		exported = append(exported, m.DevEUI.String())
+	}
+	b.until(fmt.Sprintf(`[...document.querySelectorAll("#meters a")].map((a) => a.textContent).join() === %q`, strings.Join(exported[:20], ",")))
+	b.sees("#accounts", "Silent meters: 1.")
+	b.sees("#collected", "1 meter silent")
+	b.until(`document.querySelector("#partial").hidden`)
+
+	s.Node(1).Kill()
+	s.Node(2).Kill()
+	b.sees("#meters", "Cannot tell for the meters of 6 shards")
+	b.until(`!document.querySelector("#partial").hidden`)
+	b.save("partial")
 }

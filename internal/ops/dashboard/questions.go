@@ -59,7 +59,10 @@ func (v *Viewer) history(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := report.HistoryRequest(eui, period)
+	request, err := report.HistoryRequest(eui, period)
+	if err != nil {
+		return nil, badInput(err)
+	}
 	found, err := v.source.GetMeterHistory(ctx, request)
 	if err != nil {
 		return nil, err

@@ -36,8 +36,9 @@ type load struct {
 type rates struct {
 	shards map[uint32]sighting
 	nodes  map[uint32]*api.NodeStatus
-	// overdue readings at the last poll, and its time
+	// overdue readings at the last poll, whether its totals were partial, and its time
 	overdue uint64
+	partial bool
 	at      time.Time
 }
 
@@ -56,7 +57,7 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 	var airtime api.Tally // of a second
 	for _, g := range assessed.Groups {
 		is := g.Furthest.GetTotals()
-		if is == nil || len(g.Ready) == 0 { // a replica that catches up races through old counts
+		if is == nil || is.Behind || len(g.Ready) == 0 { // a replica that catches up races through old counts
 			continue
 		}
 		was, seen := r.shards[g.ID]
@@ -77,11 +78,11 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 		airtime.AirtimeUs += uint64(rate(before.AirtimeUs, after.AirtimeUs, seconds))
 		airtime.AirtimeWithoutUs += uint64(rate(before.AirtimeWithoutUs, after.AirtimeWithoutUs, seconds))
 	}
-	if overdue := assessed.Totals.Overdue; known && r.overdue > 0 { // its first estimate is of many seconds
+	if overdue := assessed.Totals.Overdue; known && r.overdue > 0 && !r.partial && !assessed.Totals.Partial { // its first estimate is of many seconds
 		p.Lost += rate(r.overdue, overdue, now.Sub(r.at).Seconds())
 	}
 	p.Rescued, p.Lost, p.Found = max(p.Rescued, 0), max(p.Lost, 0), max(-p.Lost, 0)
-	r.overdue, r.at = assessed.Totals.Overdue, now
+	r.overdue, r.partial, r.at = assessed.Totals.Overdue, assessed.Totals.Partial, now
 	p.AirtimeSaved = report.FiguresOf(&airtime).AirtimeSavedShare
 
 	loads, nodes := map[uint32]load{}, map[uint32]*api.NodeStatus{}

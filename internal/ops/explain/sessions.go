@@ -36,7 +36,7 @@ func (r records) any() bool { return r.reading != nil || len(r.verdicts) > 0 }
 // names none goes with the newest that has its frame's address.
 func bySession(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) []records {
 	var all []records
-	for _, info := range slices.Backward(e.Meter.GetSessions()) {
+	for _, info := range slices.Backward(e.Meter.ByUse()) {
 		if asked.Session == 0 || asked.Session == info.Session {
 			all = append(all, records{info: info})
 		}
@@ -89,8 +89,11 @@ func aboutSessions(meter *api.MeterInfo, chosen records, others []records) (sent
 		return nil
 	}
 	which := "an earlier session"
-	if chosen.info == sessions[len(sessions)-1] {
+	switch chosen.info {
+	case sessions[len(sessions)-1]:
 		which = "the meter's newest session"
+	case meter.ByUse()[len(sessions)-1]:
+		which = "the meter's last session before its pending one"
 	}
 	sentences = append(sentences, fmt.Sprintf("This is about %s, %s.", which, sessionName(chosen.info.Session)))
 	for _, other := range others {

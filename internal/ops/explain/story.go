@@ -39,6 +39,9 @@ const (
 	mayHaveSent    = 128 // counters beyond the next one
 )
 
+// Erased explains why a meter's records are missing.
+const Erased = "The meter was erased, so none of its readings and reports from before that are shown."
+
 // Counter is a frame counter as a person writes it: in decimal, even after a 0.
 type Counter uint32
 
@@ -106,8 +109,14 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	for _, other := range others {
 		s.OtherSessions = append(s.OtherSessions, sessionName(other.info.Session))
 	}
+	if all := e.Meter.ByUse(); asked.Session == 0 && len(all) > api.ExplainedSessions {
+		s.Summary = append(s.Summary, fmt.Sprintf("Only the last %d of the meter's %d sessions were searched. To search an earlier one, name it: the meter's history lists them.", api.ExplainedSessions, len(all)))
+	}
+	if e.Erased {
+		s.Summary = append(s.Summary, Erased)
+	}
 	if !e.Complete {
-		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records, so there may be more.")
+		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records of every shard, so there may be more.")
 	}
 	return s
 }

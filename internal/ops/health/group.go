@@ -31,7 +31,7 @@ type Group struct {
 	Placed  []uint32 `json:"placed"`
 	Ready   []uint32 `json:"ready"`
 	Waiting []Wait   `json:"waiting"`
-	// Furthest is the replica that has applied most, or nil if none answered.
+	// Furthest is the replica whose totals are newest, or nil if none answered.
 	Furthest *api.ReplicaStatus `json:"-"`
 
 	splitting bool     // the topology has yet to say that its children serve
@@ -80,7 +80,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			if r.Waiting != "" {
 				g.Waiting = append(g.Waiting, Wait{node.Id, r.Waiting})
 			}
-			if g.Furthest == nil || r.Applied > g.Furthest.Applied {
+			if g.Furthest == nil || byProgress(r, g.Furthest) > 0 {
 				g.Furthest = r
 			}
 		}

@@ -90,10 +90,10 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 
 	r.Shards = shardsOf(r.Groups, status)
 
+	r.Totals = totalsOf(status)
 	lag := map[string]uint64{}
 	for _, g := range r.Groups {
 		t := g.Furthest.GetTotals()
-		r.Totals.add(t)
 		end := t.GetReadingsClean() + t.GetReadingsRecovered()
 		for _, c := range g.Furthest.GetConsumers() {
 			lag[c.Name] += end - min(end, c.OldestNeeded)

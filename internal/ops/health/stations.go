@@ -1,8 +1,10 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +111,21 @@ func reportsOf(n *api.NodeStatus, silence time.Duration) (reports uint64, second
 	return reports, n.EarlierS + max(n.UptimeS-silence.Seconds(), 0)
 }
 
+// usualRate is the reports a second without the bursts, which a mean includes. It is infinite unless every live shard that has had any knows its own.
+func usualRate(status *api.ClusterStatus) (reports float64) {
+	trends := longestTrends(status)
+	for _, g := range groupsOf(status) {
+		switch t := trends[g.ID]; {
+		case !g.takesReports() || g.Furthest.GetTotals().GetVerdicts() == 0:
+		case t == nil || t.UsualVerdictsPerS == nil:
+			return math.Inf(1)
+		default:
+			reports += *t.UsualVerdictsPerS
+		}
+	}
+	return cmp.Or(reports, math.Inf(1))
+}
+
 // stationsSilent tells of a network that has stopped reporting, connected or not. A
 // meter's counter shows a loss only when it is next heard, so the mean rate stands in.
 func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
@@ -124,6 +141,7 @@ func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ 
 	if lastMs == 0 || silence < goneAfter || due < leastDue {
 		return nil, 0
 	}
+	due = min(due, usualRate(status)*silence.Seconds())
 	readings = uint64(due * float64(totals.Delivered) / float64(max(totals.verdicts, 1)))
 	return []Problem{{Kind: "silence",
 		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),

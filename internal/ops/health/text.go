@@ -60,6 +60,9 @@ func (r Report) String() string {
 	t := r.Totals
 	fmt.Fprintf(w, "\nReadings\t%s\n", t.Summary())
 	fmt.Fprintf(w, "Expected readings\t%s\n", t.Collection())
+	if t.Partial {
+		fmt.Fprintln(w, "Totals\tpartial, since some shard has no replica that is known to be up to date")
+	}
 	if t.Scheduled > 0 {
 		fmt.Fprintf(w, "Silent meters\t%s of the %s that have an interval\n", count(t.Silent), count(t.Scheduled))
 	}

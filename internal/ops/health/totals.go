@@ -2,16 +2,19 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // Totals are the cluster's counts since it was made, with each shard once.
-// A shard none of whose replicas answered is left out.
 type Totals struct {
 	report.Figures
+	// Partial means that they may be too low, since some shard has no replica that is known to be up to date.
+	Partial  bool `json:"partial,omitempty"`
 	tally    *api.Tally
 	verdicts uint64
 	// Overdue estimates the readings that are missing, though no gap in a counter shows them yet. They may still come.
@@ -20,6 +23,8 @@ type Totals struct {
 	// Scheduled counts the meters that have an interval, and Silent those of them that have missed their last two readings.
 	Scheduled uint64 `json:"scheduled_meters"`
 	Silent    uint64 `json:"silent_meters"`
+	// SilentUnscheduled counts the meters with no interval that have had a reading, but none yesterday or today.
+	SilentUnscheduled uint64 `json:"silent_unscheduled_meters"`
 
 	Sessions  uint64 `json:"sessions"`
 	Held      uint64 `json:"held_copies"`
@@ -41,6 +46,56 @@ type Totals struct {
 	AirtimeAsPlainUs   uint64            `json:"airtime_as_plain_us"`
 }
 
+// byProgress orders replicas by their totals. The entries that one has applied say little, since its totals may date from before a replay.
+func byProgress(a, b *api.ReplicaStatus) int {
+	progress := func(r *api.ReplicaStatus) []uint64 {
+		var current uint64
+		if r.Totals != nil && !r.Totals.Behind {
+			current = 1
+		}
+		return []uint64{r.Totals.GetVerdicts() + r.Totals.GetReadingsClean() + r.Totals.GetReadingsRecovered(), current, r.Applied}
+	}
+	return slices.Compare(progress(a), progress(b))
+}
+
+func totalsOf(status *api.ClusterStatus) (t Totals) {
+	counted := map[uint32][]*api.ReplicaStatus{}
+	for _, node := range status.Nodes {
+		for _, r := range node.Replicas {
+			if r.Totals != nil {
+				counted[r.Group] = append(counted[r.Group], r)
+			}
+		}
+	}
+	for number := range shardmap.First(status.Topology) {
+		t.addFamily(status.Topology.Shards, counted, uint32(number))
+	}
+	return t
+}
+
+// addFamily adds a shard and those that came from it. A split moves sessions, losses and rescues to the children, and
+// nodes answer at different moments. So it takes either the parent from before its split, or the parent from after it and the children.
+func (t *Totals) addFamily(shards []*api.Placement, counted map[uint32][]*api.ReplicaStatus, number uint32) {
+	p, replicas := shards[number], counted[number]
+	if len(p.GetChildren()) > 0 {
+		whole := func(r *api.ReplicaStatus) bool { return r.Totals.Sessions > 0 }
+		sealed := slices.DeleteFunc(slices.Clone(replicas), whole)
+		unseen := slices.ContainsFunc(p.Children, func(child uint32) bool { return counted[child] == nil })
+		if len(sealed) == len(replicas) || len(sealed) > 0 && !unseen {
+			replicas = sealed
+			for _, child := range p.Children {
+				t.addFamily(shards, counted, child)
+			}
+		} else {
+			replicas = slices.DeleteFunc(slices.Clone(replicas), func(r *api.ReplicaStatus) bool { return !whole(r) })
+		}
+	}
+	if len(replicas) > 0 {
+		t.add(slices.MaxFunc(replicas, byProgress).Totals)
+	}
+	t.Partial = t.Partial || !slices.ContainsFunc(replicas, func(r *api.ReplicaStatus) bool { return r.Ready && !r.Totals.Behind })
+}
+
 func (t *Totals) add(shard *api.ShardTotals) {
 	t.tally = cmp.Or(t.tally, new(api.Tally))
 	t.tally.Add(shard.Tally())
@@ -50,6 +105,7 @@ func (t *Totals) add(shard *api.ShardTotals) {
 	t.AppKeyChanges += shard.GetAppKeyChanges()
 	t.Scheduled += shard.GetScheduledMeters()
 	t.Silent += shard.GetSilentMeters()
+	t.SilentUnscheduled += shard.GetSilentUnscheduledMeters()
 	t.Held += shard.GetHeld()
 	t.Kept.Waiting += shard.GetKeptWaiting()
 	t.Kept.Delivered += shard.GetKeptDelivered()

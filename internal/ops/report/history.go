@@ -3,12 +3,14 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/ops/explain"
 )
 
@@ -23,12 +25,17 @@ type History struct {
 	Lost         uint64  `json:"lost"`
 	FailedCopies int     `json:"failed_copies"`
 	Events       []Event `json:"events"`
+	// Overdue counts the readings that were due in the period by the meter's interval, and since which it has been silent.
+	Overdue uint64 `json:"overdue,omitempty"`
 	// LastReading may be before Since.
 	LastReading time.Time `json:"last_reading,omitzero"`
 	// EarlierUntil is set if the oldest events were left out. A history until then has the next of them.
 	EarlierUntil time.Time `json:"earlier_until,omitzero"`
 	// Notes say what may be missing, and why.
 	Notes []string `json:"notes"`
+
+	// The events are those from one of these times to the other, so that no two pages share any.
+	fromMs, untilMs int64
 }
 
 // Session is one of a meter's, without its keys.
@@ -51,7 +58,8 @@ const (
 
 // Event is a reading, a run of counters that have none, or a copy that gave none.
 type Event struct {
-	// A gap has the time of the reading after it, or of the one before if there is none.
+	// A gap has the time at which its first reading was due, and is cut to the period. If its meter has no interval, it
+	// has the time of the reading after it, or of the one before if there is none.
 	Time time.Time `json:"time"`
 	Kind string    `json:"kind"`
 	// A failed copy has a session and a counter only if its tag was verified. If
@@ -99,37 +107,52 @@ func timeOf(unixMs int64) time.Time {
 }
 
 // HistoryRequest asks for a meter's history.
-func HistoryRequest(eui frame.EUI64, p Period) *api.MeterHistoryRequest {
-	return &api.MeterHistoryRequest{DevEui: uint64(eui), SinceUnixMs: max(p.Since.UnixMilli(), 0), UntilUnixMs: max(p.Until.UnixMilli(), 0)}
+func HistoryRequest(eui frame.EUI64, p Period) (*api.MeterHistoryRequest, error) {
+	if !p.Until.IsZero() && p.Until.Before(p.Since) {
+		return nil, errBackwards
+	}
+	return &api.MeterHistoryRequest{DevEui: uint64(eui), SinceUnixMs: max(p.Since.UnixMilli(), 0), UntilUnixMs: max(p.Until.UnixMilli(), 0)}, nil
 }
 
 // NewHistory tells the answer to a request.
 func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History {
 	h := History{DevEUI: frame.EUI64(asked.DevEui), Since: timeOf(asked.SinceUnixMs), Until: timeOf(asked.UntilUnixMs),
 		Events: []Event{}, Sessions: []Session{}, Notes: notes(asked, found)}
-	if !found.Complete {
-		h.EarlierUntil = wholeFrom(found)
+	h.fromMs, h.untilMs = asked.SinceUnixMs, cmp.Or(asked.UntilUnixMs, math.MaxInt64/2)
+	if cut := cutAt(found); !found.Complete && cut >= max(h.fromMs, 1) {
+		h.fromMs = min(cut+1, h.untilMs) // the next page ends earlier, even if one millisecond fills this
+		h.EarlierUntil = timeOf(h.fromMs - 1)
 	}
-	next := map[uint64]uint32{}
+	sessions := map[uint64]*api.SessionInfo{}
 	for _, s := range found.Meter.GetSessions() {
-		h.Sessions = append(h.Sessions, sessionOf(s))
-		if h.Until.IsZero() { // or else the later counters may well have their readings
-			next[s.Session] = s.NextFcnt
+		h.Sessions, sessions[s.Session] = append(h.Sessions, sessionOf(s)), s
+		if intervalMs := 1000 * int64(s.IntervalS); s.Silence != nil && intervalMs > 0 {
+			since := s.Silence.SinceUnixMs
+			_, overdue := h.dueInPeriod(since, intervalMs, stats.OverdueAfter(found.AsOfUnixMs-since, intervalMs))
+			h.Overdue += overdue
 		}
 	}
-	readings := slices.SortedFunc(slices.Values(found.Readings), func(a, b *api.Reading) int {
+	readings := slices.SortedFunc(slices.Values(slices.Concat(found.Readings, found.Later)), func(a, b *api.Reading) int {
 		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Fcnt, b.Fcnt))
 	})
 	for i, r := range readings {
 		if i > 0 && readings[i-1].Session == r.Session {
-			h.addGap(readings[i-1], r.Fcnt, r.TimeUnixMs)
+			h.addGap(sessions[r.Session], readings[i-1], r.Fcnt, r.TimeUnixMs, r.TimeUnixMs)
+		}
+		if slices.Contains(found.Later, r) {
+			continue
 		}
 		h.addReading(r)
-		if i == len(readings)-1 || readings[i+1].Session != r.Session { // a network server may have told of later counters
-			h.addGap(r, next[r.Session], r.TimeUnixMs)
+		// A network server may have told of later counters. But a node that gives no Later may well have their readings.
+		if last := i == len(readings)-1 || readings[i+1].Session != r.Session; last && (h.Until.IsZero() || found.AsOfUnixMs > 0) &&
+			!slices.ContainsFunc(found.Later, func(later *api.Reading) bool { return later.Session == r.Session }) {
+			h.addGap(sessions[r.Session], r, sessions[r.Session].GetNextFcnt(), r.TimeUnixMs, found.AsOfUnixMs)
 		}
 	}
 	for _, v := range found.Failures {
+		if v.TimeUnixMs < h.fromMs {
+			continue
+		}
 		e := Event{Time: timeOf(v.TimeUnixMs), Kind: KindFailed, Outcome: lower(v.Reason, "REASON_"), Heard: []Heard{heard(v.Station, v.Report)}}
 		if v.Session != 0 {
 			e.Session, e.FCnt = sessionName(v.Session), &v.Fcnt
@@ -140,8 +163,8 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 	return h
 }
 
-// wholeFrom returns the time from which a history that was cut short has both its readings and its failed copies.
-func wholeFrom(found *api.MeterHistory) time.Time {
+// cutAt returns the time after which a history that was cut short has all its readings and its failed copies.
+func cutAt(found *api.MeterHistory) (unixMs int64) {
 	var readings, failures int64
 	if len(found.Readings) > 0 {
 		readings = found.Readings[0].TimeUnixMs
@@ -151,18 +174,37 @@ func wholeFrom(found *api.MeterHistory) time.Time {
 	}
 	// The longer list is the one that was cut.
 	if len(found.Readings) == len(found.Failures) {
-		return timeOf(max(readings, failures))
+		return max(readings, failures)
 	} else if len(found.Readings) > len(found.Failures) {
-		return timeOf(readings)
+		return readings
 	}
-	return timeOf(failures)
+	return failures
 }
 
-func (h *History) addGap(after *api.Reading, end uint32, unixMs int64) {
-	if end > after.Fcnt && end-after.Fcnt > 1 && !timeOf(unixMs).Before(h.Since) {
-		missing := end - after.Fcnt - 1
-		h.Events = append(h.Events, Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(after.Fcnt + 1), Missing: missing})
-		h.Lost += uint64(missing)
+// dueInPeriod takes so many readings, due one each step after some time. It returns how many were due before the period, and how many in it.
+func (h *History) dueInPeriod(afterMs, stepMs int64, readings uint64) (before, within uint64) {
+	dueBy := func(unixMs int64) uint64 { return min(uint64(max(unixMs-afterMs, 0)/stepMs), readings) }
+	return dueBy(h.fromMs - 1), dueBy(h.untilMs) - min(dueBy(h.fromMs-1), dueBy(h.untilMs))
+}
+
+// addGap adds the counters between a reading and end, which were all sent by some time. It dates them as the accounts
+// do: by when they were due, or if the session has no interval, by when the gap showed.
+func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, shownMs, sentByMs int64) {
+	if end <= after.Fcnt {
+		return
+	}
+	var before uint64
+	missing, unixMs := uint64(end-after.Fcnt-1), shownMs
+	if stepMs, silenceMs := 1000*int64(s.GetIntervalS()), sentByMs-after.TimeUnixMs; stepMs > 0 && silenceMs > int64(missing) {
+		if missing > uint64(silenceMs/stepMs) { // it has sent more often than it must
+			stepMs = silenceMs / int64(missing+1)
+		}
+		before, missing = h.dueInPeriod(after.TimeUnixMs, stepMs, missing)
+		unixMs = after.TimeUnixMs + int64(before+1)*stepMs
+	}
+	if missing > 0 && h.fromMs <= unixMs && unixMs <= h.untilMs {
+		h.Events = append(h.Events, Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(after.Fcnt + 1 + uint32(before)), Missing: uint32(missing)})
+		h.Lost += missing
 	}
 }
 
@@ -171,7 +213,7 @@ func (h *History) addReading(r *api.Reading) {
 	if e.Time.After(h.LastReading) {
 		h.LastReading = e.Time
 	}
-	if e.Time.Before(h.Since) {
+	if r.TimeUnixMs < h.fromMs {
 		return
 	}
 	if r.Recovered {
@@ -191,6 +233,9 @@ func notes(asked *api.MeterHistoryRequest, found *api.MeterHistory) []string {
 	if from := found.FailuresFromUnixMs; from > asked.SinceUnixMs {
 		notes = append(notes, "Failed copies before "+stamp(timeOf(from))+" have been deleted.")
 	}
+	if found.Erased {
+		notes = append(notes, explain.Erased)
+	}
 	if !found.Complete {
 		notes = append(notes, "The search found too much, or took too long, so the oldest events are missing.")
 	}
@@ -207,24 +252,27 @@ func stamp(t time.Time) string {
 // String is the history as `reweave meters history` prints it.
 func (h History) String() string {
 	var b strings.Builder
-	period := "in all that is kept"
+	period, byThen, overdue := "in all that is kept", "", ""
 	if !h.Since.IsZero() {
 		period = "since " + stamp(h.Since)
 	}
 	if !h.Until.IsZero() {
-		period += ", until " + stamp(h.Until)
+		period, byThen = period+", until "+stamp(h.Until), " by then"
 	}
-	fmt.Fprintf(&b, "Meter %s, %s: %d delivered, %d lost, %d failed copies.\n", h.DevEUI, period, h.Delivered, h.Lost, h.FailedCopies)
+	if h.Overdue > 0 {
+		overdue = fmt.Sprintf(" %d overdue,", h.Overdue)
+	}
+	fmt.Fprintf(&b, "Meter %s, %s: %d delivered, %d lost,%s %d failed copies.\n", h.DevEUI, period, h.Delivered, h.Lost, overdue, h.FailedCopies)
 	if h.LastReading.IsZero() {
-		b.WriteString("No reading of it is kept.\n")
+		fmt.Fprintf(&b, "No reading of it%s is kept.\n", byThen)
 	} else {
-		fmt.Fprintf(&b, "Its last reading was at %s.\n", stamp(h.LastReading))
+		fmt.Fprintf(&b, "Its last reading%s was at %s.\n", byThen, stamp(h.LastReading))
 	}
 	for _, note := range h.Notes {
 		fmt.Fprintln(&b, note)
 	}
 	if !h.EarlierUntil.IsZero() {
-		fmt.Fprintf(&b, "--until %s gives earlier ones.\n", stamp(h.EarlierUntil))
+		fmt.Fprintf(&b, "--until %s gives earlier ones.\n", h.EarlierUntil.Format(toTheMillisecond))
 	}
 	table := newTable(&b)
 	fmt.Fprintln(table, "\nSESSION\tDEV ADDR\tPROFILE\tTYPE\tNEXT FCNT\tSTATE")

@@ -135,7 +135,7 @@ func scheduleCells(s *api.ListedSession) []string {
 	return cells
 }
 
-// WorstMeter has a session's lost readings among its last 128 counters, and about as long a count of its rescued ones.
+// WorstMeter has a session's lost and rescued readings among its last 128 counters.
 type WorstMeter struct {
 	DevEUI  frame.EUI64 `json:"dev_eui"`
 	Profile string      `json:"profile"`

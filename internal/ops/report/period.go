@@ -12,13 +12,18 @@ import (
 
 const daySeconds = 24 * 3600
 
+// toTheMillisecond is the layout of a time that names just that.
+const toTheMillisecond = "2006-01-02T15:04:05.000Z07:00"
+
+var errBackwards = errors.New("the end of the period is before its start")
+
 // Period is a stretch of time, which a report widens to whole UTC days. A zero time leaves its end open.
 type Period struct{ Since, Until time.Time }
 
 // Check refuses a period that ends before it starts.
 func (p Period) Check() error {
 	if !p.Until.IsZero() && dayOf(p.Until) < dayOf(p.Since) {
-		return errors.New("the end of the period is before its start")
+		return errBackwards
 	}
 	return nil
 }
@@ -73,6 +78,9 @@ func parseTime(text string, now time.Time) (_ time.Time, lasts time.Duration, _ 
 		time.DateOnly: daySeconds * time.Second, "2006-01-02 15:04": time.Minute, time.DateTime: time.Second, time.RFC3339: time.Second,
 	} {
 		if t, err := time.Parse(layout, strings.TrimSuffix(text, " UTC")); err == nil {
+			if strings.ContainsAny(text, ".,") { // any layout with seconds takes a fraction
+				lasts = time.Millisecond
+			}
 			return t, lasts, nil
 		}
 	}

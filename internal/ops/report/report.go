@@ -47,6 +47,9 @@ func (f Figures) ofExpected(n uint64) float64 {
 
 // Collection says in a line how many of the expected readings came.
 func (f Figures) Collection() string {
+	if f.Delivered+f.Missing == 0 {
+		return "none"
+	}
 	return fmt.Sprintf("%s of %s came, and %s would have without recovery; %s missing",
 		percent(f.CollectedShare), count(f.Delivered+f.Missing), percent(f.CollectedWithoutRecovery), count(f.Missing))
 }

@@ -19,6 +19,14 @@ func (f Figures) saved() string {
 	return fmt.Sprintf("%s s (%s)", humanize.FormatFloat("#,###.#", f.AirtimeSavedS), percent(f.AirtimeSavedShare))
 }
 
+// percentIfAny prints a share of the expected readings, if there were any.
+func (f Figures) percentIfAny(share float64) string {
+	if f.Delivered+f.Missing == 0 {
+		return "-"
+	}
+	return percent(share)
+}
+
 func (r Row) label() string { return cmp.Or(Printable(r.Name), "(none)") }
 
 // String is the report as `reweave report` prints it.
@@ -37,7 +45,7 @@ func (r Report) String() string {
 		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tMISSING\tCOLLECTED\tWITHOUT RECOVERY\tAIRTIME SAVED\n", strings.ToUpper(d.By))
 		for _, row := range rows {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost),
-				count(row.Missing), percent(row.CollectedShare), percent(row.CollectedWithoutRecovery), row.saved())
+				count(row.Missing), row.percentIfAny(row.CollectedShare), row.percentIfAny(row.CollectedWithoutRecovery), row.saved())
 		}
 		table.Flush()
 		if more := len(d.Rows) - len(rows); more > 0 {

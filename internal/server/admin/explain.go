@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,16 +17,14 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-const (
-	tracedSessions = 3
-	tracedVerdicts = 256
-)
+const tracedVerdicts = 256
 
 // Explain implements api.AdminServer.
 func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Explanation, error) {
@@ -32,7 +32,7 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 	if err != nil {
 		return nil, err
 	}
-	traced := meter.Sessions[max(0, len(meter.Sessions)-tracedSessions):]
+	traced := meter.ByUse()[max(0, len(meter.Sessions)-api.ExplainedSessions):]
 	if r.Session != 0 {
 		at := slices.IndexFunc(meter.Sessions, func(s *api.SessionInfo) bool { return s.Session == r.Session })
 		if at < 0 {
@@ -42,17 +42,19 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 	}
 	all := &api.Explanation{Meter: meter, Complete: true}
 	for i, session := range traced {
-		one, err := s.trace(ctx, &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt})
+		asked := &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt}
+		one, err := s.trace(ctx, asked)
 		if err != nil {
 			return nil, err
 		}
+		s.addFarCopies(ctx, asked, one)
 		// Reports that name no session go with the newest one at their address.
 		if slices.ContainsFunc(traced[i+1:], func(later *api.SessionInfo) bool { return later.DevAddr == session.DevAddr }) {
 			one.Verdicts = slices.DeleteFunc(one.Verdicts, func(v *api.Verdict) bool { return v.Session == 0 })
 		}
 		all.Readings, all.Verdicts = append(all.Readings, one.Readings...), append(all.Verdicts, one.Verdicts...)
 		all.Neighbours = append(all.Neighbours, one.Neighbours...)
-		all.Complete = all.Complete && one.Complete
+		all.Complete, all.Erased = all.Complete && one.Complete, all.Erased || one.Erased
 	}
 	return all, nil
 }
@@ -76,14 +78,58 @@ func (s Service) trace(ctx context.Context, r *control.TraceRequest) (*api.Expla
 	for _, part := range parts {
 		all.Readings, all.Verdicts = append(all.Readings, part.Readings...), append(all.Verdicts, part.Verdicts...)
 		all.Neighbours, all.Complete = append(all.Neighbours, part.Neighbours...), all.Complete && part.Complete
+		all.Erased = all.Erased || part.Erased
 	}
 	if all.Neighbours = beside(all.Neighbours, r.Fcnt); len(all.Readings) > 0 {
 		all.Neighbours = nil
 	}
+	sent := sentFrame(all)
 	all.Verdicts = slices.DeleteFunc(all.Verdicts, func(v *api.Verdict) bool {
-		return !s.concerns(r, all, record.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &record.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
+		return !s.concerns(r, all, sent, record.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &record.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
 	})
 	return all, nil
+}
+
+// addFarCopies adds the copies whose addresses were damaged, and that were matched to a delivered transmission.
+// Each has its verdict in the shard of the address that it showed, which may be any.
+func (s Service) addFarCopies(ctx context.Context, r *control.TraceRequest, found *api.Explanation) {
+	// A copy may be of an earlier attempt, and nodes' clocks may differ.
+	const atOnce, margin = 8, 10 * time.Minute
+	var times []int64
+	for _, reading := range found.Readings {
+		times = append(times, reading.TimeUnixMs)
+	}
+	for _, v := range found.Verdicts {
+		if v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE {
+			times = append(times, v.TimeUnixMs)
+		}
+	}
+	if len(times) == 0 {
+		return
+	}
+	own := s.lineage(r.Session.Shard)
+	others := slices.DeleteFunc(shardmap.Numbers(s.Router.Shards().Map.All()), func(number uint32) bool { return slices.Contains(own, number) })
+	ctx, cancel := s.Process.WithTimeout(ctx, 2*searchFor)
+	defer cancel()
+	parts, calls := make([]*api.Explanation, len(others)), loop.NewGroup(s.Process)
+	for first := range atOnce {
+		calls.Go(func() {
+			for i := first; i < len(others); i += atOnce {
+				there := proto.CloneOf(r)
+				there.Session.Shard, there.CopiesSinceUnixMs = others[i], max(slices.Min(times)-margin.Milliseconds(), 1)
+				parts[i], _ = peers.AskLeader(ctx, s.Peers, others[i], control.PeerClient.Trace, there) // the answer is then not complete
+			}
+		})
+	}
+	_ = calls.Wait() // none of them fails
+	for _, part := range parts {
+		found.Complete = found.Complete && part.GetComplete()
+		for _, v := range part.GetVerdicts() {
+			if v.Session != 0 {
+				found.Verdicts = append(found.Verdicts, v)
+			}
+		}
+	}
 }
 
 // Trace implements control.PeerServer.
@@ -92,7 +138,21 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	if err != nil {
 		return nil, err
 	}
-	found, session := &api.Explanation{}, r.Session.GetSession()
+	found, session := &api.Explanation{Erased: s.Erased().HasSince(r.DevEui, 0)}, r.Session.GetSession()
+	var sent []byte
+	query := feed.Query{
+		Keys: []uint64{pack.CopyKey(session, r.Fcnt), pack.FailureKey(r.DevEui), pack.StrayKey(frame.DevAddr(r.Session.GetDevAddr()).NwkAddr())},
+		Most: tracedVerdicts,
+		Match: func(stored []byte) bool {
+			report, finding, err := record.ParseVerdict(stored)
+			return err == nil && p.concerns(r, found, sent, report, &finding, record.VerdictTime(stored))
+		},
+	}
+	if r.CopiesSinceUnixMs > 0 {
+		query.Keys, query.Since = query.Keys[:1], time.UnixMilli(r.CopiesSinceUnixMs)
+		found.Verdicts, found.Complete, err = p.searchVerdicts(ctx, s, query)
+		return found, err
+	}
 	found.Readings, found.Complete, err = p.searchReadings(ctx, s, feed.Query{
 		Keys: []uint64{pack.ReadingKey(r.DevEui)}, Most: 1,
 		Match: func(stored []byte) bool { return record.ReadingIs(stored, session, r.Fcnt) },
@@ -105,14 +165,13 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 			return nil, err
 		}
 	}
-	verdicts, complete, err := p.searchVerdicts(ctx, s, feed.Query{
-		Keys: []uint64{pack.CopyKey(session, r.Fcnt), pack.FailureKey(r.DevEui), pack.StrayKey(frame.DevAddr(r.Session.GetDevAddr()).NwkAddr())},
-		Most: tracedVerdicts,
-		Match: func(stored []byte) bool {
-			report, finding, err := record.ParseVerdict(stored)
-			return err == nil && p.concerns(r, found, report, &finding, record.VerdictTime(stored))
-		},
-	})
+	sent = sentFrame(found)
+	verdicts, complete, err := p.searchVerdicts(ctx, s, query)
+	if found.Verdicts = verdicts; err == nil && sent == nil {
+		if sent = sentFrame(found); sent != nil { // only now can other copies be compared with it
+			verdicts, complete, err = p.searchVerdicts(ctx, s, query)
+		}
+	}
 	found.Verdicts = verdicts[max(0, len(verdicts)-tracedVerdicts):]
 	found.Complete = (found.Complete || len(found.Readings) > 0) && complete && len(verdicts) < tracedVerdicts
 	return found, err
@@ -144,10 +203,34 @@ func mayBeBetween(neighbours []*api.Reading, fcnt uint32, unixMs int64) bool {
 	})
 }
 
-// concerns reports whether a verdict is, or may be, about a transmission. A
-// damaged frame does not show its counter, so while a transmission has no
-// reading, every unexplained report at its address may be of it, unless its time rules that out.
-func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report record.Report, f *record.Finding, unixMs int64) bool {
+// sentFrame returns the frame of a delivered transmission as it was on the air, or nil. A clean reading leaves that to its report's verdict.
+func sentFrame(found *api.Explanation) []byte {
+	if len(found.Readings) == 0 {
+		return nil
+	}
+	reading := found.Readings[0]
+	if len(reading.RebuiltFrame) > 0 {
+		return reading.RebuiltFrame
+	}
+	var clean []byte
+	for _, v := range found.Verdicts {
+		if cameFrom(reading, v.Station, v.Report.GetId(), v.TimeUnixMs) {
+			return v.Report.GetFrame()
+		} else if v.Outcome == api.Outcome_OUTCOME_CLEAN {
+			clean = v.Report.GetFrame()
+		}
+	}
+	return clean
+}
+
+// cameFrom reports whether a report is a reading's first. The verdict of one that was kept until its keys came does not name the reading.
+func cameFrom(reading *api.Reading, station, reportID uint64, unixMs int64) bool {
+	return len(reading.Receptions) > 0 && reading.TimeUnixMs == unixMs && reading.Receptions[0].Station == station && reading.Receptions[0].Report.GetId() == reportID
+}
+
+// concerns reports whether a verdict is, or may be, about a transmission. sent is its sentFrame. An intact frame shows only its counter's
+// low bits, and a damaged one none. So while a transmission has no reading, any such report at its address may be of it, unless its time rules that out.
+func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, sent []byte, report record.Report, f *record.Finding, unixMs int64) bool {
 	if f.EUI != 0 || f.Session != 0 {
 		return f.Session == r.Session.GetSession() && f.FCnt == r.Fcnt
 	}
@@ -155,13 +238,21 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report 
 	switch {
 	case l == nil || l.NwkAddr(data) != frame.DevAddr(r.Session.GetDevAddr()).NwkAddr():
 		return false
-	case l.Intact(data):
-		return l.Counter(data) == r.Fcnt&(1<<l.CounterBits()-1)
+	case l.Intact(data) && l.Counter(data) != r.Fcnt&(1<<l.CounterBits()-1):
+		return false
 	case len(found.Readings) == 0:
 		return mayBeBetween(found.Neighbours, r.Fcnt, unixMs)
 	}
 	// It is only shown beside the reading, so it has the benefit of every doubt that its bytes leave.
 	reading := found.Readings[0]
-	sent := repair.Original{Frame: reading.RebuiltFrame, Profile: frame.Profile(reading.Profile - api.Profile_PROFILE_PLAIN), PayloadLen: len(reading.Payload)}
-	return sent.HasCopy(data, repair.Circumstances{OwnKeyStream: func() bool { return true }, Together: true})
+	original := repair.Original{Frame: sent, Profile: frame.Profile(reading.Profile - api.Profile_PROFILE_PLAIN), PayloadLen: len(reading.Payload)}
+	return cameFrom(reading, report.Station(), report.ID(), unixMs) || l.Intact(data) && hasCiphertext(data, reading) ||
+		original.HasCopy(data, repair.Circumstances{OwnKeyStream: func() bool { return true }, Together: true})
+}
+
+// hasCiphertext knows a retransmission in another profile or at another data rate, whose frame has another size.
+func hasCiphertext(data []byte, reading *api.Reading) bool {
+	const tellingBytes = 4
+	end := len(reading.PhyPayload) - record.MICBytes
+	return len(reading.Payload) >= tellingBytes && end >= len(reading.Payload) && bytes.Contains(data, reading.PhyPayload[end-len(reading.Payload):end])
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -54,22 +55,33 @@ func (s Service) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	all := &api.MeterHistory{Meter: meter, Complete: true}
+	all := &api.MeterHistory{Meter: meter, Complete: true, AsOfUnixMs: math.MaxInt64}
 	for _, part := range parts {
 		all.Readings, all.Failures = append(all.Readings, part.Readings...), append(all.Failures, part.Failures...)
 		all.ReadingsFromUnixMs = max(all.ReadingsFromUnixMs, part.ReadingsFromUnixMs)
 		all.FailuresFromUnixMs = max(all.FailuresFromUnixMs, part.FailuresFromUnixMs)
-		all.Complete = all.Complete && part.Complete
+		all.Later, all.AsOfUnixMs = append(all.Later, part.Later...), min(all.AsOfUnixMs, part.AsOfUnixMs)
+		all.Complete, all.Erased = all.Complete && part.Complete, all.Erased || part.Erased
 	}
-	all.Complete = all.Complete && len(all.Readings) <= mostInHistory && len(all.Failures) <= mostInHistory
-	all.Readings, all.Failures = latest(all.Readings), latest(all.Failures)
-	return all, nil
+	return cut(all, r.SinceUnixMs), nil
 }
 
-// latest cuts a list to mostInHistory.
+// cut keeps the newest of a history. The readings from before its period only show where a gap begins, so it is complete without some.
+func cut(h *api.MeterHistory, sinceMs int64) *api.MeterHistory {
+	h.Readings, h.Failures = latest(h.Readings), latest(h.Failures)
+	h.Complete = h.Complete && (len(h.Readings) <= mostInHistory || h.Readings[0].TimeUnixMs < sinceMs) && len(h.Failures) <= mostInHistory
+	return h
+}
+
+// latest cuts a list to mostInHistory, but not among records of one time, since the next page is asked for by a time. One more shows where it was cut.
 func latest[T interface{ GetTimeUnixMs() int64 }](all []T) []T {
 	slices.SortStableFunc(all, func(a, b T) int { return cmp.Compare(a.GetTimeUnixMs(), b.GetTimeUnixMs()) })
-	return all[max(0, len(all)-mostInHistory):]
+	const mostTied = 500
+	first := max(0, len(all)-mostInHistory)
+	for first > 0 && len(all)-first < mostInHistory+mostTied && all[first-1].GetTimeUnixMs() == all[first].GetTimeUnixMs() {
+		first--
+	}
+	return all[max(0, first-1):]
 }
 
 // SearchHistory implements control.PeerServer.
@@ -80,16 +92,26 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	}
 	eui, sinceMs := r.Of.GetDevEui(), r.Of.GetSinceUnixMs()
 	untilMs := cmp.Or(r.Of.GetUntilUnixMs(), math.MaxInt64)
-	found, since := &api.MeterHistory{}, time.UnixMilli(sinceMs)
+	found, since := &api.MeterHistory{AsOfUnixMs: p.Process.Wall().UnixMilli(), Erased: s.Erased().HasSince(eui, 0)}, time.UnixMilli(sinceMs)
 	var readingsDone, failuresDone bool
 	searches := loop.NewGroup(p.Process)
 	searches.Try(func() (err error) {
+		later := firstReadings{bySession: map[uint64]*api.Reading{}}
 		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
-			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory,
+			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory + 1,
 			Match: func(stored []byte) bool {
-				return record.ReadingEUI(stored) == eui && record.ReadingTime(stored) <= untilMs
+				if record.ReadingEUI(stored) != eui {
+					return false
+				}
+				isLater := record.ReadingTime(stored) > untilMs
+				if isLater {
+					later.add(stored)
+				}
+				return !isLater
 			},
+			Aside: func(stored []byte) bool { return record.ReadingTime(stored) < sinceMs },
 		})
+		found.Later = inOrderOfKeys(later.bySession)
 		found.ReadingsFromUnixMs = keptFrom(s.Readings, record.ReadingTime)
 		return err
 	})
@@ -99,7 +121,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 			keys = append(keys, pack.StrayKey(frame.DevAddr(addr).NwkAddr()))
 		}
 		found.Failures, failuresDone, err = p.searchVerdicts(ctx, s, feed.Query{
-			Keys: keys, Since: since, Most: mostInHistory,
+			Keys: keys, Since: since, Most: mostInHistory + 1,
 			Match: func(stored []byte) bool {
 				return slices.Contains(keys, keyed.Key(stored)) && record.VerdictTime(stored) >= sinceMs && record.VerdictTime(stored) <= untilMs
 			},
@@ -110,9 +132,23 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	if err := searches.Wait(); err != nil {
 		return nil, err
 	}
-	found.Complete = readingsDone && failuresDone && len(found.Readings) <= mostInHistory && len(found.Failures) <= mostInHistory
-	found.Readings, found.Failures = latest(found.Readings), latest(found.Failures)
-	return found, nil
+	found.Complete = readingsDone && failuresDone
+	return cut(found, sinceMs), nil
+}
+
+// firstReadings has the counter and the time of each session's lowest reading, among those that any goroutine adds.
+type firstReadings struct {
+	mu        sync.Mutex
+	bySession map[uint64]*api.Reading
+}
+
+func (f *firstReadings) add(stored []byte) {
+	session, fcnt := record.ReadingCounter(stored)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if first := f.bySession[session]; first == nil || fcnt < first.Fcnt {
+		f.bySession[session] = &api.Reading{Session: session, Fcnt: fcnt, TimeUnixMs: record.ReadingTime(stored)}
+	}
 }
 
 func (p PeerService) search(ctx context.Context, s *hosted.Shard, f *feed.Feed, q feed.Query) ([]feed.Record, bool, error) {

@@ -40,7 +40,7 @@ func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 
 // GetMeter implements api.AdminServer.
 func (s Service) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
-	return registry.Registry{Shards: s.Router.Shards()}.GetMeter(ctx, r)
+	return registry.Registry{Shards: s.Router.Shards(), NowMs: s.Process.Wall().UnixMilli()}.GetMeter(ctx, r)
 }
 
 // checkFormats refuses another format that the cluster's own length would hide.

@@ -16,6 +16,9 @@ func (s *Shard) handDown(half shard.Half, child *Shard) error {
 	child.state, child.appliedAt = child.attach(half.State(child.Readings, child.Verdicts)), now
 	child.budget = s.budget.Half(now, child.state.Range().Of)
 	child.renumber()
+	first := &summary{totals: child.state.Totals()} // what leaves the parent's totals must show at once
+	child.summarizeOverdue(first)
+	child.summary.Store(first)
 	return errors.Join(err, child.kept.Inherit(s.kept), child.tombstones.Inherit(s.env.FS, s.tombstones))
 }
 

@@ -90,6 +90,7 @@ func (s *Shard) summarize() {
 	if now.showsImport(s.summary.Load()) {
 		env.importingUntil.Store(int64(now.at + importLingers))
 	}
+	now.totals.Behind = !now.current
 	now.looks, now.totals.AppKeyChanges = s.state.PayloadLooks(), s.state.AppKeyChanges()
 	env.pauses.recent(env.Process) // so that a pause is noticed when it ends
 	s.summarizeKept(now)
@@ -120,10 +121,16 @@ func (s *Shard) summarizeKept(now *summary) {
 func (s *Shard) summarizeOverdue(now *summary) {
 	was := s.summary.Load()
 	now.overdue, now.surveying = was.overdue, was.surveying
-	if now.surveying == nil {
+	// A survey from before a replay or a split is of other meters' silences, so a new one is made at once.
+	outdated := now.overdue == nil || now.current && !was.current || now.totals.Sessions == 0
+	if now.surveying == nil || outdated {
 		now.surveying = stats.NewOverdue(nil, s.env.Process.Wall().UnixMilli())
 	}
-	if s.state.SurveyOverdue(now.surveying) {
+	done := s.state.SurveyOverdue(now.surveying)
+	for outdated && !done {
+		done = s.state.SurveyOverdue(now.surveying)
+	}
+	if done {
 		now.overdue, now.surveying = now.surveying, nil
 	}
 	now.overdue.AddTo(now.totals)

@@ -48,6 +48,8 @@ type View struct {
 	Clock func() time.Duration
 	// Sealed reports whether the shard has been split. The rest is then empty.
 	Sealed func() bool
+	// Trouble fills in how well a session is served.
+	Trouble func(table.Row, *api.MeterTrouble) *api.MeterTrouble
 	// RescueDue reports whether the accounts wait for an entry.
 	RescueDue func(clock time.Duration) bool
 	// ErasedSince reports whether a meter has been erased at or after some time.

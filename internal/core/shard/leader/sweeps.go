@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -76,8 +75,10 @@ const (
 	// WorstListed is how many of the worst-served meters a shard or a node names. Each
 	// cuts by api.WorstFirst, so as many of the cluster's worst are among them.
 	WorstListed = 20
-	// surveyedAtOnce sessions take about 20 µs. At five times a second, a fleet of 27M takes a minute.
-	surveyedAtOnce = 2048
+	// SurveyCalls of Worst go round a shard of any size. With 27M meters in 48 shards, each takes about a millisecond.
+	SurveyCalls = 10
+	// leastSurveyed sessions are looked at in each call.
+	leastSurveyed = 1 << 14
 )
 
 func (s *sweeps) worstServed() (meters []*api.MeterTrouble) {
@@ -85,13 +86,13 @@ func (s *sweeps) worstServed() (meters []*api.MeterTrouble) {
 	s.worst = nil
 	consider := func(r table.Row) {
 		m := all.At(r)
-		stats.Trouble(m, one)
+		s.shard.Trouble(r, one)
 		if one.Lost+one.Recovered == 0 || !sessions.IsCurrent(m) || len(meters) == WorstListed && api.WorstFirst(one, meters[WorstListed-1]) > 0 {
 			return
 		}
 		if i, _ := slices.BinarySearchFunc(meters, one, api.WorstFirst); !slices.Contains(s.worst, r) {
 			listed := min(len(meters)+1, WorstListed)
-			meters, s.worst = slices.Insert(meters, i, stats.Trouble(m, new(api.MeterTrouble)))[:listed], slices.Insert(s.worst, i, r)[:listed]
+			meters, s.worst = slices.Insert(meters, i, s.shard.Trouble(r, new(api.MeterTrouble)))[:listed], slices.Insert(s.worst, i, r)[:listed]
 		}
 	}
 	for _, r := range known {
@@ -99,7 +100,7 @@ func (s *sweeps) worstServed() (meters []*api.MeterTrouble) {
 			consider(r)
 		}
 	}
-	for range min(surveyedAtOnce, all.Rows()) {
+	for range min(max(leastSurveyed, all.Rows()/SurveyCalls+1), all.Rows()) {
 		s.hand = (s.hand + 1) % table.Row(all.Rows())
 		consider(s.hand)
 	}

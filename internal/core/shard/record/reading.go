@@ -92,9 +92,15 @@ func ReadingTime(record []byte) int64 { return VerdictTime(ReadingReports(record
 
 // ReadingIs reports whether a record of the reading feed is a given one.
 func ReadingIs(record []byte, session uint64, fcnt uint32) bool {
+	ownSession, ownCounter := ReadingCounter(record)
+	return ownSession == session && ownCounter == fcnt
+}
+
+// ReadingCounter returns the session and the counter in a record of the reading feed.
+func ReadingCounter(record []byte) (session uint64, fcnt uint32) {
 	c := codec.Cursor{Data: record}
 	c.U64()
-	return c.U64() == session && c.U32() == fcnt
+	return c.U64(), c.U32()
 }
 
 // ReadingReports returns the reports in a record of the reading feed, for Reports.

@@ -26,6 +26,8 @@ type Sessions struct {
 	IntervalMs      func(record.Session) int64
 	LeastIntervalMs func() int64
 	IsOpen          func(r table.Row, fcnt uint32) bool
+	// OpenFrom counts the open counters from one up to the session's next.
+	OpenFrom func(r table.Row, fcnt uint32) uint64
 }
 
 // Accounts count a shard's readings, from the second level on.
@@ -44,12 +46,17 @@ type Accounts struct {
 	rescues notes
 	counted uint64 // rescues before this number have waited long enough
 	rebuilt hints
-	losses  notes
-	// unheard has the counters below a session's lowest delivered one, which are not
-	// lost, for as long as that has left the window.
-	unheard notes
+	// rebuiltMs has the latest time at which a rebuilt reading was heard: so far, and as of the last two turns of half
+	// the ring. So no reading whose note has left the ring was heard after the last of the three.
+	rebuiltMs [3]uint64
+	losses    notes
+
+	// Until fourthLevel is set, the rules in legacy.go hold, and unheard stands for the ledgers.
+	fourthLevel bool
+	unheard     notes
 
 	Schedule Schedule
+	Ledgers  Ledgers
 
 	rescued, lost takenBack
 	retryAirtime  uint64 // µs
@@ -66,7 +73,7 @@ type namedType struct {
 // NewAccounts returns empty ones.
 func NewAccounts(sessions Sessions) *Accounts {
 	as := &Accounts{sessions: sessions, types: newDailyTotals(), stations: newDailyTotals(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
-	as.Schedule = newSchedule(as)
+	as.Ledgers, as.Schedule = Ledgers{table.NewSparse(ledgerBytes)}, newSchedule(as)
 	return as
 }
 
@@ -130,6 +137,13 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 	if as.rescues.added%(mostNotes/2) == 0 {
 		as.rebuilt.fill(&as.rescues)
 	}
+	if as.fourthLevel {
+		as.Ledgers.edit(r).markRescued(fcnt)
+		as.rebuiltMs[0] = max(as.rebuiltMs[0], uint64(max(first.UnixMs(), 1)))
+		if as.rescues.added%(mostNotes/2) == 0 {
+			copy(as.rebuiltMs[1:], as.rebuiltMs[:])
+		}
+	}
 }
 
 // RescueDue reports whether a rebuilt reading has waited long enough for a clean copy.
@@ -179,6 +193,37 @@ func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRes
 	}
 	n[noteStateAt] = noteTakenBack
 	return n.session(), true
+}
+
+// MayLackNote reports whether a report is old enough to be a copy of a rebuilt reading whose note has left the ring.
+// That spares nearly all clean copies a visit to their sessions.
+func (as *Accounts) MayLackNote(r record.Report) bool {
+	const retransmittedWithinMs = 30_000
+	return as.fourthLevel && as.rescues.added > mostNotes && r.UnixMs() <= int64(as.rebuiltMs[2])+retransmittedWithinMs
+}
+
+// Unrescue must follow HeardClean, if the session's row is known. wasRescue is what that returned.
+// It takes back a rescue that has no note, from accounts of the copy's type and day.
+func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) {
+	if !as.Ledgers.of(r).isRescued(fcnt) {
+		return
+	}
+	as.Ledgers.edit(r).unmark(fcnt)
+	standing := as.rescued.counted - as.rescued.back
+	if wasRescue || standing == 0 {
+		return
+	}
+	o := as.originOf(as.sessions.Rows.At(r), clean)
+	ofType := as.types.find(rescuedAt, uint64(o.deviceType), o.day)
+	ofStation := as.stations.findOnDay(rescuedAt, o.station, ofType.day())
+	// Its own air time is not known. The mean leaves none over once every rescue has been taken back.
+	airtime := min(as.retryAirtime/standing, ofType.get(airtimeWithoutAt), ofStation.get(airtimeWithoutAt))
+	as.rescued.back++
+	as.retryAirtime -= airtime
+	for _, a := range []account{ofType, ofStation} {
+		a.sub(rescuedAt, 1)
+		a.sub(airtimeWithoutAt, airtime)
+	}
 }
 
 // Between returns the readings of some days. A day, type or station may come more than once.

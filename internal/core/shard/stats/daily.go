@@ -143,6 +143,19 @@ func (b *dailyTotals) find(f figure, owner uint64, from day) account {
 	return b.Edit(b.hand)
 }
 
+// findOnDay is find, but prefers any owner's account of the day to one of another day.
+func (b *dailyTotals) findOnDay(f figure, owner uint64, d day) account {
+	if r, ok := b.lookUp(owner, d); !ok || account(b.At(r)).get(f) == 0 {
+		for range b.Rows() {
+			if a := account(b.At(b.hand)); a.day() == d && a.get(f) > 0 {
+				return b.Edit(b.hand)
+			}
+			b.hand = (b.hand + 1) % table.Row(b.Rows())
+		}
+	}
+	return b.find(f, owner, d)
+}
+
 // between visits the accounts of some days. Only a first day of 0 includes the merged ones, and a last day of 0 is no limit.
 func (b *dailyTotals) between(first, last uint32, visit func(account)) {
 	for r := range table.Row(b.Rows()) {

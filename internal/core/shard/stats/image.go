@@ -10,7 +10,11 @@ import (
 
 // Tables returns those that an image holds.
 func (as *Accounts) Tables() []*table.Table {
-	return []*table.Table{as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table}
+	tables := []*table.Table{as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table}
+	if as.fourthLevel {
+		tables = append(tables, as.Ledgers.Table)
+	}
+	return tables
 }
 
 func (as *Accounts) fields() []*uint64 {
@@ -40,6 +44,16 @@ func (as *Accounts) ReadHead(c *codec.Cursor) {
 		b.merged, b.hand = day(min(c.U64(), math.MaxUint16)), table.Row(c.U64())
 	}
 	c.Counted(func() { as.typeNames = append(as.typeNames, string(c.Small())) })
+}
+
+// AppendTimes appends what the fourth level adds to a head, which is Accounts.rebuiltMs (8 each).
+func (as *Accounts) AppendTimes(head []byte) []byte {
+	return codec.AppendWords(head, as.rebuiltMs[:]...)
+}
+
+// ReadTimes reads what AppendTimes wrote.
+func (as *Accounts) ReadTimes(c *codec.Cursor) {
+	c.Words(&as.rebuiltMs[0], &as.rebuiltMs[1], &as.rebuiltMs[2])
 }
 
 // Loaded works out what follows from tables that have just been read.

@@ -18,15 +18,41 @@ func lowestDelivered(m record.Session) (fcnt uint32, found bool) {
 	return m.Next() - uint32(span), span > 0
 }
 
+// firstDelivered returns a counter from which on a session's open ones are lost, or false if it has had no reading.
+func (as *Accounts) firstDelivered(r table.Row) (fcnt uint32, found bool) {
+	m := record.Session(as.sessions.Rows.At(r))
+	if m.Is(record.HeardEarlier) {
+		return as.Ledgers.of(r).first(), true
+	}
+	return lowestDelivered(m)
+}
+
+// Join is for a session that takes over another's counters, which join does. The gaps among those have been counted.
+func (as *Accounts) Join(r, other table.Row, join func()) {
+	first, found := as.firstDelivered(r)
+	if others, ok := as.firstDelivered(other); ok && (!found || others < first) {
+		first, found = others, true
+	}
+	join()
+	if lowest, inWindow := lowestDelivered(as.sessions.Rows.At(r)); as.fourthLevel && found && (!inWindow || first < lowest) {
+		as.noteHeardEarlier(r, first)
+	}
+}
+
 // Trouble fills in how well a session is served, by the counters in its window.
-func Trouble(m record.Session, t *api.MeterTrouble) *api.MeterTrouble {
+func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble {
+	m := record.Session(as.sessions.Rows.At(r))
 	lowest, _ := lowestDelivered(m)
 	lost := int(m.Next()-lowest) - m.DeliveredInWindow()
 	if m.Is(record.HeardEarlier) {
 		lost = max(0, m.Tracked()-m.DeliveredInWindow())
 	}
 	t.DevEui, t.DevAddr, t.Profile = m.EUI(), uint32(m.Addr()), record.APIProfile(m.Profile())
-	t.Recovered, t.Lost = uint32(m.Recoveries()), uint32(lost)
+	rescued := min(m.Recoveries(), m.DeliveredInWindow())
+	if as.fourthLevel {
+		rescued = as.Ledgers.of(r).rescuedFrom(max(m.Next(), record.WindowBits) - record.WindowBits)
+	}
+	t.Recovered, t.Lost = uint32(rescued), uint32(lost)
 	return t
 }
 
@@ -64,13 +90,13 @@ func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origi
 		if m.Next()-fcnt > record.WindowBits {
 			as.noteHeardEarlier(r, fcnt)
 		}
+	case !as.fourthLevel:
+		legacy{as}.countLate(m, fcnt, o)
+	case fcnt < as.Ledgers.of(r).first():
+		as.lose(m, fcnt+1, as.Ledgers.of(r).first(), o)
+		as.Ledgers.edit(r).setFirst(fcnt)
 	default:
-		if n := as.unheard.about(m.ID(), fcnt); n != nil {
-			as.lose(m, fcnt+1, n.last()+1, o)
-			n.setLast(max(fcnt, 1) - 1)
-		} else {
-			as.takeLossBack(m, fcnt, o)
-		}
+		as.takeLossBack(m, fcnt, o)
 	}
 }
 
@@ -101,8 +127,13 @@ func (as *Accounts) BeforeSlide(r table.Row, next uint32) {
 func (as *Accounts) noteHeardEarlier(r table.Row, lowest uint32) {
 	m := record.Session(as.sessions.Rows.EditVolatile(r))
 	m.Set(record.HeardEarlier, true)
-	if lowest > 0 && as.sessions.IsOpen(r, lowest-1) {
-		as.unheard.push(m.ID(), 0, lowest-1, origin{})
+	if lowest > 0 && !as.sessions.IsOpen(r, lowest-1) {
+		lowest = 0
+	}
+	if !as.fourthLevel {
+		legacy{as}.noteFirst(m, lowest)
+	} else if lowest != as.Ledgers.of(r).first() {
+		as.Ledgers.edit(r).setFirst(lowest)
 	}
 }
 

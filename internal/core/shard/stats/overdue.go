@@ -15,9 +15,15 @@ const (
 	silentAfter = 2
 )
 
+// OverdueAfter returns how many readings a meter owes that has been silent for so long.
+func OverdueAfter(silenceMs, intervalMs int64) uint64 { return dueIn(silenceMs-lagMs, intervalMs) }
+
 func overdueAt(b beat, nowMs, intervalMs int64) uint64 {
-	return dueIn(nowMs-lagMs-b.unixMs(nowMs), intervalMs)
+	return OverdueAfter(nowMs-b.unixMs(nowMs), intervalMs)
 }
+
+// isSilent leaves out what a meter missed before it joined again, since that is a sign of life.
+func (b beat) isSilent(overdue uint64) bool { return overdue >= silentAfter+uint64(b.inherited()) }
 
 // Overdue adds up what a shard's silent meters owe at some time. It is filled a stretch of sessions at a time.
 type Overdue struct {
@@ -43,7 +49,7 @@ func NewOverdue(asked *api.AccountsRequest, nowMs int64) *Overdue {
 // Survey takes a survey further, and reports whether it is done. A call holds up the shard for about a millisecond
 // at most. One that is only for totals is called five times a second, and so goes round in 15 s or less.
 func (s *Schedule) Survey(o *Overdue) (done bool) {
-	work := max(s.beats.Rows()/75, 1024)
+	work := max((s.beats.Rows()+s.sessions.Rows.Rows())/75, 2048)
 	if o.asked != nil {
 		work = 1 << 17
 	}
@@ -62,11 +68,15 @@ func (s *Schedule) Survey(o *Overdue) (done bool) {
 			work -= s.addOverdue(o, b, s.sessions.Rows.At(o.next))
 		}
 	}
-	for ; o.asked.GetSilentSinceDay() > 0 && int(o.nextSession) < s.sessions.Rows.Rows(); o.nextSession++ {
+	sinceDay := o.asked.GetSilentSinceDay()
+	if o.asked == nil && o.scheduled < uint64(s.sessions.Rows.Used()) {
+		sinceDay = api.DayOf(o.nowMs) - 1
+	}
+	for ; sinceDay > 0 && int(o.nextSession) < s.sessions.Rows.Rows(); o.nextSession++ {
 		if work--; work < 0 {
 			return false
 		}
-		if m := record.Session(s.sessions.Rows.At(o.nextSession)); silentSince(m, o.asked.SilentSinceDay) && s.sessions.IntervalMs(m) == 0 {
+		if m := record.Session(s.sessions.Rows.At(o.nextSession)); silentSince(m, sinceDay) && s.sessions.IntervalMs(m) == 0 {
 			o.silentByDay++
 		}
 	}
@@ -81,7 +91,7 @@ func (s *Schedule) addOverdue(o *Overdue, b beat, m record.Session) (work int) {
 	intervalMs, lastMs := s.sessions.IntervalMs(m), b.unixMs(o.nowMs)
 	overdue := overdueAt(b, o.nowMs, intervalMs)
 	o.readings += overdue
-	if overdue >= silentAfter {
+	if b.isSilent(overdue) {
 		o.silent++
 	}
 	if overdue == 0 || o.asked == nil {
@@ -106,7 +116,7 @@ func (s *Schedule) addOverdue(o *Overdue, b beat, m record.Session) (work int) {
 		o.stations[eui] = &api.StationAccount{Station: eui, Tally: new(api.Tally)}
 	}
 	o.stations[eui].Tally.Unheard += inPeriod
-	if overdue >= silentAfter {
+	if b.isSilent(overdue) {
 		o.stations[eui].SilentMeters++
 	}
 	if inPeriod > 0 {
@@ -139,6 +149,7 @@ func (o *Overdue) Accounts() *api.Accounts {
 func (o *Overdue) AddTo(t *api.ShardTotals) {
 	if o != nil {
 		t.Unheard, t.ScheduledMeters, t.SilentMeters = t.Unheard+o.readings, o.scheduled, o.silent
+		t.SilentUnscheduledMeters = o.silentByDay
 	}
 }
 
@@ -147,7 +158,7 @@ func (s *Schedule) Silent(r table.Row, asked *api.ListMetersRequest) bool {
 	m := record.Session(s.sessions.Rows.At(r))
 	if intervalMs := s.sessions.IntervalMs(m); intervalMs > 0 && asked.NowUnixMs > 0 {
 		b := s.of(r)
-		return b.isSet() && overdueAt(b, asked.NowUnixMs, intervalMs) >= silentAfter
+		return b.isSet() && b.isSilent(overdueAt(b, asked.NowUnixMs, intervalMs))
 	}
 	return silentSince(m, asked.SilentSinceDay)
 }

@@ -1,6 +1,7 @@
 package stats
 
 import (
+	"cmp"
 	"math"
 
 	"fernmoor.example/reweave/api"
@@ -32,6 +33,7 @@ const (
 	// beatExact says that the time is a reading's.
 	beatExact = 1 << 14
 	// The rest counts the unheard readings that were counted at its return. A meter that kept them may send them next.
+	// In a beat that is not exact, it counts those that were overdue when the session inherited it.
 	mostOwed = beatExact - 1
 
 	// longestSilence bounds what a leap of the clock can add.
@@ -41,7 +43,15 @@ const (
 func (b beat) isSet() bool         { return b != nil && le.Uint32(b) != 0 }
 func (b beat) station() uint16     { return le.Uint16(b[4:]) }
 func (b beat) is(flag uint16) bool { return le.Uint16(b[6:])&flag != 0 }
-func (b beat) owed() uint16        { return le.Uint16(b[6:]) & mostOwed }
+
+func (b beat) owed() uint16 { return le.Uint16(b[6:])&mostOwed - b.inherited() }
+
+func (b beat) inherited() uint16 {
+	if b.is(beatExact) {
+		return 0
+	}
+	return le.Uint16(b[6:]) & mostOwed
+}
 
 // unixMs takes a time within 17 years of its own.
 func (b beat) unixMs(near int64) int64 {
@@ -115,6 +125,14 @@ func (s *Schedule) silenceOrigin(m record.Session, b beat, nowMs int64) origin {
 // beforeScheduled is BeforeTake's counting for a meter with an interval.
 func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
 	b, nowMs := s.edit(r), first.UnixMs()
+	if s.accounts.fourthLevel && (fcnt < m.Next() || !b.is(beatExact)) {
+		if lowest, found := s.accounts.firstDelivered(r); !found {
+			s.beforeFirst(r, m, fcnt, first, intervalMs)
+			return
+		} else if fcnt < lowest {
+			s.takeEarlyBack(r, m, lowest-fcnt, first, intervalMs)
+		}
+	}
 	silenceMs, owed := nowMs-b.unixMs(nowMs), b.owed()
 	switch due := dueIn(silenceMs, intervalMs); {
 	case fcnt < m.Next() || !b.isSet() || !b.is(beatKnown):
@@ -133,6 +151,37 @@ func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, f
 		owed--
 	}
 	b.set(nowMs, b.station(), beatKnown|beatExact|owed)
+}
+
+// beforeFirst is for a session's first reading. The silence before it may have begun in the meter's earlier session.
+func (s *Schedule) beforeFirst(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
+	b, nowMs := s.edit(r), first.UnixMs()
+	var owed uint64
+	if b.isSet() && b.is(beatKnown) {
+		o := s.silenceOrigin(m, b, nowMs)
+		o.station, owed = cmp.Or(o.station, first.Station()), dueIn(nowMs-b.unixMs(nowMs), intervalMs)
+		s.countUnheard(o, owed)
+	}
+	if early := min(owed, uint64(fcnt), mostOwed); early > 0 {
+		s.accounts.Ledgers.edit(r).setEarly(uint16(early))
+		owed -= early
+	}
+	o := s.accounts.originOf(m, first)
+	s.accounts.countGapIfAny(r, m, fcnt, o)
+	if passed := int64(m.Next()) - 1 - int64(fcnt); passed > 0 { // by a put. They are lost, so the beat moves past them
+		b.set(nowMs+min(passed, longestSilence/intervalMs)*intervalMs, s.numberOf(o.station), beatKnown)
+		return
+	}
+	b.set(nowMs, b.station(), beatKnown|beatExact|uint16(min(owed, mostOwed)))
+}
+
+// takeEarlyBack is for a reading that lies so many counters below its session's first. Those are now delivered or lost, and so not unheard.
+func (s *Schedule) takeEarlyBack(r table.Row, m record.Session, counters uint32, first record.Report, intervalMs int64) {
+	early := s.accounts.Ledgers.of(r).early()
+	for i := range uint16(min(counters, uint32(early))) {
+		s.takeUnheardBack(s.accounts.originOf(m, first), first.UnixMs()+int64(i)*intervalMs)
+		s.accounts.Ledgers.edit(r).setEarly(early - 1 - i)
+	}
 }
 
 // countSilence counts what a meter has missed before a reading, and returns how much of that no counter shows.
@@ -209,6 +258,25 @@ func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
 	s.edit(r).set(nowMs, 0, flags)
 }
 
+// DescribeSilence fills in the time after which a session's readings are expected, if they are.
+func (s *Schedule) DescribeSilence(r table.Row, nowMs int64, info *api.SessionInfo) {
+	if b := s.of(r); b.isSet() && nowMs > 0 {
+		info.Silence = &api.Silence{SinceUnixMs: b.unixMs(nowMs), LastStation: s.stationOf(b.station()), Heritable: b.is(beatKnown) && s.accounts.fourthLevel}
+	}
+}
+
+// Inherit is Expect for a session that goes on with the silence of the one that it replaces. Its own
+// readings may turn out to fill that, and the other may be in a shard which would never hear of them.
+func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
+	if intervalMs := s.sessions.IntervalMs(s.sessions.Rows.At(r)); intervalMs > 0 && !s.of(r).isSet() {
+		var number uint16
+		if station != 0 {
+			number = s.numberOf(station)
+		}
+		s.edit(r).set(sinceMs, number, beatKnown|uint16(min(OverdueAfter(nowMs-sinceMs, intervalMs), mostOwed)))
+	}
+}
+
 // StopExpecting counts a session's overdue readings for good. It must come before the session loses
 // its interval, is replaced or ends. With a time of 0 it counts none.
 func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
@@ -220,6 +288,9 @@ func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 		s.countUnheard(s.silenceOrigin(m, b, nowMs), overdueAt(b, nowMs, s.sessions.IntervalMs(m)))
 	}
 	clear(s.edit(r))
+	if s.accounts.Ledgers.of(r).early() > 0 {
+		s.accounts.Ledgers.edit(r).setEarly(0)
+	}
 }
 
 // MoveSession follows a session to a lower row.

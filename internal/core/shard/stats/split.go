@@ -2,6 +2,7 @@ package stats
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"fernmoor.example/reweave/api"
@@ -22,14 +23,16 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 		half.rescues.copyAll(&as.rescues)
 		half.losses.copyAll(&as.losses) // a child asks only about its own sessions
 		half.unheard.copyAll(&as.unheard)
-		half.counted = as.counted
+		half.counted, half.rebuiltMs = as.counted, as.rebuiltMs
 		half.Schedule.stations, half.Schedule.numbers = slices.Clone(as.Schedule.stations), maps.Clone(as.Schedule.numbers)
 	}
-	as.splitRescues(sessions, present, halves)
-	as.splitLosses(sessions, halves)
-	as.splitUnheard(sessions, halves)
+	parent{as}.splitRescues(sessions, present, halves)
+	parent{as}.splitLosses(sessions, halves)
+	parent{as}.splitUnheard(sessions, halves)
 	lower.typeNames, upper.typeNames = slices.Clone(as.typeNames), slices.Clone(as.typeNames)
 	sessions.Split(as.Schedule.beats, lower.Schedule.beats, upper.Schedule.beats)
+	sessions.Split(as.Ledgers.Table, lower.Ledgers.Table, upper.Ledgers.Table)
+	parent{as}.splitOlderRescues(halves)
 	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
 		ns.Truncate(0)
 		ns.added = 0
@@ -39,6 +42,9 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 		each.Loaded()
 	}
 }
+
+// parent is the accounts of a shard that is being split.
+type parent struct{ *Accounts }
 
 // copyEmpty opens another table's accounts, with no figures, so that both have the same days.
 func (b *dailyTotals) copyEmpty(of *dailyTotals) {
@@ -60,7 +66,7 @@ func give(from account, f figure, n uint64, to *dailyTotals) {
 }
 
 // giveNear moves so much of a figure, from the accounts in which it would be taken back. There must be that much.
-func (as *Accounts) giveNear(o origin, f figure, n uint64, to *Accounts) {
+func (as parent) giveNear(o origin, f figure, n uint64, to *Accounts) {
 	move := func(from, to *dailyTotals, owner uint64) {
 		for left := n; left > 0; {
 			a := from.nearest(f, owner, o.day)
@@ -85,7 +91,7 @@ func (b *dailyTotals) nearest(f figure, owner uint64, d day) account {
 }
 
 // splitRescues leaves each note open in one child. That of a session whose row has gone stays open in the lower one, to be counted.
-func (as *Accounts) splitRescues(sessions table.Division, present func(table.Row) table.Row, halves [2]*Accounts) {
+func (as parent) splitRescues(sessions table.Division, present func(table.Row) table.Row, halves [2]*Accounts) {
 	for r := range table.Row(as.rescues.Rows()) {
 		n := note(as.rescues.At(r))
 		side, to, _ := sessions.Of(present(n.session()))
@@ -105,35 +111,122 @@ func (as *Accounts) splitRescues(sessions table.Division, present func(table.Row
 	}
 }
 
-// splitLosses gives a child the losses of its own sessions, as far as there are notes of them, and half of the rest.
-func (as *Accounts) splitLosses(sessions table.Division, halves [2]*Accounts) {
+// claims counts what each child's sessions may take back. An ended session may have
+// the same counters as a live one, so its claims come second.
+type claims struct{ live, ended [2]uint64 }
+
+func (c *claims) of(m record.Session) *[2]uint64 {
+	if m.Is(record.Ended) {
+		return &c.ended
+	}
+	return &c.live
+}
+
+// divide shares out a count so that each child has at least its claims, if that can be.
+func (c *claims) divide(count uint64) [2]uint64 {
+	var lower uint64
+	left := count
+	for _, claimed := range [][2]uint64{c.live, c.ended} {
+		met := min(left, claimed[0]+claimed[1])
+		lower, left = lower+scale(claimed[0], met, claimed[0]+claimed[1]), left-met
+	}
+	lower += left / 2
+	return [2]uint64{lower, count - lower}
+}
+
+// scale returns n * part / whole, rounded down. part is at most whole.
+func scale(n, part, whole uint64) uint64 {
+	hi, lo := bits.Mul64(n, part)
+	scaled, _ := bits.Div64(hi, lo, max(whole, 1))
+	return scaled
+}
+
+// giveEvenly moves so much of a figure, from every account by its size. There must be that much.
+func (as parent) giveEvenly(f figure, n uint64, heir *Accounts) {
+	move := func(from, to *dailyTotals) {
+		var whole, seen, given uint64
+		from.between(0, 0, func(a account) { whole += a.get(f) })
+		for r := range table.Row(from.Rows()) {
+			seen += account(from.At(r)).get(f)
+			if part := scale(seen, n, whole) - given; part > 0 {
+				give(from.Edit(r), f, part, to)
+				given += part
+			}
+		}
+	}
+	move(&as.types, &heir.types)
+	move(&as.stations, &heir.stations)
+}
+
+// splitOlderRescues gives a child as many rescues as its sessions' ledgers have beyond its notes.
+func (as parent) splitOlderRescues(halves [2]*Accounts) {
+	for _, heir := range halves {
+		var older uint64
+		for r := range table.Row(heir.Ledgers.Rows()) {
+			older += uint64(heir.Ledgers.of(r).rescuedFrom(0))
+		}
+		for r := range table.Row(heir.rescues.Rows()) {
+			if n := note(heir.rescues.At(r)); older > 0 && n[noteStateAt] != noteTakenBack && heir.Ledgers.of(n.session()).isRescued(n.first()) {
+				older--
+			}
+		}
+		standing := as.rescued.counted - as.rescued.back
+		older = min(older, standing)
+		airtime := scale(as.retryAirtime, older, standing)
+		as.giveEvenly(rescuedAt, older, heir)
+		as.giveEvenly(airtimeWithoutAt, airtime, heir)
+		as.rescued.counted, heir.rescued.counted = as.rescued.counted-older, heir.rescued.counted+older
+		as.retryAirtime, heir.retryAirtime = as.retryAirtime-airtime, heir.retryAirtime+airtime
+	}
+}
+
+// splitLosses gives a child all the losses that its sessions may take back, from the accounts that notes name if there are any, and half of the rest.
+func (as parent) splitLosses(sessions table.Division, halves [2]*Accounts) {
 	left := as.lost.counted - as.lost.back
 	var noted hints // which spares most sessions a look-up
 	for r := range table.Row(as.losses.Rows()) {
 		noted.add(table.First8Bytes(as.losses.At(r)), 0)
 	}
+	var unnoted claims
 	for r, side := range sessions.All() {
 		if left == 0 {
 			break
 		}
-		if id := record.Session(as.sessions.Rows.At(r)).ID(); noted.mayHave(id, 0) {
-			for _, at := range slices.Sorted(as.losses.Find(id)) {
+		m, open := record.Session(as.sessions.Rows.At(r)), left
+		if as.fourthLevel {
+			open = as.openLosses(r)
+		}
+		if noted.mayHave(m.ID(), 0) {
+			for _, at := range slices.Sorted(as.losses.Find(m.ID())) {
 				n := note(as.losses.At(at))
-				lost := min(as.stillLost(r, n), left)
+				lost := min(as.stillLost(r, n), left, open)
 				as.giveNear(n.origin(), lostAt, lost, halves[side])
-				halves[side].lost.counted, left = halves[side].lost.counted+lost, left-lost
+				halves[side].lost.counted, left, open = halves[side].lost.counted+lost, left-lost, open-lost
 			}
 		}
+		unnoted.of(m)[side] += open
 	}
-	as.types.halve(lostAt, &halves[0].types, &halves[1].types)
-	as.stations.halve(lostAt, &halves[0].stations, &halves[1].stations)
-	halves[0].lost.counted += left / 2
-	halves[1].lost.counted += left - left/2
 	as.lost.counted = as.lost.back
+	if !as.fourthLevel {
+		legacy(as).halveLosses(left, halves)
+		return
+	}
+	for side, lost := range unnoted.divide(left) {
+		as.giveEvenly(lostAt, lost, halves[side])
+		halves[side].lost.counted += lost
+	}
+}
+
+// openLosses counts a session's lost counters that may yet be delivered.
+func (as parent) openLosses(r table.Row) uint64 {
+	if first, found := as.firstDelivered(r); found {
+		return as.sessions.OpenFrom(r, first)
+	}
+	return 0
 }
 
 // stillLost returns how many of a note's counters may yet be delivered. Of a long run it takes all to be.
-func (as *Accounts) stillLost(r table.Row, n note) (open uint64) {
+func (as parent) stillLost(r table.Row, n note) (open uint64) {
 	const mostLooks = 512
 	count := uint64(n.last()-n.first()) + 1
 	if count > mostLooks {
@@ -147,21 +240,8 @@ func (as *Accounts) stillLost(r table.Row, n note) (open uint64) {
 	return open
 }
 
-// halve moves all of a figure. Of its sum, the lower table gets half, rounded down.
-func (b *dailyTotals) halve(f figure, lower, upper *dailyTotals) {
-	var odd uint64
-	for r := range table.Row(b.Rows()) {
-		if n := account(b.At(r)).get(f); n > 0 {
-			half := (n + odd) / 2
-			odd = (n + odd) % 2
-			give(b.Edit(r), f, half, lower)
-			give(b.Edit(r), f, n-half, upper)
-		}
-	}
-}
-
 // splitUnheard gives a child the unheard readings that its meters may still send.
-func (as *Accounts) splitUnheard(sessions table.Division, halves [2]*Accounts) {
+func (as parent) splitUnheard(sessions table.Division, halves [2]*Accounts) {
 	s := &as.Schedule
 	if s.unheard == 0 {
 		return
@@ -169,10 +249,10 @@ func (as *Accounts) splitUnheard(sessions table.Division, halves [2]*Accounts) {
 	// After an outage that is every meter, so they are first added up by a word: side, station's number, type and day.
 	owed, latelyMs := map[uint64]uint64{}, int64(slices.Max(append([]day{as.types.merged}, as.types.days...)))*api.DayMs
 	for r, side := range sessions.All() {
-		if b := s.of(r); b != nil && b.owed() > 0 {
-			m := record.Session(as.sessions.Rows.At(r))
-			first := dayOf(b.unixMs(latelyMs) - int64(b.owed())*as.sessions.IntervalMs(m))
-			owed[uint64(side)<<48|uint64(b.station())<<32|uint64(as.typeOf(m))<<16|uint64(first)] += uint64(b.owed())
+		if b := s.of(r); b.isSet() && b.owed()+as.Ledgers.of(r).early() > 0 {
+			m, readings := record.Session(as.sessions.Rows.At(r)), b.owed()+as.Ledgers.of(r).early()
+			first := dayOf(b.unixMs(latelyMs) - int64(readings)*as.sessions.IntervalMs(m))
+			owed[uint64(side)<<48|uint64(b.station())<<32|uint64(as.typeOf(m))<<16|uint64(first)] += uint64(readings)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(owed)) {

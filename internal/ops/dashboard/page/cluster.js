@@ -7,9 +7,10 @@ const risks = { safe: "data is safe", at_risk: "data at risk", losing: "losing d
 
 export function showHealth(health, loads) {
   const { totals } = health;
-  $("#fleet").textContent = `${plural(totals.sessions, "meter session")} on ${plural(health.nodes.length, "node")}`;
-  const risk = health.expected_wrong_per_year;
-  $("#risk").textContent = `Expected wrong deliveries: ${risk ? risk.toExponential(1) : 0} a year`;
+  $("#fleet").textContent = `${totals.partial ? "At least " : ""}${plural(totals.sessions, "meter session")} on ${plural(health.nodes.length, "node")}`;
+  const risk = health.expected_wrong_per_year, plainRisk = health.expected_wrong_plain_per_year;
+  $("#risk").textContent = `Expected wrong deliveries: ${risk ? risk.toExponential(1) : 0} a year` +
+    (plainRisk ? `, and ${plainRisk.toExponential(1)} of plain frames` : "");
 
   fill($("#problems"), ...health.problems.map((p) => element("li", p.risk === "losing" ? "unavailable" : p.state,
     element("span", `pill ${p.risk}`, risks[p.risk]), " ", element("b", "", p.what), " ", p.data, " ", ...prose(p.do ?? ""), ...details(p.details ?? []))));
@@ -26,7 +27,7 @@ export function showHealth(health, loads) {
 
   fill($("#shards"), ...health.groups.filter((g) => !g.sealed || g.state !== "healthy").map((g) => {
     const cell = element("span", g.state, g.metadata ? "M" : `${g.leader || "!"}`);
-    cell.title = [`${g.metadata ? "Metadata group" : "Shard"} ${g.id}: ${g.full ? "disks are full" : g.state}`,
+    cell.title = [`${g.metadata ? "Metadata group" : "Shard"} ${g.id}: ${g.full ? "disks are full" : g.stalled ? "nothing commits" : g.state}`,
       ...(g.children ? [`${g.sealed ? "Split" : "Splitting"} into ${g.children.join(" and ")}`] : []),
       g.leader ? `Led by node ${g.leader}` : "No leader",
       `Placed on ${g.placed.join(", ")}; ready on ${g.ready.join(", ") || "none"}`,
@@ -38,9 +39,10 @@ export function showHealth(health, loads) {
   fill($("#consumers"), lags.length ? `Consumers: ${lags.join("; ")}.` : "No consumer is registered, so every reading is kept.");
 }
 
-export function showMeters(meters) {
-  fillUnlessInUse($("#meters"), meters.length ?
-    table(["Meter", "Profile", "Lost", "Rescued"],
-      meters.map((m) => [link({ meter: m.dev_eui }, "mono", m.dev_eui), m.profile, count(m.lost), count(m.rescued)])) :
-    element("p", "quiet", "None so far."));
+// Only a shard's leader surveys its meters.
+export function showMeters(meters, groups) {
+  const unled = groups.filter((g) => !g.metadata && !g.sealed && !g.leader).length;
+  const remark = unled ? `Cannot tell for the meters of ${plural(unled, "shard")} with no leader.` : meters.length ? "" : "None so far.";
+  const rows = meters.map((m) => [link({ meter: m.dev_eui }, "mono", m.dev_eui), m.profile, count(m.lost), count(m.rescued)]);
+  fillUnlessInUse($("#meters"), ...(remark ? [element("p", "quiet", remark)] : []), ...(rows.length ? [table(["Meter", "Profile", "Lost", "Rescued"], rows)] : []));
 }

@@ -39,7 +39,7 @@ async function refresh() {
       start();
     }
     showHealth(view.health, view.loads);
-    showMeters(view.worst_meters ?? []);
+    showMeters(view.worst_meters ?? [], view.health.groups);
     showRates(view.history ?? [], view.health);
     showStations(view.stations);
     showRecoveries(view.recoveries ?? []);

@@ -17,11 +17,12 @@ function describe(history, wanted) {
       element("span", "", ...(e.heard ?? []).flatMap((h) => [link({ station: h.station }, "mono", h.station), ` ${h.rssi_dbm} dBm `]))];
   };
   const period = [history.since && `since ${when(history.since)}`, history.until && `until ${when(history.until)}`].filter(Boolean).join(" ");
-  const earlier = history.earlier_until ? [element("p", "", link({ ...wanted, until: when(history.earlier_until) }, "", "Show earlier events"))] : [];
+  const earlier = history.earlier_until ? [element("p", "", link({ ...wanted, until: new Date(history.earlier_until).toISOString() }, "", "Show earlier events"))] : [];
+  const overdue = history.overdue ? `${count(history.overdue)} overdue, ` : "", byThen = history.until ? "by then " : "";
   return [
-    element("p", "", element("b", "", `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${plural(history.failed_copies, "failed copy", "failed copies")}`),
+    element("p", "", element("b", "", `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${overdue}${plural(history.failed_copies, "failed copy", "failed copies")}`),
       ` ${period || "in all that is kept"}. `,
-      history.last_reading ? `Its last reading ${history.until ? "by then " : ""}was at ${when(history.last_reading)}.` : "No reading of it is kept."),
+      history.last_reading ? `Its last reading ${byThen}was at ${when(history.last_reading)}.` : `No reading of it ${byThen}is kept.`),
     ...history.notes.map((note) => element("p", "note", note)),
     element("div", "scroll", table(["Session", "Address", "Profile", "Type", "Next counter", "State"], history.sessions.map((s) => [
       element("span", "mono", s.session), element("span", "mono", s.dev_addr), s.profile, s.type || "–", `${s.next_fcnt}`,

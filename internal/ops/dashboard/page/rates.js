@@ -24,8 +24,10 @@ export function showRates(history, { totals, problems }) {
   };
   const expected = totals.delivered + totals.missing > 0;
   fill($("#collected b"), expected ? percent(totals.collected_share, 2) : "–");
-  fill($("#collected .note"), `${percent(totals.collected_share_without_recovery, 2)} without recovery. ${short(totals.missing)} missing, ` +
-    (totals.scheduled_meters ? `and ${plural(totals.silent_meters, "meter")} silent` : "by gaps alone: no meter has an interval"));
+  const silent = `${plural(totals.silent_meters + totals.silent_unscheduled_meters, "meter")} silent`;
+  fill($("#collected .note"), (expected ? `${percent(totals.collected_share_without_recovery, 2)} without recovery. ` : "") + `${short(totals.missing)} missing, ` +
+    (totals.scheduled_meters ? `and ${silent}` : `by gaps alone: no meter has an interval. ${silent}`));
+  $("#partial").hidden = !totals.partial;
   for (const [key, [total, note]] of Object.entries(cards)) {
     const isShare = key === "airtime_saved", format = isShare ? (share) => percent(share, 1) : short;
     fill($(`#${key} b`), format(total));

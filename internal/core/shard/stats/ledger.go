@@ -1,0 +1,99 @@
+package stats
+
+import (
+	"math/bits"
+
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// ledger is what the accounts must know of a session to take back its figures, however many other sessions
+// have had any since. From the fourth level on, the table has one for each session's row, up to the last that needs one.
+//
+//	| first (4) | early (2) | top (4) | rescued (16) |
+//
+// first is the lowest delivered counter, once that has left the window, or 0 if none below it is open. early
+// counts the unheard readings that were counted at the first reading, and that lower counters may yet turn out to be.
+// rescued has a bit for each of the counters in a window below top, at the counter's place in a ring.
+type ledger []byte
+
+const ledgerBytes = 10 + record.WindowBits/8
+
+var emptyLedger = make(ledger, ledgerBytes)
+
+func (l ledger) first() uint32        { return le.Uint32(l) }
+func (l ledger) early() uint16        { return le.Uint16(l[4:]) }
+func (l ledger) top() uint32          { return le.Uint32(l[6:]) }
+func (l ledger) setFirst(fcnt uint32) { le.PutUint32(l, fcnt) }
+func (l ledger) setEarly(n uint16)    { le.PutUint16(l[4:], n) }
+
+func (l ledger) bit(fcnt uint32) (in *byte, mask byte) {
+	return &l[10+fcnt%record.WindowBits/8], 1 << (fcnt % 8)
+}
+
+func (l ledger) covers(fcnt uint32) bool { return fcnt < l.top() && l.top()-fcnt <= record.WindowBits }
+
+func (l ledger) isRescued(fcnt uint32) bool {
+	in, mask := l.bit(fcnt)
+	return l.covers(fcnt) && *in&mask != 0
+}
+
+func (l ledger) unmark(fcnt uint32) {
+	in, mask := l.bit(fcnt)
+	*in &^= mask
+}
+
+func (l ledger) markRescued(fcnt uint32) {
+	if top := l.top(); fcnt+1 > top {
+		for i := range min(fcnt+1-top, record.WindowBits) {
+			l.unmark(top + i)
+		}
+		le.PutUint32(l[6:], fcnt+1)
+	}
+	if in, mask := l.bit(fcnt); l.covers(fcnt) {
+		*in |= mask
+	}
+}
+
+// rescuedFrom counts the rescued counters from one on.
+func (l ledger) rescuedFrom(fcnt uint32) (n int) {
+	for half := range 2 {
+		for word := le.Uint64(l[10+8*half:]); word != 0; word &= word - 1 {
+			back := (l.top() - 1 - uint32(64*half+bits.TrailingZeros64(word))) % record.WindowBits
+			if l.top()-1-back >= fcnt {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// Ledgers is the table of them.
+type Ledgers struct{ *table.Table }
+
+func (ls Ledgers) of(r table.Row) ledger {
+	if int(r) >= ls.Rows() {
+		return emptyLedger
+	}
+	return ls.At(r)
+}
+
+func (ls Ledgers) edit(r table.Row) ledger {
+	ls.Extend(int(r) + 1)
+	return ls.Edit(r)
+}
+
+// Free must come before a session's row is freed.
+func (ls Ledgers) Free(r table.Row) {
+	if !table.IsFree(ls.of(r)) {
+		clear(ls.edit(r))
+	}
+}
+
+// MoveSession follows a session to a lower row.
+func (ls Ledgers) MoveSession(from, to table.Row) {
+	if !table.IsFree(ls.of(from)) {
+		copy(ls.edit(to), ls.of(from))
+		ls.Free(from)
+	}
+}

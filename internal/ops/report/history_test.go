@@ -1,0 +1,42 @@
+package report
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+func TestAHistoryCountsAReadingForTheDayThatItWasDue(t *testing.T) {
+	const hourMs, firstDay = 3_600_000, 20_000
+	at := func(hours int64) int64 { return firstDay*api.DayMs + hourMs/2 + hours*hourMs }
+	hourly := &api.SessionInfo{Session: 1, NextFcnt: 73, IntervalS: 3600, Silence: &api.Silence{SinceUnixMs: at(72)}}
+	for day, want := range [][2]uint64{{22, 0}, {24, 0}, {24, 0}, {0, 23}, {0, 5}} {
+		asked := &api.MeterHistoryRequest{SinceUnixMs: int64(firstDay+day) * api.DayMs, UntilUnixMs: int64(firstDay+day+1)*api.DayMs - 1}
+		found := &api.MeterHistory{Meter: &api.MeterInfo{Sessions: []*api.SessionInfo{hourly}}, Complete: true, AsOfUnixMs: at(101)}
+		for _, fcnt := range []uint32{0, 1, 72} {
+			if r := (&api.Reading{Session: 1, Fcnt: fcnt, TimeUnixMs: at(int64(fcnt))}); r.TimeUnixMs > asked.UntilUnixMs {
+				found.Later = append(found.Later, r)
+			} else {
+				found.Readings = append(found.Readings, r)
+			}
+		}
+		if h := NewHistory(asked, found); [2]uint64{h.Lost, h.Overdue} != want {
+			t.Errorf("on day %d, want %v lost and overdue in\n%s", day, want, h)
+		}
+	}
+}
+
+func TestAHistoryMustNotEndBeforeItStarts(t *testing.T) {
+	noon := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	if _, err := HistoryRequest(1, Period{Since: noon, Until: noon.Add(-time.Hour)}); err == nil {
+		t.Error("it was not refused")
+	}
+}
+
+func TestNoShareIsGivenOfNoExpectedReadings(t *testing.T) {
+	if said := (Figures{}).Collection(); strings.Contains(said, "%") {
+		t.Errorf("it says %q", said)
+	}
+}
