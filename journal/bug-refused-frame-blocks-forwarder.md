@@ -12,4 +12,4 @@ At 2 strikes its frames go singly, at 5 a frame loses its optional members, and 
 **Tests.** Those in `internal/station/semtech/refusal_test.go`, and `TestAReadingThatTheServerCannotParseIsLeftInDoubtAlone` in `internal/forward/netserver`.
 
 **Cost.** Random loss gives strikes too. If 30% of round trips fail, up to 0.2% of frames lose their optional members, and under one in a million is given up.
-A gateway whose every frame is odd is slow, since each frame is found out by itself.
+A gateway whose every frame is odd was slow, and [held up the others](bug-odd-gateway-stalls-forwarder.md).

@@ -71,3 +71,4 @@ func (f resent) Refused()            { f.answered(Rejected) }
 func (resent) Wanted(time.Time) bool { return true }
 func (resent) Sent(time.Time)        {}
 func (resent) Ignored()              {}
+func (resent) Delayed()              {}

@@ -30,16 +30,16 @@ type delivery struct {
 	// The server's fates guards the rest.
 	stations []uint64 // in whose names it goes
 	tried    int      // copies that have not been refused
-	hopeful  int      // those of them whose gateways are not ignored
+	hopeful  int      // those of them that are neither ignored nor delayed
 	complete bool     // no more copies are to be looked for
 }
 
 // outbound is one copy, and a semtech.Outbound.
 type outbound struct {
 	*delivery
-	gateway       uint64
-	rxpk          string
-	sent, ignored bool
+	gateway        uint64
+	rxpk           string
+	sent, unlikely bool
 }
 
 func (s *Server) push(t transmission, now time.Time) {
@@ -132,11 +132,29 @@ func (f *outbound) Ignored() {
 		s.log.Warn("the network server answers other gateways but not this one; readings that only it heard wait, and are listed as in doubt",
 			"gateway", frame.EUI64(f.gateway))
 	})
-	s.fates.Lock()
-	defer s.fates.Unlock()
-	f.ignored = true
-	f.hopeful--
-	f.review()
+	f.stopHoping()
+}
+
+func (f *outbound) Delayed() {
+	if f.item.Replay { // which holds up no live reading, and waits for none that is set aside
+		return
+	}
+	s := f.server
+	s.delayedNote.Do(func() {
+		s.log.Warn("the network server passes over some of this gateway's frames; readings that only it heard may be listed as in doubt until they arrive",
+			"gateway", frame.EUI64(f.gateway))
+	})
+	f.stopHoping()
+}
+
+func (f *outbound) stopHoping() {
+	f.server.fates.Lock()
+	defer f.server.fates.Unlock()
+	if !f.unlikely {
+		f.unlikely = true
+		f.hopeful--
+		f.review()
+	}
 }
 
 func (f *outbound) Refused() {
@@ -147,7 +165,7 @@ func (f *outbound) Refused() {
 	})
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	if f.tried--; !f.ignored {
+	if f.tried--; !f.unlikely {
 		f.hopeful--
 	}
 	f.review()

@@ -31,12 +31,12 @@ const (
 
 // Server is a forward.Target, and its own one forward.Conn.
 type Server struct {
-	pusher                           *semtech.Pusher
-	log                              *slog.Logger
-	staleNote, downNote, ignoredNote rate.Sometimes
-	refusedNote, searchNote          rate.Sometimes
-	alive                            context.Context
-	stop                             context.CancelFunc
+	pusher                               *semtech.Pusher
+	log                                  *slog.Logger
+	staleNote, downNote, ignoredNote     rate.Sometimes
+	refusedNote, delayedNote, searchNote rate.Sometimes
+	alive                                context.Context
+	stop                                 context.CancelFunc
 
 	fates    sync.Mutex
 	setAside int       // readings
@@ -55,7 +55,7 @@ func New(address string, log *slog.Logger) (*Server, error) {
 	s := &Server{log: log, gatherer: newGatherer(),
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
-	s.refusedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute
+	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
 	s.alive, s.stop = context.WithCancel(context.Background())
 	go func() {
 		for ticks := time.Tick(flushEvery); s.alive.Err() == nil; <-ticks {

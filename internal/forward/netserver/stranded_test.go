@@ -64,3 +64,14 @@ func TestAReadingThatTheServerCannotParseIsLeftInDoubtAlone(t *testing.T) {
 	awaitFate(t, forward.Delivered, sound)
 	awaitFate(t, forward.Unsure, odd)
 }
+
+func TestWhatWaitsBehindFramesThatTheServerCannotParseIsSetAside(t *testing.T) {
+	t.Parallel()
+	s, _ := start(t)
+	var items []*forward.Item
+	for range 2000 { // which would take ten minutes to give up
+		items = append(items, item(time.Now().Add(-time.Hour), reception(1, semtechtest.OddTmst, 1, 0)))
+	}
+	send(t, s, items...)
+	awaitFate(t, forward.SetAside, items[1000:]...)
+}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -27,6 +29,9 @@ const (
 	// A datagram gets a strike each time that the server passes over it, and answers a later one of
 	// its gateway. Loss does that too, so a frame has many tries before it is given up.
 	splitAfter, stripAfter, giveUpAfter = 2, 5, 12
+	// Once oddAfter datagrams in a row were answered only when stripped, their gateway's
+	// next ones are stripped at once. One in each wholeEvery is not, to see if that is still needed.
+	oddAfter, wholeEvery = 3, 5 * time.Second
 	// maxSuspects keeps a gateway whose frames are all refused from taking every token.
 	maxSuspects = 64
 	probeToken  = 0
@@ -44,6 +49,9 @@ type Outbound interface {
 	// Ignored is called at most once, if the server answers others but not this
 	// frame's gateway. The frame is still tried while it is wanted.
 	Ignored()
+	// Delayed is called at most once, if the server seems unable to parse this frame or
+	// many that it waits behind. It may then take seconds or more.
+	Delayed()
 	// Refused means that the frame is given up: the server answers its gateway, but not this frame in any form.
 	Refused()
 }
@@ -83,6 +91,7 @@ type Pusher struct {
 	ready      []*gateway
 	unanswered map[uint16]*flight
 	token      uint16
+	oddNote    rate.Sometimes
 	// Datagrams are numbered as they are first sent. Those up to passed have left
 	// the server's buffer, since they or later ones are answered or overdue.
 	sent, passed uint64
@@ -92,6 +101,7 @@ type queued struct {
 	Outbound
 	gateway  uint64
 	told     bool   // that it is ignored
+	delayed  bool   // it has been told so
 	stripped string // goes in place of its RXPK, if set
 }
 
@@ -105,8 +115,10 @@ type gateway struct {
 	heardAt  time.Time // the server has answered something that was sent no sooner
 	sentAt   time.Time
 	judgedAt time.Time
-	late     bool // a datagram has been overdue, and none answered since
-	passOver int  // tries in a row that went unanswered while others were answered
+	late     bool      // a datagram has been overdue, and none answered since
+	passOver int       // tries in a row that went unanswered while others were answered
+	odd      int       // datagrams in a row that were answered only when stripped
+	wholeAt  time.Time // when one last went whole although the gateway is odd
 }
 
 func (g *gateway) ignored() bool { return g.passOver >= 2 }
@@ -128,7 +140,7 @@ type flight struct {
 func NewPusher(config PusherConfig) *Pusher {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Pusher{PusherConfig: config, stop: stop, done: make(chan struct{}), acks: make(chan uint16, window), wake: make(chan struct{}, 1),
-		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}}
+		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}, oddNote: rate.Sometimes{Interval: time.Minute}}
 	p.lastAck.Store(new(time.Time))
 	p.link = Dial(ctx, config.Address, config.Log, func(d Datagram) {
 		if d.Kind == PushAck {
@@ -219,6 +231,8 @@ func (p *Pusher) takeInbox() {
 		g.queue = append(g.queue, f)
 		if g.ignored() {
 			tellIgnored(g.queue[len(g.queue)-1:])
+		} else if g.suspects >= maxSuspects {
+			tellDelayed(g.queue)
 		}
 		p.consider(g)
 	}
@@ -271,6 +285,13 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 	if len(d.frames) == 0 {
 		return
 	}
+	if g.odd >= oddAfter {
+		if now.Sub(g.wholeAt) < wholeEvery {
+			d.strip()
+		} else {
+			g.wholeAt = now
+		}
+	}
 	if !g.late { // or else gateways that get no answers could fill the window
 		p.sent++
 		d.number = p.sent
@@ -308,6 +329,7 @@ func (p *Pusher) acked(token uint16) {
 	for _, f := range d.frames {
 		f.Acked()
 	}
+	p.noteForm(d)
 	p.passed, d.gateway.late, d.gateway.passOver = max(p.passed, d.number), false, 0
 	if d.firstAt.After(d.gateway.heardAt) {
 		d.gateway.heardAt = d.firstAt
@@ -362,6 +384,8 @@ func (p *Pusher) resendOverdue(now time.Time) {
 			g.queue = slices.DeleteFunc(g.queue, unwanted)
 			tellIgnored(d.frames)
 			tellIgnored(g.queue)
+		} else if g.suspects >= maxSuspects {
+			tellDelayed(g.queue)
 		}
 		if len(d.frames) == 0 {
 			p.retire(d)

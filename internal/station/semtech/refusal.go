@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // A server parses a datagram before it answers, so one odd value makes it as silent as an outage
@@ -34,16 +35,53 @@ func (p *Pusher) strike(d *flight, now time.Time) {
 		p.consider(g)
 	}
 	d.strikes, d.trialAt = d.strikes+1, now
-	switch f := &d.frames[0]; {
+	if g.odd >= oddAfter {
+		d.strip()
+	}
+	if d.strikes >= splitAfter {
+		tellDelayed(d.frames)
+	}
+	switch {
 	case len(d.frames) > 1:
 		if d.strikes >= splitAfter && len(p.unanswered)+len(d.frames) <= tokens {
 			p.split(d, now)
 		}
 	case d.strikes >= giveUpAfter:
-		f.Refused()
+		d.frames[0].Refused()
 		d.frames = nil
-	case d.strikes >= stripAfter && f.stripped == "":
-		f.stripped = strip(f.RXPK())
+	case d.strikes >= stripAfter:
+		d.strip()
+	}
+}
+
+// tellDelayed takes frames of which only the first ones, if any, have been told.
+func tellDelayed(frames []queued) {
+	for i := len(frames) - 1; i >= 0 && !frames[i].delayed; i-- {
+		frames[i].delayed = true
+		frames[i].Delayed()
+	}
+}
+
+func (d *flight) strip() {
+	for i, f := range d.frames {
+		if f.stripped == "" {
+			d.frames[i].stripped = strip(f.RXPK())
+		}
+	}
+}
+
+// noteForm learns from an answered datagram whether its gateway's frames need stripping.
+func (p *Pusher) noteForm(d *flight) {
+	switch g := d.gateway; {
+	case len(d.frames) == 0:
+	case d.frames[0].stripped == "":
+		g.odd, g.wholeAt = 0, time.Time{}
+	case g.odd < oddAfter:
+		if g.odd++; g.odd == oddAfter {
+			p.oddNote.Do(func() {
+				p.Log.Warn("the network server answers this gateway's frames only without their optional details; leaving those out", "gateway", frame.EUI64(g.eui))
+			})
+		}
 	}
 }
 

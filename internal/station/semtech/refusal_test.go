@@ -21,6 +21,7 @@ func (f *testFrame) RXPK() string        { return f.rxpk }
 func (*testFrame) Wanted(time.Time) bool { return true }
 func (*testFrame) Sent(time.Time)        {}
 func (*testFrame) Ignored()              {}
+func (*testFrame) Delayed()              {}
 func (f *testFrame) Acked()              { f.acked.Add(1) }
 func (f *testFrame) Refused()            { f.refused.Add(1) }
 
@@ -74,5 +75,33 @@ func TestAnIgnoredGatewaysFrameIsNotGivenUp(t *testing.T) {
 	await.Until(t, "the answer", func() bool { return f.acked.Load() > 0 })
 	if f.refused.Load() > 0 {
 		t.Error("it was given up")
+	}
+}
+
+type countedFrame struct {
+	*testFrame
+	tries *atomic.Int32
+}
+
+func (f countedFrame) Sent(time.Time) { f.tries.Add(1) }
+
+func TestAnOddGatewaysFramesAreStrippedAtOnce(t *testing.T) {
+	t.Parallel()
+	p, _ := startPusher(t)
+	triesFor := func(count uint32) int32 {
+		var tries atomic.Int32
+		var frames []*testFrame
+		for tmst := range count {
+			frames = append(frames, frameAt(tmst, semtechtest.OddMember))
+			p.Push(7, countedFrame{frames[tmst], &tries})
+		}
+		await.Until(t, "the answers", func() bool {
+			return !slices.ContainsFunc(frames, func(f *testFrame) bool { return f.acked.Load() == 0 })
+		})
+		return tries.Load()
+	}
+	triesFor(oddAfter)
+	if tries := triesFor(200); tries >= 200*stripAfter {
+		t.Errorf("200 frames took %d tries", tries)
 	}
 }
