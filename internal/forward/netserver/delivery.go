@@ -32,6 +32,7 @@ type delivery struct {
 	tried    int      // copies that have not been refused
 	hopeful  int      // those of them that are neither ignored nor delayed
 	complete bool     // no more copies are to be looked for
+	late     []heard  // copies that came after it was sent, and go only if the others are not likely to be taken
 }
 
 // outbound is one copy, and a semtech.Outbound.
@@ -49,7 +50,24 @@ func (s *Server) push(t transmission, now time.Time) {
 	}
 	s.fates.Lock()
 	defer s.fates.Unlock()
+	if t.item != nil {
+		s.undelivered[uplinkOf(t.item.Reading)] = d
+	}
 	d.push(t.phyPayload, t.copies)
+}
+
+// noteLate gives each undelivered reading its copies among some verdicts.
+func (s *Server) noteLate(verdicts []*api.Verdict) {
+	s.flushing.Lock() // so that no reading is between the gatherer and its delivery
+	defer s.flushing.Unlock()
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	for _, v := range verdicts {
+		if d := s.undelivered[uplink{meter{v.DevEui, v.Session}, v.Fcnt}]; d != nil && len(d.late) < maxCopies && isSpareCopy(v) {
+			d.late = append(d.late, heardBy(v.Station, v.Report, v.TimeUnixMs))
+			d.review()
+		}
+	}
 }
 
 // push needs the server's fates, as do the next two.
@@ -69,6 +87,9 @@ func (d *delivery) setFate(fate forward.Fate) {
 	if fate == forward.SetAside {
 		d.server.setAside++
 	}
+	if r := d.item.Reading; r != nil && (fate == forward.Delivered || fate == forward.Unsure) {
+		delete(d.server.undelivered, uplinkOf(r))
+	}
 	d.item.SetFate(fate)
 }
 
@@ -76,6 +97,10 @@ func (d *delivery) setFate(fate forward.Fate) {
 func (d *delivery) review() {
 	s, fate := d.server, d.item.Fate()
 	if d.hopeful > 0 || !d.expires.IsZero() || fate == forward.Delivered || fate == forward.Unsure {
+		return
+	}
+	d.push(d.item.Reading.PhyPayload, d.late)
+	if d.late = nil; d.hopeful > 0 {
 		return
 	}
 	if d.tried == 0 || fate != forward.SetAside && s.setAside >= maxSetAside {

@@ -38,9 +38,10 @@ type Server struct {
 	alive                                context.Context
 	stop                                 context.CancelFunc
 
-	fates    sync.Mutex
-	setAside int       // readings
-	stranded *stranded // nil if there is no audit feed to search
+	fates       sync.Mutex
+	undelivered map[uplink]*delivery
+	setAside    int       // readings
+	stranded    *stranded // nil if there is no audit feed to search
 
 	mu       sync.Mutex
 	gatherer *gatherer
@@ -52,7 +53,7 @@ func New(address string, log *slog.Logger) (*Server, error) {
 	if err := semtech.CheckAddress(address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
-	s := &Server{log: log, gatherer: newGatherer(),
+	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{},
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
@@ -107,6 +108,7 @@ func (s *Server) behind(shard uint32, readings uint64) {
 }
 
 func (s *Server) consider(b *api.VerdictBatch) {
+	defer s.noteLate(b.Verdicts)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()

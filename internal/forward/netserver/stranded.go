@@ -67,6 +67,11 @@ func (s *Server) searchIn(feed auditFeed) (stop func()) {
 
 func uplinkOf(r *api.Reading) uplink { return uplink{meter{r.DevEui, r.Session}, r.Fcnt} }
 
+// isSpareCopy reports whether a verdict's reading could go in its gateway's name.
+func isSpareCopy(v *api.Verdict) bool {
+	return v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && !passedStraight(v.Report)
+}
+
 // rescue sends one shard's readings in the names of the other gateways that heard them.
 func (s *Server) rescue(ctx context.Context, feed auditFeed, shard uint32, deliveries []*delivery) {
 	copies := map[uplink][]heard{}
@@ -76,7 +81,7 @@ func (s *Server) rescue(ctx context.Context, feed auditFeed, shard uint32, deliv
 	}
 	note := func(v *api.Verdict) {
 		u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
-		if found, wanted := copies[u]; wanted && len(found) < maxCopies && v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && !passedStraight(v.Report) {
+		if found, wanted := copies[u]; wanted && len(found) < maxCopies && isSpareCopy(v) {
 			copies[u] = append(found, heardBy(v.Station, v.Report, v.TimeUnixMs))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -74,4 +75,27 @@ func TestWhatWaitsBehindFramesThatTheServerCannotParseIsSetAside(t *testing.T) {
 	}
 	send(t, s, items...)
 	awaitFate(t, forward.SetAside, items[1000:]...)
+}
+
+func TestALateCopyGoesIfTheFirstGatewayIsIgnored(t *testing.T) {
+	t.Parallel()
+	const ignored, sound = 1, 2
+	s, mock := start(t)
+	mock.Ignore(ignored)
+	for fcnt := range uint32(2) { // the first copy comes before the gateway is known to be ignored, and the second after
+		hear := func(station uint64) {
+			s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(fcnt, reception(station, fcnt, 1, 0), time.Now(), false)}})
+		}
+		p := item(time.Now(), reception(ignored, fcnt, 1, 0))
+		hear(ignored)
+		send(t, s, p)
+		await.Until(t, "the first try", func() bool { return p.Fate() != forward.Unsent })
+		hear(sound)
+		awaitFate(t, forward.Delivered, p)
+	}
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	if len(s.undelivered) > 0 {
+		t.Error("delivered readings are still held")
+	}
 }
