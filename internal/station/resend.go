@@ -69,6 +69,7 @@ func (f resent) RXPK() string        { return f.rxpk }
 func (f resent) Acked()              { f.answered(Acked) }
 func (f resent) Refused()            { f.answered(Rejected) }
 func (resent) Wanted(time.Time) bool { return true }
+func (resent) Ready(time.Time) bool  { return true }
 func (resent) Sent(time.Time)        {}
 func (resent) Ignored()              {}
 func (resent) Delayed()              {}

@@ -28,11 +28,13 @@ type delivery struct {
 	firstSent time.Time // the pusher's goroutine owns it
 
 	// The server's fates guards the rest.
-	stations []uint64 // in whose names it goes
-	tried    int      // copies that have not been refused
-	hopeful  int      // those of them that are neither ignored nor delayed
-	complete bool     // no more copies are to be looked for
-	late     []heard  // copies that came after it was sent, and go only if the others are not likely to be taken
+	stations  []uint64  // in whose names it goes
+	tried     int       // copies that have not been refused
+	hopeful   int       // those of them that are neither ignored nor delayed
+	complete  bool      // no more copies are to be looked for
+	late      []heard   // copies that came after it was sent, and go only if the others are not likely to be taken
+	readAt    time.Time // when the reading last came from the cluster
+	rereading bool
 }
 
 // outbound is one copy, and a semtech.Outbound.
@@ -44,7 +46,7 @@ type outbound struct {
 }
 
 func (s *Server) push(t transmission, now time.Time) {
-	d := &delivery{server: s, item: t.item, complete: t.gathered}
+	d := &delivery{server: s, item: t.item, complete: t.gathered, readAt: now}
 	if t.item == nil { // with no answer by then, the meter tries again
 		d.item, d.expires = new(forward.Item), now.Add(copiesWithin)
 	}

@@ -35,13 +35,16 @@ type Server struct {
 	log                                  *slog.Logger
 	staleNote, downNote, ignoredNote     rate.Sometimes
 	refusedNote, delayedNote, searchNote rate.Sometimes
+	rereadNote                           rate.Sometimes
+	rereaders                            chan struct{} // holds one for each that is at work
 	alive                                context.Context
 	stop                                 context.CancelFunc
 
 	fates       sync.Mutex
 	undelivered map[uplink]*delivery
-	setAside    int       // readings
-	stranded    *stranded // nil if there is no audit feed to search
+	setAside    int      // readings
+	stranded    *errands // nil if there is no audit feed to search
+	aged        *errands // nil if there is no feed to read again
 
 	mu       sync.Mutex
 	gatherer *gatherer
@@ -57,6 +60,7 @@ func New(address string, log *slog.Logger) (*Server, error) {
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
+	s.rereadNote.Interval, s.rereaders = time.Minute, make(chan struct{}, maxRereaders)
 	s.alive, s.stop = context.WithCancel(context.Background())
 	go func() {
 		for ticks := time.Tick(flushEvery); s.alive.Err() == nil; <-ticks {
@@ -80,6 +84,7 @@ func (s *Server) Alive() context.Context { return s.alive }
 // feed, and are never stored or replayed.
 func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	defer s.searchIn(from.Client.ReadVerdicts)()
+	defer s.rereadIn(from.Client.Replay)()
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return (&forward.Subscriber{Source: from, Target: s, Behind: s.behind}).Run(ctx) })
 	both.Go(func() error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -21,48 +20,11 @@ const searchFor = 3 * time.Second
 // auditFeed is client.Client.ReadVerdicts.
 type auditFeed func(context.Context, client.ReadOptions, func(*api.VerdictBatch) error) error
 
-// stranded holds the deliveries whose copies are to be looked up. The server's fates guards it.
-type stranded struct {
-	byShard map[uint32][]*delivery
-	wake    chan struct{}
-}
-
-func (st *stranded) add(d *delivery) {
-	st.byShard[d.item.Shard] = append(st.byShard[d.item.Shard], d)
-	select {
-	case st.wake <- struct{}{}:
-	default:
-	}
-}
-
 // searchIn looks up stranded readings in a feed, until stop is called.
 func (s *Server) searchIn(feed auditFeed) (stop func()) {
-	st := &stranded{map[uint32][]*delivery{}, make(chan struct{}, 1)}
-	s.fates.Lock()
-	s.stranded = st
-	s.fates.Unlock()
-	ctx, cancel := context.WithCancel(context.Background())
-	var searching sync.WaitGroup
-	searching.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-st.wake:
-			}
-			s.fates.Lock()
-			byShard := st.byShard
-			st.byShard = map[uint32][]*delivery{}
-			s.fates.Unlock()
-			for shard, deliveries := range byShard {
-				s.rescue(ctx, feed, shard, deliveries)
-			}
-		}
+	return s.runErrands(&s.stranded, func(ctx context.Context, shard uint32, deliveries []*delivery) {
+		s.rescue(ctx, feed, shard, deliveries)
 	})
-	return func() {
-		cancel()
-		searching.Wait()
-	}
 }
 
 func uplinkOf(r *api.Reading) uplink { return uplink{meter{r.DevEui, r.Session}, r.Fcnt} }

@@ -34,8 +34,10 @@ const (
 	oddAfter, wholeEvery = 3, 5 * time.Second
 	// maxSuspects keeps a gateway whose frames are all refused from taking every token.
 	maxSuspects = 64
-	probeToken  = 0
-	tokens      = 1<<16 - 1
+	// askAhead frames behind one that is not ready are asked too.
+	askAhead   = 1024
+	probeToken = 0
+	tokens     = 1<<16 - 1
 )
 
 // Outbound is a frame on its way through a Pusher, which calls its methods on
@@ -44,6 +46,9 @@ type Outbound interface {
 	RXPK() string
 	// Wanted says whether the frame is still to be sent, or sent again.
 	Wanted(now time.Time) bool
+	// Ready says whether a wanted frame may go now. If not, it is asked again, and so are some
+	// that are queued behind it, so that they can be made ready together.
+	Ready(now time.Time) bool
 	Sent(now time.Time)
 	Acked()
 	// Ignored is called at most once, if the server answers others but not this
@@ -115,6 +120,7 @@ type gateway struct {
 	heardAt  time.Time // the server has answered something that was sent no sooner
 	sentAt   time.Time
 	judgedAt time.Time
+	askedAt  time.Time // whether the frames in its queue are ready
 	late     bool      // a datagram has been overdue, and none answered since
 	passOver int       // tries in a row that went unanswered while others were answered
 	odd      int       // datagrams in a row that were answered only when stripped
@@ -275,6 +281,10 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 	d := &flight{gateway: g}
 	for bytes := 0; len(g.queue) > 0; g.queue[0], g.queue = (queued{}), g.queue[1:] {
 		if f := g.queue[0]; f.Wanted(now) {
+			if !f.Ready(now) {
+				g.askQueue(now)
+				break
+			}
 			bytes += len(f.RXPK())
 			if bytes > datagramBytes && len(d.frames) > 0 {
 				break
@@ -299,6 +309,22 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 	g.inFlight++
 	p.enrol(d, now)
 	p.send(d, now)
+}
+
+func (g *gateway) askQueue(now time.Time) {
+	if now.Sub(g.askedAt) >= reviewEvery {
+		g.askedAt = now
+		allReady(g.queue[:min(len(g.queue), askAhead)], now)
+	}
+}
+
+// allReady asks every wanted frame.
+func allReady(frames []queued, now time.Time) bool {
+	all := true
+	for _, f := range frames {
+		all = (!f.Wanted(now) || f.Ready(now)) && all
+	}
+	return all
 }
 
 // enrol gives a datagram its token, of which one must be free.
@@ -370,7 +396,7 @@ func (p *Pusher) resendOverdue(now time.Time) {
 		}
 		g := d.gateway
 		p.passed = max(p.passed, d.number)
-		if now.Sub(g.sentAt) < gatewaySpacing {
+		if now.Sub(g.sentAt) < gatewaySpacing || !allReady(d.frames, now) {
 			continue
 		}
 		room--

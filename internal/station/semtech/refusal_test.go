@@ -19,6 +19,7 @@ type testFrame struct {
 
 func (f *testFrame) RXPK() string        { return f.rxpk }
 func (*testFrame) Wanted(time.Time) bool { return true }
+func (*testFrame) Ready(time.Time) bool  { return true }
 func (*testFrame) Sent(time.Time)        {}
 func (*testFrame) Ignored()              {}
 func (*testFrame) Delayed()              {}

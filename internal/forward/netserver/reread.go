@@ -1,0 +1,107 @@
+package netserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// A reading may wait for the server without limit, and its meter be erased meanwhile.
+// So one that has been in hand for trustedFor is read again before its next try.
+
+const (
+	trustedFor = 5 * time.Second
+	// rereadWithin is short enough for a forwarder that is stopping.
+	rereadWithin = 3 * time.Second
+	// One call reads the readings whose offsets are within rereadGap of each other.
+	rereadGap    = 256
+	maxRereaders = 64
+)
+
+// readingFeed is client.Client.Replay.
+type readingFeed func(context.Context, *api.Span, func(*api.ReadingBatch) error) error
+
+// rereadIn reads aged readings again in a feed, until stop is called.
+func (s *Server) rereadIn(feed readingFeed) (stop func()) {
+	var shards sync.WaitGroup
+	stopErrands := s.runErrands(&s.aged, func(ctx context.Context, shard uint32, deliveries []*delivery) {
+		shards.Go(func() { s.reread(ctx, feed, shard, deliveries) })
+	})
+	return func() {
+		stopErrands()
+		shards.Wait()
+	}
+}
+
+func (d *delivery) Ready(now time.Time) bool {
+	s := d.server
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	if s.aged == nil || d.item.Reading == nil || now.Sub(d.readAt) < trustedFor {
+		return true
+	}
+	if !d.rereading {
+		d.rereading = true
+		s.aged.add(d)
+	}
+	return false
+}
+
+func (d *delivery) offset() uint64 { return d.item.Reading.Offset }
+
+// reread passes over the erased among one shard's readings, and makes the others ready. It does
+// that too for those that it cannot read, since they hold up their gateways' readings of every shard.
+func (s *Server) reread(ctx context.Context, feed readingFeed, shard uint32, deliveries []*delivery) {
+	s.rereaders <- struct{}{}
+	defer func() { <-s.rereaders }()
+	slices.SortFunc(deliveries, func(a, b *delivery) int { return cmp.Compare(a.offset(), b.offset()) })
+	for answers := true; len(deliveries) > 0; {
+		near := 1
+		for near < len(deliveries) && deliveries[near].offset()-deliveries[near-1].offset() <= rereadGap {
+			near++
+		}
+		var erased map[uint64]bool
+		if answers {
+			erased, answers = s.erasedIn(ctx, feed, &api.Span{Shard: shard, From: deliveries[0].offset(), To: deliveries[near-1].offset() + 1})
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		s.fates.Lock()
+		for _, d := range deliveries[:near] {
+			if erased[d.offset()] {
+				d.setFate(forward.Delivered) // and it is never ready
+			} else {
+				d.readAt, d.rereading = time.Now(), false
+			}
+		}
+		s.fates.Unlock()
+		deliveries = deliveries[near:]
+	}
+}
+
+// erasedIn returns the offsets of a span's erased readings, and whether the cluster answered in time.
+func (s *Server) erasedIn(ctx context.Context, feed readingFeed, span *api.Span) (erased map[uint64]bool, answered bool) {
+	limited, cancel := context.WithTimeout(ctx, rereadWithin)
+	defer cancel()
+	erased = map[uint64]bool{}
+	err := feed(limited, span, func(b *api.ReadingBatch) error {
+		for _, r := range b.Readings {
+			if r.Erased {
+				erased[r.Offset] = true
+			}
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		s.rereadNote.Do(func() {
+			s.log.Warn("cannot check whether some waiting readings have been erased; sending them as they were", "error", err)
+		})
+	}
+	return erased, limited.Err() == nil
+}
