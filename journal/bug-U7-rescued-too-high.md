@@ -8,7 +8,7 @@
 
 **The fix.** From level 4, a table beside the sessions has a *ledger* for each, with a bit for each of 128 counters. The bits have their own top counter, so a clean reading never touches them. A larger ring would only have moved the limit.
 
-A further clean copy gets its verdict without a visit to its session. It now makes that visit only if it was heard before the ring's oldest notes, or within 30 s after them. A rescue that has no note is taken from the copy's type and day, with the mean air time. A split gives each child as many rescues as its ledgers have.
+A further clean copy gets its verdict without a visit to its session. It now makes that visit only if it was heard before the ring's oldest notes, or within 30 s after them. A rescue that has no note is taken from the copy's type and day, with the mean air time. The first version let that empty an account which a later note then took below zero, unseen because the sums still agreed. The check of the accounts now refuses that. A split gives each child as many rescues as its ledgers have.
 
 **The cost.** A ledger takes 26 bytes a session on each replica, which is 0.7 GB on each of three nodes at 27M meters. A rebuilt reading makes one more visit to memory. So does each further clean copy, in a storm that turns the ring in under a minute. Neither was measured.
 

@@ -183,13 +183,8 @@ func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRes
 	if n == nil || n[noteStateAt] == noteTakenBack {
 		return 0, false
 	}
-	if n[noteStateAt] == noteCounted {
-		as.rescued.back++
-		as.retryAirtime -= n.airtime()
-		for _, a := range as.open(n.origin()) {
-			a.sub(rescuedAt, 1)
-			a.sub(airtimeWithoutAt, n.airtime())
-		}
+	if n[noteStateAt] == noteCounted && as.rescued.counted > as.rescued.back {
+		as.takeRescueBack(n.origin(), n.airtime())
 	}
 	n[noteStateAt] = noteTakenBack
 	return n.session(), true
@@ -209,21 +204,33 @@ func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean rec
 		return
 	}
 	as.Ledgers.edit(r).unmark(fcnt)
-	standing := as.rescued.counted - as.rescued.back
-	if wasRescue || standing == 0 {
-		return
+	if standing := as.rescued.counted - as.rescued.back; !wasRescue && standing > 0 {
+		as.takeRescueBack(as.originOf(as.sessions.Rows.At(r), clean), as.retryAirtime/standing) // its own air time is not known
 	}
-	o := as.originOf(as.sessions.Rows.At(r), clean)
-	ofType := as.types.find(rescuedAt, uint64(o.deviceType), o.day)
-	ofStation := as.stations.findOnDay(rescuedAt, o.station, ofType.day())
-	// Its own air time is not known. The mean leaves none over once every rescue has been taken back.
-	airtime := min(as.retryAirtime/standing, ofType.get(airtimeWithoutAt), ofStation.get(airtimeWithoutAt))
+}
+
+func (as *Accounts) takeRescueBack(o origin, airtime uint64) {
+	accounts, airtime := findRescue(as, o, airtime)
 	as.rescued.back++
 	as.retryAirtime -= airtime
-	for _, a := range []account{ofType, ofStation} {
+	for _, a := range accounts {
 		a.sub(rescuedAt, 1)
 		a.sub(airtimeWithoutAt, airtime)
 	}
+}
+
+// findRescue returns the accounts that a counted rescue may leave, and the air time that goes with it.
+// From the fourth level on, one that had no note may have been taken from its own.
+func findRescue(as *Accounts, o origin, airtime uint64) ([2]account, uint64) {
+	if !as.fourthLevel {
+		return as.open(o), airtime
+	}
+	if as.rescued.counted-as.rescued.back == 1 {
+		airtime = as.retryAirtime
+	}
+	ofType := as.types.find(rescuedAt, uint64(o.deviceType), o.day)
+	ofStation := as.stations.findOnDay(rescuedAt, o.station, ofType.day())
+	return [2]account{ofType, ofStation}, min(airtime, as.retryAirtime, ofType.get(airtimeWithoutAt), ofStation.get(airtimeWithoutAt))
 }
 
 // Between returns the readings of some days. A day, type or station may come more than once.

@@ -1,6 +1,7 @@
 package stats
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -68,11 +69,16 @@ func (as *Accounts) Check(t *Totals) error {
 	want := [...]uint64{t.Readings(), as.rescued.counted - as.rescued.back, as.lost.counted - as.lost.back, t.airtime, t.airtimePlain + as.retryAirtime, as.Schedule.unheard}
 	for _, b := range []*dailyTotals{&as.types, &as.stations} {
 		var sums [len(want)]uint64
+		negative := false
 		b.between(0, 0, func(a account) {
 			for i := range sums {
-				sums[i] += a.get(deliveredAt + figure(8*i))
+				n := a.get(deliveredAt + figure(8*i))
+				sums[i], negative = sums[i]+n, negative || int64(n) < 0
 			}
 		})
+		if negative {
+			return errors.New("more has been taken from an account than it had")
+		}
 		if sums != want {
 			return fmt.Errorf("a table of accounts adds up to %v, and the totals are %v", sums, want)
 		}

@@ -98,15 +98,15 @@ func (as parent) splitRescues(sessions table.Division, present func(table.Row) t
 		heir := halves[side]
 		note(heir.rescues.Edit(r)).setRescue(to, n.airtime(), n.clock())
 		halves[1-side].rescues.Edit(r)[noteStateAt] = noteTakenBack
-		if n[noteStateAt] != noteCounted {
+		if n[noteStateAt] != noteCounted || as.rescued.counted == as.rescued.back {
 			continue
 		}
+		from, airtime := findRescue(as.Accounts, n.origin(), n.airtime())
 		as.rescued.counted, heir.rescued.counted = as.rescued.counted-1, heir.rescued.counted+1
-		as.retryAirtime, heir.retryAirtime = as.retryAirtime-n.airtime(), heir.retryAirtime+n.airtime()
-		from := as.open(n.origin())
+		as.retryAirtime, heir.retryAirtime = as.retryAirtime-airtime, heir.retryAirtime+airtime
 		for i, totals := range []*dailyTotals{&heir.types, &heir.stations} {
 			give(from[i], rescuedAt, 1, totals)
-			give(from[i], airtimeWithoutAt, n.airtime(), totals)
+			give(from[i], airtimeWithoutAt, airtime, totals)
 		}
 	}
 }
