@@ -45,6 +45,8 @@ type Candidate struct {
 	// Likely is set if the candidate is probably what was sent, and so is worth
 	// a tag trial even with a counter far from the expected one.
 	Likely bool
+	// Sure is set if it is all but certain, and so is worth keeping until its meter's keys come.
+	Sure bool
 }
 
 // Solver holds the scratch space of searches. Use one for each goroutine.
@@ -115,7 +117,7 @@ func (s *Solver) give(best []offer) []Candidate {
 	s.out = s.out[:0]
 	for i, o := range best {
 		data := s.search.offered[o.slot].appendBytes(s.frames[i][:0], s.search.layout.Size())
-		s.out = append(s.out, Candidate{Frame: data, Likely: o.odds >= likelyOdds})
+		s.out = append(s.out, Candidate{Frame: data, Likely: o.odds >= likelyOdds, Sure: o.odds >= keptOdds})
 	}
 	return s.out
 }

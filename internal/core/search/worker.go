@@ -170,7 +170,7 @@ func (w *Worker) searchAs(layout *frame.Layout, effort repair.Effort) (likely bo
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
 	for i, c := range w.searcher.Candidates(equations, w.copies, w.match, hints, effort) {
 		sent := &w.candidates[i]
-		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
+		sent.Frame, sent.Likely, sent.Sure, likely = c.Frame, c.Likely, c.Sure, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, w.cfg.Shards().OfAddr(layout.NwkAddr(c.Frame)))
 	}
 	if len(w.waiting) > 0 {

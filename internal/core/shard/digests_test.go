@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // newForgetfulRig knows only its very last delivery beyond each session's digests, as other meters' readings would see to.
@@ -152,4 +154,18 @@ func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
 			t.Errorf("got %v, want %v", r.verdictOf(report), want)
 		}
 	}
+}
+
+func TestARestartIsNamedInALargeFleet(t *testing.T) {
+	r, m := (&rig{t: t, limits: Limits{Digests: 1, LatestDigests: 1}}).start(), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	for fcnt := range uint32(100) {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	knownbug.Expect(t, "U3", func() error {
+		if v := r.offer(r.heard(m, 90, 1)); v.GetReason() != api.Reason_REASON_COUNTER_RESET {
+			return fmt.Errorf("a new reading under a used counter has the reason %v", v.GetReason())
+		}
+		return nil
+	})
 }

@@ -139,6 +139,7 @@ func (p *parts) fourthLevelParts(v variant) []headPart {
 	return []headPart{
 		{p.sessions.Doubts().AppendHead, p.sessions.Doubts().ReadHead},
 		{p.consumers.AppendMarks, p.consumers.ReadMarks},
+		{p.kept.Rebuilt().AppendHead, p.kept.Rebuilt().ReadHead},
 		{p.accounts.AppendTimes, p.accounts.ReadTimes},
 	}
 }

@@ -186,7 +186,7 @@ func (w *medley) transmit() {
 		stored := record.KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
 		w.send(request{report: stored})
 		if broken && w.chance(2) {
-			candidates := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
+			candidates := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true, Sure: true}}}
 			if w.chance(2) {
 				candidates.Expected, candidates.ExpectedSession = readingOf(fcnt, format.ReadingLen()), record.SessionID(m.Meter)
 			}

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // step applies one of the kept frames.
@@ -16,6 +17,9 @@ func (d *delivery) step(data []byte) error {
 	if err == nil && s.Report != nil {
 		if layout = s.Report.Layout(d.format); layout == nil {
 			err = codec.ErrMalformed
+		}
+		if !d.fourth() { // no frame had sources
+			s.Data = nil
 		}
 	}
 	if err != nil {
@@ -30,7 +34,7 @@ func (d *delivery) step(data []byte) error {
 	case entry.MoveFrame:
 		if floor := d.kept.Floor(); d.kept.Waits(s.Number) {
 			if addr := layout.Addr(s.Report.Frame()); d.fourth() {
-				d.kept.Move(s.Number, addr, s.Report)
+				d.kept.Move(s.Number, addr, s.Report, s.Data)
 			} else {
 				legacy{d.parts}.moveKept(&s, addr)
 			}
@@ -61,7 +65,7 @@ func (d *delivery) step(data []byte) error {
 }
 
 func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
-	d.kept.Add(addr, s.Report, d.clock)
+	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
 	switch due := kept.Due(addr); {
 	case s.Changes != d.kept.ChangesAt(addr) && d.sessions.AnyAt(addr): // since the leader tried it
 		d.kept.TryAgain(due | kept.Changed)
@@ -75,6 +79,10 @@ func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 // deliverKept offers a kept frame, which goes on waiting unless its counter then has a reading.
 func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
+	if len(s.Data) > 0 {
+		o, err = d.newOffer(s.Proof, record.RebuiltLayout(d.format, s.Report.Frame(), s.Data), s.Report.Frame(), s.Data)
+		o.Rebuilt = true
+	}
 	switch {
 	case err != nil:
 		return err

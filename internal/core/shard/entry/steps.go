@@ -10,7 +10,8 @@ import (
 // StepCode says what a Kept operation does.
 type StepCode uint8
 
-// Each step is its code (1) and the fields of Step that are named here.
+// Each step is its code (1) and the fields of Step that are named here. From the fourth level on, the
+// Report of a frame that was rebuilt is followed by Data, the damaged reports that it came from.
 const (
 	// KeepFrame adds one: Follows (1) | Changes (4) | Report.
 	KeepFrame StepCode = iota + 1

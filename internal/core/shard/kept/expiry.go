@@ -85,5 +85,5 @@ func (s *Store) expire(by, clock time.Duration) {
 		}
 	}
 	s.oldest = oldest
-	s.assertSum()
+	s.counts.assertSum()
 }

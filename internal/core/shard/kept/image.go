@@ -25,8 +25,8 @@ func (s *Store) ThirdLevelFields() []*uint64 {
 // Plain's risk follows, after its length (4), then the changes (4 each), and the expired frames
 // of each hour as | hour (4) | count (4) |.
 func (s *Store) AppendHead(head []byte) []byte {
-	head = codec.AppendWords(codec.AppendFields(head, s.fields()...), uint64(s.plainRiskAt), uint64(len(s.gone.words)))
-	head = codec.AppendWords(codec.AppendWords(head, s.gone.words...), uint64(len(s.stretches)))
+	head = codec.AppendWords(codec.AppendFields(head, s.fields()...), uint64(s.plainRiskAt))
+	head = codec.AppendWords(s.gone.AppendHead(head), uint64(len(s.stretches)))
 	for _, one := range s.stretches {
 		head = codec.AppendWords(head, one.offset, one.appended, uint64(one.at))
 	}
@@ -52,8 +52,8 @@ func (s *Store) AppendHead(head []byte) []byte {
 func (s *Store) ReadHead(c *codec.Cursor) {
 	c.Words(s.fields()...)
 	s.counts.Added = s.counts.Waiting + s.counts.Delivered + s.counts.Expired // until ThirdLevelFields say more
-	s.plainRiskAt = time.Duration(c.U64())
-	c.Counted(func() { s.gone.words = append(s.gone.words, c.U64()) })
+	s.rebuilt.base, s.plainRiskAt = s.gone.base, time.Duration(c.U64())
+	s.gone.ReadHead(c)
 	c.Counted(func() { s.stretches = append(s.stretches, stretch{c.U64(), c.U64(), time.Duration(c.U64())}) })
 	c.Counted(func() {
 		station := c.U64()
@@ -67,6 +67,19 @@ func (s *Store) ReadHead(c *codec.Cursor) {
 	for i := range s.expired {
 		s.expired[i].hour, s.expired[i].count = c.U32(), c.U32()
 	}
+}
+
+// Rebuilt is a part of an image from the fourth level on. ReadHead gives it its base.
+func (s *Store) Rebuilt() *Offsets { return &s.rebuilt }
+
+// AppendHead appends a counted list of words (8), with the bits from the base on.
+func (o *Offsets) AppendHead(head []byte) []byte {
+	return codec.AppendWords(codec.AppendWords(head, uint64(len(o.words))), o.words...)
+}
+
+// ReadHead reads what AppendHead wrote.
+func (o *Offsets) ReadHead(c *codec.Cursor) {
+	c.Counted(func() { o.words = append(o.words, c.U64()) })
 }
 
 // AppendUnconfirmed appends a counted list, each | row (4) | counter (4) | until, minutes (4) |.

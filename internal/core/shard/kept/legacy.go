@@ -27,7 +27,7 @@ func (s *Store) LegacyUpgrade() { s.movedEnd = s.end } // it was not stored, so 
 
 // LegacyMove is Move below the fourth level, where a frame took the time of its move.
 func (s *Store) LegacyMove(offset uint64, addr frame.DevAddr, r record.Report, clock time.Duration) {
-	s.move(offset, addr, r, clock, StretchTime)
+	s.move(offset, addr, r, nil, clock, StretchTime)
 }
 
 // LegacyExpire is Expire below the fourth level, which did not wait for the due addresses.

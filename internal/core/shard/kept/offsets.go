@@ -33,6 +33,21 @@ func (o *Offsets) Add(offset uint64) {
 	o.words[i] |= 1 << (offset % 64)
 }
 
+func (o *Offsets) remove(offset uint64) {
+	if o.Has(offset) {
+		o.words[(offset-o.base)/64] &^= 1 << (offset % 64)
+	}
+}
+
+// without returns those that another set lacks.
+func (o *Offsets) without(other *Offsets) Offsets {
+	rest := o.clone()
+	for i := range rest.words {
+		rest.words[i] &^= other.wordAt(o.base + 64*uint64(i))
+	}
+	return rest
+}
+
 func (o *Offsets) forgetBefore(offset uint64) {
 	o.words, o.base = o.words[min((offset-o.base)/64, uint64(len(o.words))):], offset&^63
 }

@@ -95,6 +95,7 @@ func (s *Store) Split(sessions table.Division, clock time.Duration, halveRisk fu
 	for side, half := range halves {
 		half.first, half.end, half.movedEnd = s.first, s.end, s.movedEnd
 		half.gone = s.gone.with(&s.sorting.upper, codec.Side(side) == codec.Upper, s.end)
+		half.rebuilt = s.rebuilt.without(&half.gone)
 		half.counts.Waiting = s.end - s.first - half.gone.count(s.first, s.end)
 		half.counts.Added = half.counts.Waiting
 		half.takeHalfOfBytes(&s.View)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -39,12 +40,15 @@ type Counts struct {
 
 // View reads a shard's kept frames.
 //
-// They lie in a feed of their own, each as | address (4) | report |, and take one
-// bit of memory each. The Store only appends to that feed. Its leader reads it.
+// They lie in a feed of their own, each as | address (4) | report | sources |, and take up to two
+// bits of memory each. The Store only appends to that feed. Its leader reads it.
+//
+// Only a frame that was rebuilt has sources, which are the damaged reports that it came from. Its own report is the last of them, with the rebuilt bytes.
 type View struct {
 	counts     Counts
 	first, end uint64  // the oldest frame that waits, and the feed's end
 	gone       Offsets // the frames from first on that wait no more
+	rebuilt    Offsets // those that wait, and have sources
 	movedEnd   uint64  // the offset after the last frame that was moved
 	stretches  []stretch
 	oldest     time.Duration     // no stretch in which a frame waits is older; it is not stored, since 0 will do
@@ -113,7 +117,7 @@ func (v *View) Bytes() uint64 {
 // BytesOf returns about one station's part of Bytes.
 func (v *View) BytesOf(station uint64) uint64 { return v.byStation[station] }
 
-// SizeOf returns what a frame adds to Bytes.
+// SizeOf returns what a frame adds to Bytes, beside its sources.
 func SizeOf(r record.Report) uint64 {
 	const lengthAndAddress = 2 + 4
 	return lengthAndAddress + uint64(len(r))
@@ -121,14 +125,26 @@ func SizeOf(r record.Report) uint64 {
 
 // Parse reads a record of the feed.
 func Parse(stored []byte) (frame.DevAddr, record.Report) {
-	return frame.DevAddr(le.Uint32(stored)), stored[4:]
+	return frame.DevAddr(le.Uint32(stored)), record.NextReport(&codec.Cursor{Data: stored[4:]})
+}
+
+// Sources returns those of a record of the feed.
+func Sources(stored []byte) []byte {
+	c := codec.Cursor{Data: stored[4:]}
+	record.NextReport(&c)
+	return c.Data
 }
 
 // Add keeps a frame. Whether there is room must be asked before, since it never refuses.
 func (s *Store) Add(addr frame.DevAddr, r record.Report, clock time.Duration) {
-	s.append(addr, r, clock, StretchTime)
+	s.AddWithSources(addr, r, nil, clock)
+}
+
+// AddWithSources is Add for a frame that may have been rebuilt.
+func (s *Store) AddWithSources(addr frame.DevAddr, r record.Report, sources []byte, clock time.Duration) {
+	s.append(addr, r, sources, clock, StretchTime)
 	s.counts.Added++
-	s.assertSum()
+	s.counts.assertSum()
 }
 
 // CountDropped notes that a frame found no room.
@@ -143,55 +159,60 @@ func (s *Store) Resolve(offset uint64, receipt counters.Receipt) {
 	} else {
 		s.counts.Duplicates++
 	}
-	s.assertSum()
+	s.counts.assertSum()
 }
 
 // Erase ends the wait of a frame that has proved to be an erased meter's. It counts as expired.
 func (s *Store) Erase(offset uint64) {
 	s.remove(offset)
 	s.counts.Expired++
-	s.assertSum()
+	s.counts.assertSum()
 }
 
 // Move takes a frame to the feed's end, if it waits, so that the room before it can be given back. It keeps its time.
-func (s *Store) Move(offset uint64, addr frame.DevAddr, r record.Report) {
-	s.move(offset, addr, r, s.AddedAt(offset), 1)
+func (s *Store) Move(offset uint64, addr frame.DevAddr, r record.Report, sources []byte) {
+	s.move(offset, addr, r, sources, s.AddedAt(offset), 1)
 }
 
-func (s *Store) move(offset uint64, addr frame.DevAddr, r record.Report, came, within time.Duration) {
+func (s *Store) move(offset uint64, addr frame.DevAddr, r record.Report, sources []byte, came, within time.Duration) {
 	if s.Waits(offset) {
 		s.remove(offset)
-		s.append(addr, r, came, within)
+		s.append(addr, r, sources, came, within)
 		s.movedEnd = s.end
-		s.assertSum()
+		s.counts.assertSum()
 	}
 }
 
 func (c Counts) addUp() bool { return c.Added == c.Waiting+c.Delivered+c.Duplicates+c.Expired }
 
-func (s *Store) assertSum() {
-	invariant.Assert(s.counts.addUp(), "the totals of kept frames do not add up")
+func (c Counts) assertSum() {
+	invariant.Assert(c.addUp(), "the totals of kept frames do not add up")
 }
 
 // append puts a frame in the last stretch if it came within some time of that one's, and otherwise in a new one.
-func (s *Store) append(addr frame.DevAddr, r record.Report, came, within time.Duration) {
+func (s *Store) append(addr frame.DevAddr, r record.Report, sources []byte, came, within time.Duration) {
 	n, most := len(s.stretches), uint64(cmp.Or(s.StretchFrames, stretchFrames))
 	if n == 0 || came < s.stretches[n-1].at || came-s.stretches[n-1].at >= within || s.end-s.stretches[n-1].offset >= most {
 		s.stretches = append(s.stretches, stretch{s.end, s.appended, came})
 	}
 	s.oldest = min(s.oldest, s.stretches[len(s.stretches)-1].at)
 	if s.Feed != nil {
-		s.record = append(le.AppendUint32(s.record[:0], uint32(addr)), r...)
+		s.record = append(append(le.AppendUint32(s.record[:0], uint32(addr)), r...), sources...)
 		s.Feed.Append(s.record)
 	}
-	s.end, s.counts.Waiting, s.appended = s.end+1, s.counts.Waiting+1, s.appended+SizeOf(r)
-	s.byStation[r.Station()] += SizeOf(r)
+	if len(sources) > 0 {
+		s.rebuilt.Add(s.end)
+	}
+	size := SizeOf(r) + uint64(len(sources))
+	s.end, s.counts.Waiting, s.appended = s.end+1, s.counts.Waiting+1, s.appended+size
+	s.byStation[r.Station()] += size
 	s.sortNewest(addr)
 }
 
 func (s *Store) remove(offset uint64) {
 	invariant.Assert(s.Waits(offset), "a kept frame is removed twice")
 	s.gone.Add(offset)
+	s.rebuilt.remove(offset)
 	s.counts.Waiting--
 	if offset == s.first {
 		s.raiseFloor()
@@ -205,6 +226,7 @@ func (s *Store) raiseFloor() {
 		s.first++
 	}
 	s.gone.forgetBefore(s.first)
+	s.rebuilt.forgetBefore(s.first)
 	before := s.Bytes()
 	for len(s.stretches) > 0 && s.endOf(0) <= s.first {
 		s.stretches = s.stretches[1:]

@@ -75,7 +75,7 @@ func TestAFrameWaitsUntilItHasAReceiptOrItsTimeIsUp(t *testing.T) {
 			"move": func(t *rapid.T) {
 				offset, addr, r := anOffset(t)
 				waited, end := s.Waits(offset), s.End()
-				if s.Move(offset, addr, r); s.MovedSince(end) != waited {
+				if s.Move(offset, addr, r, nil); s.MovedSince(end) != waited {
 					t.Fatalf("a frame that waited: %t", waited)
 				}
 			},

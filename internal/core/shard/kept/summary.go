@@ -41,7 +41,7 @@ const WarnBefore = 24 * time.Hour
 
 // Expiry compares the kept frames that are about to expire with those that just have.
 type Expiry struct {
-	Expiring uint64 // within WarnBefore
+	Expiring uint64 // within WarnBefore, of those that came intact: a rebuilt one may be no meter's
 	Expired  uint64 // in the last WarnBefore
 }
 
@@ -82,7 +82,7 @@ func (v *View) expiry(clock time.Duration) Expiry {
 	e := Expiry{Expired: v.expired.sum(clock)}
 	for i, one := range v.stretches {
 		if clock-one.at >= For-WarnBefore+time.Second {
-			e.Expiring += v.waitingIn(i)
+			e.Expiring += v.waitingIn(i) - v.rebuilt.count(max(v.first, one.offset), v.endOf(i))
 		}
 	}
 	return e

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -268,7 +269,7 @@ func lastOf(reports []byte) (last record.Report) {
 	return last
 }
 
-// try writes the first candidate whose tag holds, if there is one.
+// try writes the first candidate whose tag holds, if there is one. Otherwise it keeps the first that is sure.
 func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 	newest := lastOf(request.Reports)
 	c.addrs, c.lows = c.addrs[:0], c.lows[:0]
@@ -296,14 +297,23 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
 				expected = nil
 			}
-			keys := meters[result.Meter].Session
-			sent := Sent{Profile: layout.SentBy(keys).Profile(), PHY: layout.AppendPHYPayload(nil, candidate.Frame, keys, result.FCnt)}
-			sources := c.sourcesOf(sent.original(candidate.Frame), m, request.Reports)
+			sources := c.sourcesUnder(c.proof(result), layout, candidate.Frame, request.Reports)
 			c.log.Recovered(c.proof(result), candidate.Frame, sources, expected)
 			c.heardAt(c.proof(result).Session, lastOf(sources).Station())
 			c.passOnHearings()
 			return true
 		}
 	}
+	if sure := slices.IndexFunc(request.Candidates, (*control.Candidate).GetSure); sure >= 0 {
+		c.retries.keepRebuilt(now, request.Candidates[sure].Frame, request.Reports)
+	}
 	return false
+}
+
+// sourcesUnder is sourcesOf for a rebuilt frame whose tag has held.
+func (t *term) sourcesUnder(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte {
+	m := t.shard.Sessions.At(p.Session)
+	keys := m.Keys(p.Usual)
+	sent := Sent{Profile: layout.SentBy(&keys).Profile(), PHY: layout.AppendPHYPayload(nil, rebuilt, &keys, p.FCnt)}
+	return t.sourcesOf(sent.original(rebuilt), m, searched)
 }

@@ -85,7 +85,7 @@ func (e *Events) Stepped(s *entry.Step, size int) {
 	}
 	e.stepBytes += uint64(size)
 	if s.Code == entry.KeepFrame {
-		e.keptBytes += kept.SizeOf(s.Report)
+		e.keptBytes += kept.SizeOf(s.Report) + uint64(len(s.Data))
 	}
 }
 

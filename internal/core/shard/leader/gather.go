@@ -140,7 +140,7 @@ func (r *Retry) fetch(offsets []uint64, read KeptReader) (uint64, error) {
 			if overfull != nil && !overfull.takes(r, f) {
 				continue
 			}
-			f.report = slices.Clone(f.report)
+			f.report, f.sources = slices.Clone(f.report), slices.Clone(kept.Sources(stored))
 			r.frames = append(r.frames, f)
 		}
 		if len(offsets) == left {

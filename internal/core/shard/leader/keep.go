@@ -125,21 +125,60 @@ func (k *retries) keep(now time.Duration, r record.Report, next entry.Follows) k
 	if k.wasKept(now, r.Frame(), key) {
 		return keptBefore
 	}
-	store, limit, failure := k.shard.Kept, k.KeptRoom, noRoom
+	limit, failure := k.KeptRoom, noRoom
 	if !k.inFleet(r) {
 		limit, failure = limit/othersPart, notKept
 	}
-	room := admit.Quota[int64]{Limit: int64(limit), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
-	if k.unapplied+kept.SizeOf(r) > uint64(room) {
+	if !k.keepWithin(limit, r, nil, next) {
 		return failure
 	}
 	k.copies.Add(r.Frame(), key, uint64(now/time.Minute))
-	k.unapplied += kept.SizeOf(r)
-	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: store.ChangesAt(k.addrOf(r)), Report: r})
+	return keptNow
+}
+
+// keepWithin adds a frame, and reports true, if its station's share of a limit has room.
+func (k *retries) keepWithin(limit uint64, r record.Report, sources []byte, next entry.Follows) bool {
+	store, size := k.shard.Kept, kept.SizeOf(r)+uint64(len(sources))
+	room := admit.Quota[int64]{Limit: int64(limit), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
+	if k.unapplied+size > uint64(room) {
+		return false
+	}
+	k.unapplied += size
+	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: store.ChangesAt(k.addrOf(r)), Report: r, Data: sources})
 	if next == entry.FollowsSearch {
 		k.searchFar(k.addrOf(r), r, onArrival)
 	}
-	return keptNow
+	return true
+}
+
+// keepRebuilt adds a frame that repair is sure of, and that no session has verified. From then on its trials are paid for as those
+// of a frame that came intact. Its reports are acknowledged already, so it cannot be refused, and it leaves half of the room to those that can.
+func (k *retries) keepRebuilt(now time.Duration, rebuilt, sources []byte) {
+	const key = math.MaxUint64 // a clean copy is still new
+	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, rebuilt, 0) || k.wasKept(now, rebuilt, key) {
+		return
+	}
+	layout := record.RebuiltLayout(k.shard.Format, rebuilt, sources)
+	r, next := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), entry.FollowsNothing
+	if copy(r.Frame(), rebuilt); !k.inFleet(r) || k.erasedLately(k.addrOf(r)) {
+		return
+	}
+	if len(k.metersAt(layout, k.addrOf(r), anyMeter)) > 0 {
+		next = entry.FollowsSearch
+	}
+	if k.copies.Add(rebuilt, key, uint64(now/time.Minute)); !k.keepWithin(k.KeptRoom/2, r, sources, next) {
+		k.countDropped(r)
+	}
+}
+
+// erasedLately reports whether the search may still have copies from before the erasure of a meter at an address.
+func (t *term) erasedLately(addr frame.DevAddr) bool {
+	for r := range t.shard.Sessions.Find(addr) {
+		if t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), t.shard.Clock()-groupsLast) {
+			return true
+		}
+	}
+	return false
 }
 
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.

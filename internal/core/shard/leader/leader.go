@@ -193,11 +193,12 @@ func (l *Leader) Execute(id RequestID, command []byte) {
 	l.execute(id, command)
 }
 
+// The search's groups know nothing of erasures, and keep their findings for as long as further copies come.
+const groupsLast = 10 * time.Minute
+
 // Resolve gives a held copy the verdict of the transmission that it is of, and ends its search. Unless
 // the copy is the frame that the meter's leader has vouched for in Consider, its own bytes must show that.
 func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) {
-	// The search's groups know nothing of erasures, and keep their findings for as long as further copies come.
-	const groupsLast = 10 * time.Minute
 	if !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
 		l.searches.found(number, f, vouched)
 	}

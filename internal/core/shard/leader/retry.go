@@ -51,9 +51,10 @@ type Retry struct {
 }
 
 type keptFrame struct {
-	addr   frame.DevAddr
-	offset uint64
-	report record.Report
+	addr    frame.DevAddr
+	offset  uint64
+	report  record.Report
+	sources []byte // if it was rebuilt
 }
 
 // attempt is the frames of one address, or a part of them.
@@ -104,7 +105,7 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 			k.endRetry(now)
 		case r.tidy:
 			f := pop(&r.frames)
-			k.step(entry.Step{Code: entry.MoveFrame, Number: f.offset, Report: f.report})
+			k.step(entry.Step{Code: entry.MoveFrame, Number: f.offset, Report: f.report, Data: f.sources})
 			used += deliveryWork
 		case k.isOvertaken(r, r.frames[0].addr):
 			k.legacyProlong(pop(&r.frames).addr)
@@ -260,13 +261,19 @@ func (t *term) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed bo
 func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 	a, addr := r.current, r.current.frames[0].addr
 	progress, plain := false, false
+	slices.SortStableFunc(result.Proven, func(p, q verify.Proven) int { // a clean copy goes before a rebuilt one
+		return cmp.Or(cmp.Compare(p.FCnt, q.FCnt), min(len(a.frames[p.Frame].sources), 1)-min(len(a.frames[q.Frame].sources), 1))
+	})
 	for _, proven := range result.Proven {
 		f, p := a.frames[proven.Frame], a.meters[proven.Frame].proofs[proven.Meter]
 		p.FCnt = proven.FCnt
 		if !k.shard.Sessions.At(p.Session).Usable() {
 			continue
 		}
-		k.step(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report})
+		if len(f.sources) > 0 {
+			f.sources = k.sourcesUnder(p, k.layoutOf(f.report), f.report.Frame(), f.sources)
+		}
+		k.step(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report, Data: f.sources})
 		// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
 		if !k.third() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
 			progress, plain = true, plain || k.layoutOf(f.report).Profile() == frame.Plain

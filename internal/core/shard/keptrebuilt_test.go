@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+)
+
+// searched returns what the search makes of two damaged copies of a transmission, with which it has grouped a stranger's.
+func (r *rig) searched(m meter, fcnt uint32, sure bool) *control.Candidates {
+	request := &control.Candidates{Candidates: []*control.Candidate{{Frame: r.heard(m, fcnt, 0).Frame, Likely: true, Sure: sure}}}
+	for station, report := range []*api.Report{r.heard(newMeter(77, m.session.Profile, 0), 3, 1), r.heard(m, fcnt, 0), r.heard(m, fcnt, 0)} {
+		report.Frame[10+15*station] ^= 0x5a
+		request.Reports = record.AppendReport(request.Reports, report, uint64(station), 0)
+	}
+	return request
+}
+
+func (r *rig) tryInVain(request *control.Candidates) {
+	if r.leader.Try(r.now, leader.Nobody, request) {
+		r.t.Fatal("a candidate has held at once")
+	}
+	r.commit()
+}
+
+func (r *rig) wantRebuilt(fcnt uint32) {
+	r.t.Helper()
+	got := slices.DeleteFunc(r.delivered(), func(reading *api.Reading) bool { return !reading.Recovered })
+	if len(got) != 1 || got[0].Fcnt != fcnt || !bytes.Equal(got[0].Payload, payload(fcnt, 0)) || len(got[0].Receptions) != 2 {
+		r.t.Fatalf("the rebuilt readings are %v; %+v", got, r.state.Kept())
+	}
+	r.checkFollower()
+}
+
+func TestAFrameThatWasRebuiltBeforeItsKeysCameIsDelivered(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		r, m, other := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+		r.tryInVain(r.searched(m, 0, true))
+		r.tryInVain(r.searched(m, 0, true))
+		r.tryInVain(r.searched(m, 1, false))
+		if k := r.state.Kept(); k.Waiting != 1 {
+			t.Fatalf("%+v", k)
+		}
+		if moved {
+			r.leader.KeptRoom = 8000
+			for fcnt := range uint32(20) {
+				r.offer(r.heard(other, fcnt, 0))
+			}
+			r.put(other)
+		}
+		if r.run(20 * time.Second); r.state.kept.MovedSince(0) != moved {
+			t.Fatal("the frame was not moved")
+		}
+		r.elect()
+		r.put(m)
+		r.run(time.Second)
+		r.wantRebuilt(0)
+	}
+}
+
+func TestARebuiltFrameAfterAJumpAndAChangeOfProfileIsDelivered(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Spread, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	m.session.Profile = frame.Full
+	r.tryInVain(r.searched(m, 41, true))
+	r.run(5 * time.Second)
+	r.wantRebuilt(41)
+}
+
+func TestARebuiltFrameAndItsCleanCopyGiveOneReading(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.tryInVain(r.searched(m, 0, true))
+	r.offer(r.heard(m, 0, 0))
+	r.put(m)
+	r.run(time.Second)
+	if r.wantCounters(m, 0); r.state.Kept().Waiting != 0 {
+		t.Errorf("%+v", r.state.Kept())
+	}
+}
+
+func TestARebuiltFrameIsNotKeptBelowTheFourthLevelOrAfterAnErasure(t *testing.T) {
+	third, erased, m := (&rig{t: t, thirdLevel: true}).start(), newRig(t), newMeter(1, frame.Lean, 0)
+	erased.put(m)
+	erased.remove(m)
+	erased.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: m.refs().Refs}}})
+	for _, r := range []*rig{third, erased} {
+		if r.tryInVain(r.searched(m, 0, true)); r.state.Kept().Added != 0 {
+			t.Errorf("%+v", r.state.Kept())
+		}
+	}
+}
+
+func TestOnlyFramesThatCameIntactAreCountedAsExpiring(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	for fcnt := range uint32(100) {
+		r.tryInVain(r.searched(m, 2*fcnt, true))
+		r.offer(r.heard(m, 2*fcnt+1, 0))
+		r.wait(time.Hour)
+	}
+	r.wait(30 * time.Minute)
+	if r.elect(); r.state.Kept().Expiry.Expiring != 24 {
+		t.Errorf("%+v", r.state.Kept())
+	}
+}
+
+func TestRebuiltFramesLeaveRoomForCleanOnes(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.leader.KeptRoom = 8000
+	for fcnt := range uint32(20) {
+		r.tryInVain(r.searched(m, fcnt, true))
+	}
+	for fcnt := range uint32(15) {
+		r.offerFrom(2, r.heard(m, 100+fcnt, 0)) // which must not be refused
+	}
+	if k := r.state.Kept(); k.Dropped == 0 || k.Added+k.Dropped != 35 {
+		t.Errorf("%+v", k)
+	}
+}
+
+func (r *rig) rebuildBeforeKeys(sure bool) error {
+	m := newMeter(1, frame.Lean, 0)
+	r.tryInVain(r.searched(m, 0, sure))
+	r.put(m)
+	if r.run(time.Second); len(r.readings) == 0 {
+		return errors.New("its keys have come, and it has no reading")
+	}
+	return nil
+}
+
+func TestAFrameThatRepairIsUnsureOfWaitsForItsKeys(t *testing.T) {
+	knownbug.Expect(t, "L10-unsure-repair-before-keys", func() error { return newRig(t).rebuildBeforeKeys(false) })
+}
+
+func TestARebuiltFrameIsKeptBeforeTheUpgradeIsFinal(t *testing.T) {
+	knownbug.Expect(t, "L12", func() error { return (&rig{t: t, thirdLevel: true}).start().rebuildBeforeKeys(true) })
+}
