@@ -64,5 +64,10 @@ func Overfilled(now, next *api.Topology, mostReplicas func(node uint32) uint32) 
 	return nodes
 }
 
+// Outgrown returns the nodes whose memory has no room for the replicas that they hold already.
+func Outgrown(top *api.Topology, mostReplicas func(node uint32) uint32) []uint32 {
+	return Overfilled(&api.Topology{}, top, mostReplicas)
+}
+
 // usable leaves out the kernel's share, and garbage.
 func usable(memory uint64) uint64 { return memory - memory/16 - min(memory/8, 512<<20) }

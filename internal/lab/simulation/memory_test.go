@@ -4,6 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -31,5 +35,26 @@ func TestReplicasAreRebuiltOnlyWhereTheyFit(t *testing.T) {
 			m.memoryUsed = machineMemory / 2
 		}
 		c.await("the rebuild", patience, dead)
+	})
+}
+
+func TestNoSessionIsAddedWhileANodesMemoryIsFull(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, 4 }, func(c *cluster) {
+		full, lodger := c.anyMachine(), &meter{eui: 1 << 32, session: c.newSession()}
+		full.memoryUsed = machineMemory * 7 / 8
+		c.wait(5 * time.Second)
+		for _, m := range c.active() {
+			c.do("an import", func() {
+				_, err := api.NewAdminClient(channel{c.clients, m.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{lodger.listing()}})
+				if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "memory") {
+					c.fail("node %d answered %v", m.id, err)
+				}
+			})
+		}
+		if !strings.Contains(strings.Join(c.statusOf(full).GetAlerts(), " "), "memory is nearly full") {
+			c.fail("the node does not say why no keys are taken")
+		}
+		full.memoryUsed = machineMemory * 3 / 4
+		c.do("an import", func() { c.putMeters(&api.PutMetersRequest{Meters: []*api.Meter{lodger.listing()}}) })
 	})
 }

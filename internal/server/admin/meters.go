@@ -23,6 +23,9 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 	if s.Replicas.Disk().Full {
 		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.ID)
 	}
+	if err := s.checkMemory(); err != nil {
+		return nil, err
+	}
 	if err := s.checkFormats(r.Meters); err != nil {
 		return nil, err
 	}
