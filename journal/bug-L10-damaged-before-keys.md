@@ -19,6 +19,9 @@ Sure means odds of 2²¹. The count of wrong candidates is from `reweave sim sco
 
 At 9 bits, where the search stops, some 80,000 wrong frames a day would wait and expire in a healthy fleet of 27M. If each 3 bits leave an eighth, about 20 do at 21. The alert for expiring frames leaves rebuilt ones out, so these raise none.
 
+**A bug on the way.** Overlapping seed 44 lost three clean frames. The leader notes a dropped frame under the last possible minute, and in a process's first minute that was also "the minute before". So a later copy passed for kept.
+`TestRebuiltFramesLeaveRoomForCleanOnes` stages that.
+
 **Cost.** Such a frame takes about 100 bytes, and as much again for each copy. Together they may fill only half of the room for kept frames. Checkpoints have another bit for each kept frame. A request whose candidates all fail gets one more pass over their flags.
 
 **What remains.** A frame that repair is less sure of still needs its keys at once. That is most frames with only one copy, unless they are `strong`, and all that need the meter's history.

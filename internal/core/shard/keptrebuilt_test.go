@@ -120,7 +120,7 @@ func TestRebuiltFramesLeaveRoomForCleanOnes(t *testing.T) {
 		r.tryInVain(r.searched(m, fcnt, true))
 	}
 	for fcnt := range uint32(15) {
-		r.offerFrom(2, r.heard(m, 100+fcnt, 0)) // which must not be refused
+		r.offerFrom(2, r.heard(m, 5+fcnt, 0)) // which must be kept, though a rebuilt one was dropped
 	}
 	if k := r.state.Kept(); k.Dropped == 0 || k.Added+k.Dropped != 35 {
 		t.Errorf("%+v", k)

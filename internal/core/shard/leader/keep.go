@@ -183,7 +183,8 @@ func (t *term) erasedLately(addr frame.DevAddr) bool {
 
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.
 func (k *retries) countDropped(r record.Report) {
-	if k.KeptRoom > 0 && k.copies.Add(r.Frame(), 0, math.MaxUint64) {
+	const noMinute = math.MaxInt64 // not even the one before the first
+	if k.KeptRoom > 0 && k.copies.Add(r.Frame(), 0, noMinute) {
 		k.step(entry.Step{Code: entry.DropFrame})
 	}
 }
