@@ -91,7 +91,7 @@ var bugs = []bug{
 	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted ||", "!belongs ||"}}},
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
 	{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
-	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{{"core/shard/leader/keep.go", "taken: first, ownFrom: end, retried: first", "taken: end, ownFrom: end, retried: end"}}},
+	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive -seeds 2500", []edit{{"core/shard/leader/keep.go", "taken: first, ownFrom: end, retried: first", "taken: end, ownFrom: end, retried: end"}}},
 	{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
 	{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/upkeep.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
 	{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/hosted/group.go", " && r.Term == h.claimed.GetTerm()", ""}}},
