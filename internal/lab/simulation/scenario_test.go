@@ -270,16 +270,20 @@ func (c *cluster) overtakeCommand(meanwhile func(leader *machine)) {
 		}
 	}
 	feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: "brief"}
+	register := func() {
+		_, err := feed.Register(c.ctx, request)
+		c.check(err)
+	}
+	c.do("a consumer", register) // which begins by reading, and so is not the one to hold up
 	release := c.holdUp(via, leader)
-	var registered error
-	c.chores.Go(func() { _, registered = feed.Register(c.ctx, request) })
+	var removed error
+	c.chores.Go(func() { _, removed = feed.Unregister(c.ctx, request) })
 	c.wait(10 * ms)
 	meanwhile(leader)
 	c.do("both commands", func() {
 		c.check(c.chores.Wait())
-		c.check(registered)
-		_, err := feed.Unregister(c.ctx, request)
-		c.check(err)
+		c.check(removed)
+		register()
 	})
 	c.leader()
 	release()
@@ -287,10 +291,8 @@ func (c *cluster) overtakeCommand(meanwhile func(leader *machine)) {
 		loop.Sleep(c.ctx, c.clients, time.Second)
 		c.insist("GetConsumer", func(ctx context.Context, ch channel) error {
 			_, err := api.NewFeedClient(ch).GetConsumer(ctx, request)
-			if err == nil {
-				c.fail("a consumer that was removed is back")
-			} else if status.Code(err) == codes.NotFound {
-				return nil
+			if status.Code(err) == codes.NotFound {
+				c.fail("a consumer that was registered again is gone")
 			}
 			return err
 		})
