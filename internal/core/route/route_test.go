@@ -138,3 +138,22 @@ func TestAStepLooksAtNoRequestUntilOneNeedsIt(t *testing.T) {
 	r.ways.Direct.Node = 1
 	r.expect("a passing change of leader", 2, 1, 1)
 }
+
+func TestARequestThatIsAlwaysDeclinedIsResentEverMoreSeldom(t *testing.T) {
+	r := newRig(t)
+	id := r.ask("report")
+	for r.clock < timing.Store {
+		r.Declined(1, id)
+		for sent := len(r.sentTo); len(r.sentTo) == sent; {
+			r.run(timing.Resend)
+		}
+	}
+	if n := len(r.sentTo); n < 10 || n > 25 {
+		t.Errorf("it was sent %d times", n)
+	}
+	r.Declined(1, id)
+	r.sentTo, r.ways.Direct = nil, Way{Node: 2, Term: 2}
+	if r.run(timing.Resend); !slices.Equal(r.sentTo, []uint32{2}) {
+		t.Errorf("just after an election it went to %v", r.sentTo)
+	}
+}

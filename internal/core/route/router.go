@@ -12,6 +12,10 @@ import (
 // maxWaiting bounds the requests that have no answer yet.
 const maxWaiting = 1 << 18
 
+// Each decline adds half a timing.Resend to the pause before the same way is tried again, up to longestPause.
+// A leader that declines because it is overloaded must not be sent its whole backlog at every step.
+const longestPause = 10 * timing.Resend
+
 // Policy says how a request may travel.
 type Policy struct {
 	// Direct forbids a detour, for a request that has taken one already.
@@ -34,6 +38,9 @@ type Request[T any] struct {
 	id    uint64
 	way   Way  // of the last try
 	again bool // it was declined, or held back
+	// declines counts those on that way, which is not tried again before retryAt.
+	declines int
+	retryAt  time.Duration
 }
 
 // Send is an order to transmit a request.
@@ -104,7 +111,8 @@ func (r *Router[T]) Remove(id uint64) *Request[T] {
 // Declined notes that a node will not serve a request.
 func (r *Router[T]) Declined(from uint32, id uint64) {
 	if q := r.waiting[id]; q != nil && q.way.Node == from {
-		q.again = true
+		q.declines++
+		q.again, q.retryAt = true, r.steppedAt+min(time.Duration(q.declines)*timing.Resend/2, longestPause)
 		r.watch(q)
 	}
 }
@@ -147,7 +155,10 @@ func (r *Router[T]) Step(now time.Duration, ways []Ways) (sends, expired []Send[
 			expired = append(expired, ended)
 			continue
 		}
-		if again && !r.holdsBack(q, now) {
+		if to != q.way {
+			q.declines, q.retryAt = 0, 0
+		}
+		if again && now >= q.retryAt && !r.holdsBack(q, now) {
 			q.way, q.again = to, false
 			sends = append(sends, q.send())
 		}
