@@ -303,7 +303,7 @@ func (c *Core) stamp(m *Message) {
 	if m.Kind != VoteReply && m.Kind != PreVoteReply { // those carry the trust at the time of the vote
 		m.Trust = c.trust
 	}
-	if c.shedding || c.replaying || c.gap != nil {
+	if c.shedding || c.deferring || c.gap != nil {
 		m.Flags |= flagShedding
 	}
 	if c.stalled() {

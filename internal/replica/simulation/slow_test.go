@@ -113,3 +113,18 @@ func spread(times []time.Duration) string {
 	}
 	return fmt.Sprintf("median %v, worst %v", times[len(times)/2].Round(ms), times[len(times)-1].Round(ms))
 }
+
+// Each handover would cost several slow syncs, and the next leader could apply no more.
+func TestALeaderIsNotRelievedByOneThatCannotApplyEither(t *testing.T) {
+	scenarioWith(t, voteTimes[1], toys, func(w *world) {
+		term := w.leader().status().Term
+		for _, n := range w.nodes {
+			n.slowDown(200 * ms)
+			n.backlogged, n.shedding = true, false
+		}
+		w.wait(verdictLimit)
+		if elections := w.node(1).status().Term - term; elections > 0 {
+			w.fail("there were %d elections", elections)
+		}
+	})
+}

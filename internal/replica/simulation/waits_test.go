@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -77,5 +78,26 @@ func TestTwoRestartsAtOncePutOffNoDemotion(t *testing.T) {
 		w.wait(30 * time.Second)
 		b.crash()
 		b.start()
+	})
+}
+
+func TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow(t *testing.T) {
+	w := newWorld(1, realShards())
+	if err := w.play(3, trio, func() {
+		w.settle()
+		w.await("a report that is held", verdictLimit, func() bool { return len(w.owed) > 0 })
+		w.wait(time.Second)
+		for _, n := range w.nodes {
+			n.slowDown(8 * time.Second)
+		}
+		w.wait(2 * verdictLimit)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "T7", func() error {
+		if w.slowestVerdict > verdictLimit {
+			return fmt.Errorf("a verdict took %v", w.slowestVerdict)
+		}
+		return nil
 	})
 }
