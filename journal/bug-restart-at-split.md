@@ -4,7 +4,7 @@
 
 **How it showed.** One process restarted as a shard was sealed, and another node was lost. The children elected nobody, and `status` said that every shard took reports.
 
-**Cause.** A child had no mark before its first record. `status` left out the children of a split that was not done.
+**Cause.** A child had no mark before its first record. The answer of `status` was [another bug](bug-T4-status-hides-waiting-children.md).
 
 **Fix.** A parent gives each child a mark as it applies the entry, unless that child has ever been started on the machine, or has promised anything. The child's own rosters then judge it like any other.
 They would not name a life that began the child as trusted, on another machine or before a restore. So a restarted parent gives the mark only if its own was proven in the very term of the entry, which leaves no room for such a life.

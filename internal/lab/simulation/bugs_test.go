@@ -77,7 +77,11 @@ var bugs = []bug{
 	{"a parent's checkpoint does not wait for its children's", "TestPowerFailsBeforeTheChildrenHaveCheckpoints -seeds 1000", []edit{{"replica/offspring.go", "return child.unsaved.Load()", "return false"}}},
 	{"a child with no checkpoint starts before its parent", "TestPowerFailsBeforeTheChildrenHaveCheckpoints -seeds 1000", []edit{{"replica/consensus/offspring.go", "s.log.base.Index == 1", "false"}}},
 	{"a child on a restored disk is trusted", "TestRestoredDiskAppliesASplitAgain -seeds 1000", []edit{{"replica/consensus/offspring.go", "if b.first {", "if true {"}}},
-	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed -seeds 1000", []edit{{"replica/consensus/offspring.go", "if b.first {", "if false {"}}},
+	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed -seeds 1000", []edit{ // its first mark is enough by itself
+		{"replica/consensus/offspring.go", "if b.first {", "if false {"},
+		{"replica/offspring.go", "if stored.Term == 0 {", "if false {"},
+	}},
+	{"a child's first mark counts though its node has lived elsewhere", "TestAMarkFromBeforeASplitIsJudgedByTheChildren -seeds 1000", []edit{{"replica/consensus/offspring.go", "proven: id.Term", "proven: id.Term + 1000"}}},
 	{"a child does not inherit a vouch", "TestVouchDuringASplit -seeds 1000", []edit{{"replica/consensus/offspring.go", "c.vouchEnds != 0", "false"}}},
 	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped -seeds 1000", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
 	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits -seeds 1000", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
