@@ -26,6 +26,7 @@ type fakeFeed struct {
 	nodes    []*fakeNode
 	topology *api.Topology
 	tamper   func(*api.ReadingBatch) error
+	stuck    atomic.Bool
 
 	mu        sync.Mutex
 	holder    uint64

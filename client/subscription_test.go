@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 // oneShard serves an endless feed by a real shard's rules for consumers. It tells a first batch that the feed ends at 100.
@@ -26,6 +28,8 @@ type oneShard struct {
 	lose, streams atomic.Int32
 	deaf          atomic.Bool // to Release
 	thirdLevel    bool
+	// thin leaves all but a stream's first 128 readings on their way.
+	thin bool
 
 	mu       sync.Mutex
 	registry *consumers.Registry
@@ -77,6 +81,9 @@ func (f *oneShard) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeS
 	}
 	err = stream.Send(&api.ReadingBatch{NextOffset: claimed.Sent, EndOffset: 100, InDoubt: claimed.InDoubt})
 	for at := claimed.Sent; at < granted.Sent && err == nil; at += 64 {
+		if f.thin && at == claimed.Sent+128 {
+			<-stream.Context().Done()
+		}
 		err = stream.Send(batchOf(0, at, min(at+64, granted.Sent)))
 	}
 	return err // so the client comes back at once
@@ -116,11 +123,11 @@ func TestARunToTheEndMissesNothingAndLeavesNothingInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
 		lose       int32
 		thirdLevel bool
-	}{"with no fault": {}, "its first batches are lost": {3, false}, "and that at the third level": {3, true}} {
+	}{"readings are on their way": {}, "its first batches are lost": {3, false}, "and that at the third level": {3, true}} {
 		t.Run(name, func(t *testing.T) {
 			f, client := newOneShard(t)
 			f.lose.Store(c.lose)
-			f.thirdLevel = c.thirdLevel
+			f.thirdLevel, f.thin = c.thirdLevel, c.lose == 0
 			seq := sequence{t, Cursors{}}
 			check(t, client.NewSubscription("c", SubscribeOptions{ToEnd: true}).Run(deadline(t), func(b *api.ReadingBatch) error {
 				seq.take(b)
@@ -203,4 +210,39 @@ func TestBrokenStreamsDoNotWidenTheWindow(t *testing.T) {
 	if r := must(execute(f, f.registry.Get, "c")); r.Sent != 10 || len(r.InDoubt) != 1 || r.InDoubt[0].To != 10 {
 		t.Errorf("it kept 10 readings, and the cluster has %v", r)
 	}
+}
+
+// Release does not answer for shard 3 while that is stuck.
+func (f *fakeFeed) Release(ctx context.Context, r *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	c := r.Cursors[0]
+	if c.Shard == 3 && f.stuck.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sent[c.Shard] = max(f.confirmed[c.Shard], min(f.sent[c.Shard], c.Offset))
+	return &api.ReleaseResponse{}, nil
+}
+
+func TestAShardThatWaitsKeepsNoOtherFromBeingGivenBack(t *testing.T) {
+	f, c := newFakeFeed(t, nil)
+	s, seq := c.NewSubscription("c", SubscribeOptions{ManualConfirm: true}), sequence{t, Cursors{}}
+	_ = s.Run(deadline(t), func(b *api.ReadingBatch) error {
+		if seq.take(b); seq.reached(9) == fakeShards {
+			return errEnough
+		}
+		return nil
+	})
+	f.stuck.Store(true)
+	ctx, stop := context.WithCancel(deadline(t))
+	var abandoning sync.WaitGroup
+	abandoning.Go(func() { _ = s.Abandon(ctx, Cursors{0: 1, 1: 1, 2: 1, 3: 1, 4: 1, 5: 1}) })
+	await.Until(t, "the other shards' first readings to be listed", func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return !slices.ContainsFunc([]uint64{0, 1, 2, 4, 5}, func(shard uint64) bool { return !f.doubt[[2]uint64{shard, 0}] })
+	})
+	stop()
+	abandoning.Wait()
 }

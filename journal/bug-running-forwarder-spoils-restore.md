@@ -8,4 +8,4 @@
 
 **Fix.** It asks the cluster again before each connection, and so refuses to make tables under a name that has been used.
 
-**Test.** Only the tester's script.
+**Test.** `TestARunningForwarderMakesNoTablesInAnEmptiedDatabase`.

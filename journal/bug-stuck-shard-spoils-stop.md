@@ -8,4 +8,4 @@
 
 **Fix.** Each shard is confirmed, released and listed by itself. The PostgreSQL and Kafka forwarders had a like fault: they repeated one `Confirm` without end, so the sound shards' later readings stayed unconfirmed. That call now gives up after 10 s, and the next has newer cursors.
 
-**Test.** Only the tester's script has a waiting shard beside sound ones. `TestAPlannedStopGivesBackWhatIsOnItsWayOrSaysThatItCannot` covers the shard that waits.
+**Test.** `TestAShardThatWaitsKeepsNoOtherFromBeingGivenBack`. The stores' change has no test.
