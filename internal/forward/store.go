@@ -27,6 +27,8 @@ const (
 	commitEvery        = 20 * time.Millisecond
 	confirmStoredEvery = time.Second
 	confirmPatience    = 10 * time.Second
+	// checkIdleEvery is how often a store is asked whether it has lost commits, while no reading would show that.
+	checkIdleEvery = 5 * time.Second
 	// StorePatience ends a wait on a store that has vanished without a reset.
 	StorePatience = 30 * time.Second
 )
@@ -76,7 +78,8 @@ func (initial Initial) Lacking(stored client.Cursors) client.Cursors {
 type StoreConn interface {
 	// Commit stores the readings that the store lacks, and counts them. read is
 	// the cursor after the last reading before these batches, and moves on with them.
-	// The children that a batch names begin at offset 0.
+	// The children that a batch names begin at offset 0. With no batches it
+	// changes nothing, but fails if it finds that the store has lost commits.
 	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
 	// Skip moves a shard's cursor to the end of a span of lost readings, unless it is past that.
 	Skip(ctx context.Context, lost *api.Span) error
@@ -304,6 +307,7 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		select {
 		case first := <-received:
 			group = Gather(first, received, f.commitReadings)
+		case <-time.After(checkIdleEvery):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -21,13 +20,14 @@ type row struct {
 	*api.Reading
 	shard     uint32
 	meterType string
+	stamp     time.Time
 }
 
 // column is one of the table of readings.
 type column struct {
 	name, sqlType string
-	rule          string        // its constraint or default
-	value         func(row) any // nil if the default fills it
+	rule          string // its constraint or default
+	value         func(row) any
 }
 
 // firstColumns are in every release's tables.
@@ -52,8 +52,8 @@ var firstColumns = []column{
 var laterColumns = []column{
 	{"type", "text", "", func(r row) any { return nullUnless(r.meterType != "", r.meterType) }},
 	{"profile", "text", "", func(r row) any { return r.Profile.Name() }},
-	// Rows are inserted while the cursors are locked, so this grows in the order of commits, as now() would not.
-	{"inserted_at", "timestamp with time zone", "DEFAULT statement_timestamp()", nil},
+	// The default serves an earlier release's forwarder. It follows the order of commits, as now() would not.
+	{"inserted_at", "timestamp with time zone", "DEFAULT statement_timestamp()", func(r row) any { return r.stamp }},
 	{"ciphertext", "bytea", "", func(r row) any { return append([]byte{}, r.Ciphertext()...) }},
 	{"app_s_key_fingerprint", "text", "", func(r row) any {
 		return nullUnless(len(r.AppSKeyFingerprint) > 0, hex.EncodeToString(r.AppSKeyFingerprint))
@@ -100,32 +100,50 @@ const (
 func (c *connection) migrate(ctx context.Context) error {
 	c.migrateAt = time.Time{}
 	missing, err := c.findColumns(ctx)
-	if err != nil || len(missing) == 0 {
+	if err != nil {
+		return err
+	}
+	stamped, err := c.findStampColumn(ctx)
+	if err != nil || stamped && len(missing) == 0 {
 		return err
 	}
 	var changes []string
+	var statements, advice string
+	alter := func(table pgx.Identifier, changes ...string) {
+		change := " " + strings.Join(changes, ", ") + "; "
+		statements += "ALTER TABLE " + table.Sanitize() + change
+		advice += "ALTER TABLE " + strings.Join(table, ".") + change
+	}
 	for _, col := range missing {
 		changes = append(changes, "ADD IF NOT EXISTS "+col.name+" "+col.sqlType)
 		if col.rule != "" { // apart, or earlier rows would take the default too
 			changes = append(changes, "ALTER "+col.name+" SET "+col.rule)
 		}
 	}
-	change := strings.Join(changes, ", ") + ";"
+	if len(changes) > 0 {
+		alter(c.readings, changes...)
+	}
+	if !stamped {
+		statements = "LOCK " + c.cursors.Sanitize() + "; " + statements // first, as every forwarder does
+		alter(c.cursors, "ADD IF NOT EXISTS "+stampColumn)
+	}
 	err = pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, shortLockWait+"ALTER TABLE "+c.readings.Sanitize()+" "+change)
+		_, err := tx.Exec(ctx, shortLockWait+statements)
 		return err
 	})
 	if _, refused := errors.AsType[*pgconn.PgError](err); refused {
 		c.migrateAt = time.Now().Add(migrateEvery)
 		c.complaint.Do(func() {
 			c.log.Warn("readings are stored without some new columns, which the forwarder will try again to add", "error", err,
-				"advice", fmt.Sprintf("the table's owner can run: ALTER TABLE %s %s", c.Table, change))
+				"advice", "the table's owner can run: "+strings.TrimSpace(advice))
 		})
 		return nil
 	} else if err != nil {
 		return err
 	}
-	_, err = c.findColumns(ctx)
+	if _, err = c.findColumns(ctx); err == nil {
+		_, err = c.findStampColumn(ctx)
+	}
 	return err
 }
 
@@ -145,19 +163,20 @@ func (c *connection) findColumns(ctx context.Context) (missing []column, _ error
 	for _, col := range laterColumns {
 		if ours, present := fillable[col.name]; !present {
 			missing = append(missing, col)
-		} else if ours && col.value != nil {
+		} else if ours {
 			c.filled = append(c.filled, col)
 		}
 	}
 	return missing, err
 }
 
-func (c *connection) copyRows(ctx context.Context, tx pgx.Tx, rows []row) error {
+func (c *connection) copyRows(ctx context.Context, tx pgx.Tx, rows []row, stamp time.Time) error {
 	names, values := make([]string, len(c.filled)), make([]any, len(c.filled))
 	for i, col := range c.filled {
 		names[i] = col.name
 	}
 	_, err := tx.CopyFrom(ctx, c.readings, names, pgx.CopyFromSlice(len(rows), func(n int) ([]any, error) {
+		rows[n].stamp = stamp
 		for i, col := range c.filled {
 			values[i] = col.value(rows[n])
 		}

@@ -44,11 +44,15 @@ func (t *Table) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors, err
 	} else if err != nil {
 		return nil, err
 	}
-	rows, _ := tx.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()) // ForEachRow has the error
+	return t.readCursors(ctx, tx.Conn())
+}
+
+func (t *Table) readCursors(ctx context.Context, conn *pgx.Conn) (client.Cursors, error) {
+	rows, _ := conn.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	stored := client.Cursors{}
 	var shard uint32
 	var offset uint64
-	_, err = pgx.ForEachRow(rows, []any{&shard, &offset}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&shard, &offset}, func() error {
 		stored[shard] = offset
 		return nil
 	})

@@ -14,9 +14,11 @@ import (
 	"maps"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
@@ -30,7 +32,8 @@ CREATE INDEX IF NOT EXISTS %[3]s ON %[1]s (dev_eui, time);
 CREATE TABLE IF NOT EXISTS %[2]s (
 	shard       integer PRIMARY KEY,
 	next_offset bigint NOT NULL,
-	cluster     text   NOT NULL
+	cluster     text   NOT NULL,
+	` + stampColumn + `
 );
 COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
 
@@ -41,7 +44,7 @@ var begin = pgx.TxOptions{BeginQuery: `BEGIN ISOLATION LEVEL READ COMMITTED;
 SET LOCAL idle_in_transaction_session_timeout = '10s';
 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`}
 
-// errRewound means that the database has lost commits, as after a restore.
+// errRewound means that the database has lost commits, as after a restore or a failover.
 var errRewound = errors.New("the database's cursors have gone back")
 
 // errOtherCluster stops cursors from being applied to another feed, where they
@@ -52,6 +55,8 @@ var errOtherCluster = fmt.Errorf("%w: the table holds another cluster's readings
 type Table struct {
 	config            *pgx.ConnConfig
 	readings, cursors pgx.Identifier
+	// lastStamp outlives a connection, since a job may have seen rows that a failover then lost.
+	lastStamp atomic.Pointer[time.Time]
 }
 
 // PostgreSQL cuts names at 63 bytes, and the cursor table's is 8 longer.
@@ -72,11 +77,12 @@ func New(url, table string) (*Table, error) {
 	// A pooler such as PgBouncer may give each transaction another connection, where
 	// a named statement is unknown, or is another client's.
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	config.RuntimeParams["client_encoding"] = "UTF8" // or else the database takes Go's strings to be in its own encoding
 	table = strings.ToLower(table)
 	if !tableName.MatchString(table) { // folded, as SQL does
 		return nil, fmt.Errorf("the table %q must be [schema.]name, with a name of up to 55 letters, digits and underscores", table)
 	}
-	return &Table{config, strings.Split(table, "."), strings.Split(table+"_cursors", ".")}, nil
+	return &Table{config: config, readings: strings.Split(table, "."), cursors: strings.Split(table+"_cursors", ".")}, nil
 }
 
 func (t *Table) String() string { return strings.Join(t.readings, ".") }
@@ -91,15 +97,34 @@ type connection struct {
 	migrateAt time.Time // zero if the table lacks no column
 	complaint rate.Sometimes
 	reopened  bool
+
+	keepsStamps bool              // in the cursor table
+	spellings   map[string]string // of meters' types
+}
+
+// toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.
+func (t *Table) toPrimary() *pgx.ConnConfig {
+	config := t.config.Copy()
+	hosts := map[string]bool{fmt.Sprint(config.Host, ":", config.Port): true}
+	for _, other := range config.Fallbacks {
+		hosts[fmt.Sprint(other.Host, ":", other.Port)] = true
+	}
+	if config.ConnectTimeout == 0 { // which is for each address
+		config.ConnectTimeout = forward.StorePatience / time.Duration(len(hosts)+1)
+	}
+	if config.ValidateConnect == nil && len(hosts) > 1 {
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
+	return config
 }
 
 // Open implements forward.Store.
 func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
-	conn, err := pgx.ConnectConfig(ctx, t.config)
+	conn, err := pgx.ConnectConfig(ctx, t.toPrimary())
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}}
+	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}, spellings: map[string]string{}}
 	cursors, err := c.prepare(ctx, from, initial)
 	if err == nil {
 		err = c.migrate(ctx)
@@ -218,6 +243,39 @@ func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
 
 // Commit implements forward.StoreConn.
 func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
+	if len(batches) == 0 {
+		stored, err := c.readCursors(ctx, c.conn)
+		if err != nil {
+			return 0, err
+		}
+		return 0, checkNotRewound(read, stored)
+	}
+	if err := c.spellTypes(ctx, batches); err != nil {
+		return 0, err
+	}
+	count, err := c.place(ctx, read, batches)
+	if mayLackPartition(err) {
+		if finished, err := c.finishDetach(ctx); err != nil {
+			return 0, err
+		} else if finished {
+			return c.place(ctx, read, batches)
+		}
+	}
+	return count, err
+}
+
+// checkNotRewound looks at every shard, since one whose commits were lost may get no more readings.
+func checkNotRewound(read, stored client.Cursors) error {
+	for shard, offset := range read {
+		if offset > stored[shard] {
+			return errRewound
+		}
+	}
+	return nil
+}
+
+// place is insert, with the partitions that it needs.
+func (c *connection) place(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
 	count, err := c.insert(ctx, read, batches)
 	if !mayLackPartition(err) {
 		return count, err
@@ -243,13 +301,16 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if err != nil {
 			return err
 		}
+		if err := checkNotRewound(read, stored); err != nil {
+			return err
+		}
 		for _, batch := range batches {
 			for i, r := range batch.Readings {
 				if next, known := stored[batch.Shard]; !known || passed[batch.Shard] > next {
 					return errRewound
 				} else if r.Offset >= next {
 					if !r.Erased {
-						rows = append(rows, row{r, batch.Shard, batch.TypeOf(i)})
+						rows = append(rows, row{Reading: r, shard: batch.Shard, meterType: c.spellings[batch.TypeOf(i)]})
 					}
 					stored[batch.Shard], moved[batch.Shard] = r.Offset+1, r.Offset+1
 				}
@@ -275,13 +336,14 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if len(moved) == 0 {
 			return nil
 		}
-		if err := c.copyRows(ctx, tx, rows); err != nil {
+		stamp, err := c.nextStamp(ctx, tx)
+		if err != nil {
 			return err
 		}
-		shards, offsets := columnsOf(moved)
-		_, err = tx.Exec(ctx, "UPDATE "+c.cursors.Sanitize()+
-			" SET next_offset = moved.next FROM unnest($1::integer[], $2::bigint[]) AS moved(number, next) WHERE shard = moved.number", shards, offsets)
-		return err
+		if err := c.copyRows(ctx, tx, rows, stamp); err != nil {
+			return err
+		}
+		return c.moveCursors(ctx, tx, moved, stamp)
 	})
 	if err != nil {
 		return 0, err

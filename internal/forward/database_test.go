@@ -1,0 +1,131 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/lab/await"
+)
+
+// connectTable returns a new forwarder's way to commit a batch of shard 0.
+func connectTable(t *testing.T, url string) (commit func(*api.ReadingBatch) error) {
+	ctx, cancel := context.WithTimeout(t.Context(), forward.StorePatience)
+	defer cancel()
+	conn, cursors, err := must(postgres.New(url, "reweave_readings")).Open(ctx, forward.Source{Cluster: "c", Log: slog.New(slog.DiscardHandler)}, forward.Initial{0: {0: 0}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close(context.Background()) })
+	return func(b *api.ReadingBatch) error {
+		_, err := conn.Commit(t.Context(), cursors, []*api.ReadingBatch{b})
+		return err
+	}
+}
+
+func batchAt(offset uint64) *api.ReadingBatch {
+	return &api.ReadingBatch{Readings: []*api.Reading{readingAt(offset)}}
+}
+
+func TestLostCommitsAreStoredAgainWhileNoReadingsFlow(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	c.forward("postgres", db.url)
+	c.fiveMeters()(0)
+	db.awaitCount(t, 5, "reweave_readings")
+	const loseCommits = "UPDATE reweave_readings_cursors SET next_offset = 0; DELETE FROM reweave_readings;"
+	for _, connection := range []string{
+		"", // which outlives a failover behind a pooler
+		"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
+	} {
+		await.Until(t, "their confirmation", func() bool { return c.unconfirmed("postgres") == 0 })
+		db.exec("LOCK reweave_readings_cursors; %s", loseCommits+connection)
+		db.awaitCount(t, 5, "reweave_readings")
+	}
+}
+
+func TestAForwarderPassesOverSilentAndReadOnlyHosts(t *testing.T) {
+	t.Parallel()
+	silent := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	standby, primary := startPostgres(t, "-c", "default_transaction_read_only=on"), startPostgres(t)
+	check(connectTable(t, fmt.Sprintf("postgres://test@%s,127.0.0.1:%s,127.0.0.1:%s/postgres", silent.Addr(), standby.port, primary.port))(batchAt(0)))
+	primary.awaitCount(t, 1, "reweave_readings")
+}
+
+func TestInsertedAtRisesThoughTheDatabasesClockStepsBack(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t, "-c", "search_path=public,pg_catalog")
+	const setClock = "CREATE OR REPLACE FUNCTION public.statement_timestamp() RETURNS timestamptz LANGUAGE sql AS $$SELECT timestamptz '%s'$$;"
+	db.exec(setClock+secondTables, "2027-01-05 12:00+00")
+	first, second := connectTable(t, db.url), connectTable(t, db.url)
+	check(first(batchAt(0)))
+	db.exec(setClock, "2027-01-05 11:00+00")
+	check(second(batchAt(1)))
+	check(first(batchAt(2)))
+	db.exec(setClock, "2027-01-05 13:00+00")
+	check(first(batchAt(3)))
+	if n := db.count("SELECT count(*) FROM reweave_readings a, reweave_readings b WHERE a.feed_offset < b.feed_offset AND a.inserted_at < b.inserted_at"); n != 6 {
+		t.Errorf("%d of the 6 pairs of rows are in order", n)
+	}
+	if n := db.count("SELECT feed_offset FROM reweave_readings WHERE inserted_at = '2027-01-05 13:00+00'"); n != 3 {
+		t.Error("inserted_at does not follow the clock once that has caught up")
+	}
+}
+
+func TestAnInterruptedDetachHoldsUpNoReadings(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	db.exec("CREATE TABLE leaving PARTITION OF reweave_readings FOR VALUES FROM (MINVALUE) TO (MAXVALUE)")
+	check(commit(batchAt(0)))
+	check(db.with(func(ctx context.Context, longQuery *pgx.Conn) error {
+		must(must(longQuery.Begin(ctx)).Exec(ctx, "SELECT FROM reweave_readings"))
+		detached := make(chan error, 1)
+		go func() {
+			detached <- db.with(func(ctx context.Context, owner *pgx.Conn) error {
+				_, err := owner.Exec(ctx, "ALTER TABLE reweave_readings DETACH PARTITION leaving CONCURRENTLY")
+				return err
+			})
+		}()
+		const waiting = "pg_locks WHERE locktype = 'virtualxid' AND NOT granted"
+		db.awaitCount(t, 1, waiting)
+		if err := commit(batchAt(1)); err == nil || !strings.Contains(err.Error(), "leaving is being detached") {
+			t.Errorf("while the owner's statement runs: %v", err)
+		}
+		db.exec("SELECT pg_cancel_backend(pid) FROM " + waiting)
+		<-detached
+		return nil
+	}))
+	await.Until(t, "the next reading to be stored", func() bool { return commit(batchAt(1)) == nil })
+	db.awaitCount(t, 1, "reweave_readings WHERE feed_offset = 1")
+	db.awaitCount(t, 1, "leaving")
+}
+
+func TestTypesKeepTheirLettersInADatabaseThatIsNotUTF8(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	db.exec("CREATE DATABASE latin ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+	db.url = strings.TrimSuffix(db.url, "postgres") + "latin"
+	commit, offset := connectTable(t, db.url), uint64(0)
+	db.url += "?client_encoding=UTF8"
+	for name, want := range map[string]string{"Wärmezähler": "Wärmezähler", "水 1": `\u6c34 1`} {
+		b := batchAt(offset)
+		b.Types = []string{name}
+		check(commit(b))
+		if db.count("SELECT count(*) FROM reweave_readings WHERE type = $1", want) != 1 {
+			t.Errorf("no row has the type %s", want)
+		}
+		offset++
+	}
+}
