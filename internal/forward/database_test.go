@@ -54,6 +54,19 @@ func TestLostCommitsAreStoredAgainWhileNoReadingsFlow(t *testing.T) {
 	}
 }
 
+func TestACommitNoticesThatAnotherShardsWasLost(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit, quiet := connectTable(t, db.url), batchAt(0)
+	quiet.Shard = 1
+	db.exec("INSERT INTO reweave_readings_cursors VALUES (1, 0, 'c')")
+	check(commit(quiet))
+	db.exec("UPDATE reweave_readings_cursors SET next_offset = 0; DELETE FROM reweave_readings")
+	if err := commit(batchAt(0)); err == nil || !strings.Contains(err.Error(), "gone back") {
+		t.Errorf("the next commit gave %v", err)
+	}
+}
+
 func TestAForwarderPassesOverSilentAndReadOnlyHosts(t *testing.T) {
 	t.Parallel()
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))
