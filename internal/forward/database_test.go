@@ -117,7 +117,9 @@ func TestAnInterruptedDetachHoldsUpNoReadings(t *testing.T) {
 			t.Errorf("while the owner's statement runs: %v", err)
 		}
 		db.exec("SELECT pg_cancel_backend(pid) FROM " + waiting)
-		<-detached
+		if <-detached == nil {
+			t.Error("the statement was not interrupted")
+		}
 		return nil
 	}))
 	await.Until(t, "the next reading to be stored", func() bool { return commit(batchAt(1)) == nil })

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,7 +21,7 @@ var segmentSizes = []int{4 << 20, 64 << 20}
 // makeTopics makes those that are missing. A stock broker's default is one replica,
 // whose loss would take readings that the cluster has been told it may delete.
 func (c *connection) makeTopics(ctx context.Context) error {
-	const brokersDefault, mostReplicas = -1, 3
+	const brokersDefault = -1
 	admin := kadm.NewClient(c.producer)
 	cluster, err := admin.Metadata(ctx, c.readings, c.cursors)
 	if err != nil {
@@ -29,7 +30,13 @@ func (c *connection) makeTopics(ctx context.Context) error {
 	if len(cluster.Topics[c.cursors].Partitions) > 1 {
 		return fmt.Errorf("%w: %s must have one partition", forward.ErrWrongStore, c.cursors)
 	}
-	replicas := int16(min(len(cluster.Brokers), mostReplicas))
+	if cluster.Topics.Has(c.readings) && cluster.Topics.Has(c.cursors) {
+		return nil
+	}
+	replicas, err := chooseReplicas(ctx, admin)
+	if err != nil {
+		return err
+	}
 	settings := map[string]*string{"min.insync.replicas": new(fmt.Sprint(max(replicas-1, 1)))}
 	create := func(topic string, partitions int32) error {
 		if cluster.Topics.Has(topic) {
@@ -57,4 +64,21 @@ func (c *connection) makeTopics(ctx context.Context) error {
 	}
 	delete(settings, "segment.bytes")
 	return create(c.cursors, 1)
+}
+
+// chooseReplicas counts the brokers that are down too. Kafka names those only among the replicas of its topics.
+func chooseReplicas(ctx context.Context, admin *kadm.Client) (int16, error) {
+	const mostReplicas = 3
+	cluster, err := admin.Metadata(ctx)
+	if err != nil {
+		return 0, err
+	}
+	brokers := cluster.Brokers.NodeIDs()
+	cluster.Topics.EachPartition(func(p kadm.PartitionDetail) { brokers = append(brokers, p.Replicas...) })
+	slices.Sort(brokers)
+	replicas := min(len(slices.Compact(brokers)), mostReplicas)
+	if up := len(cluster.Brokers); up < replicas {
+		return 0, fmt.Errorf("a new topic needs %d brokers for its replicas, but Kafka has only %d up: start the others, or make the topics yourself", replicas, up)
+	}
+	return int16(replicas), nil
 }

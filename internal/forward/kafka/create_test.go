@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"net/netip"
 	"strconv"
 	"strings"
 	"testing"
@@ -64,4 +65,25 @@ func ownSettings(t *testing.T, c *connection) string {
 		}
 	}
 	return own["cleanup.policy"] + own["segment.bytes"]
+}
+
+func TestBrokersThatAreDownCostANewTopicNoReplica(t *testing.T) {
+	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	defer broker.Close()
+	address := netip.MustParseAddrPort(broker.ListenAddrs()[0])
+	broker.ControlKey(int16(kmsg.Metadata), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		broker.KeepControl()
+		all := r.ResponseKind().(*kmsg.MetadataResponse)
+		all.Brokers = []kmsg.MetadataResponseBroker{{Host: address.Addr().String(), Port: int32(address.Port())}}
+		all.Topics = []kmsg.MetadataResponseTopic{{Topic: new("other"), Partitions: []kmsg.MetadataResponseTopicPartition{{Replicas: []int32{0, 1, 2}, ISR: []int32{0}}}}}
+		return all, nil, r.(*kmsg.MetadataRequest).Topics == nil
+	})
+	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+	conn, _, err := topic.Open(t.Context(), forward.Source{}, nil)
+	if err == nil {
+		conn.Close(t.Context())
+	}
+	if !strings.Contains(fmt.Sprint(err), "needs 3 brokers") {
+		t.Errorf("with two brokers of three down: %v", err)
+	}
 }
