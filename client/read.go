@@ -146,10 +146,12 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, feed f
 	r.Cursors = Cursors{}
 	maps.Copy(r.Cursors, options.Cursors) // the handler may be updating the original
 	for {
-		if err := r.walk(ctx); !errors.Is(err, errUndone) {
-			return err
-		} else if failed := r.failed.Load(); failed != nil {
+		err := r.walk(ctx)
+		undone := errors.Is(err, errUndone)
+		if failed := r.failed.Load(); failed != nil && (err == nil || undone) {
 			return *failed
+		} else if !undone {
+			return err
 		}
 		if _, err := c.Topology(ctx); err != nil {
 			return err

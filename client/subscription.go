@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,12 +106,15 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 	// The next Run fences this one's late calls. Only the number's random low bits rise, so it stays below a later holder's.
 	holder := s.holder
 	s.holder++
+	var failed atomic.Pointer[error] // the handler's first, which reaching the end must not hide
 	deliver := func(b *api.ReadingBatch) error {
 		s.mu.Lock()
 		s.shards[b.Shard].given = b.NextOffset
 		s.mu.Unlock()
 		err := handle(b)
-		if err == nil && !s.options.ManualConfirm {
+		if err != nil {
+			failed.CompareAndSwap(nil, new(err))
+		} else if !s.options.ManualConfirm {
 			s.Confirm(b)
 		}
 		return err
@@ -137,7 +141,11 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 		return both.Wait()
 	}}
 	walking, result := w.untilCaughtUp(ctx, s.options.ToEnd)
-	return s.stop(ctx, asFenced(result(w.run(walking, first))))
+	err = asFenced(result(w.run(walking, first)))
+	if hidden := failed.Load(); err == nil && hidden != nil {
+		err = *hidden
+	}
+	return s.stop(ctx, err)
 }
 
 func asFenced(err error) error {
