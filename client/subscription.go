@@ -274,8 +274,13 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver 
 			})
 		},
 		take: func(b *api.ReadingBatch) error {
-			if first := readingsExtent(b).first(); resumed && first > at.next {
+			first := readingsExtent(b).first()
+			if resumed && (first > at.next || len(b.InDoubt) > 0) {
 				s.lapse(h, first)
+			}
+			if first < at.next { // an accepted loss has taken the record that these were sent
+				b.Readings = b.Readings[min(at.next, b.NextOffset)-first:]
+			} else if resumed && first > at.next {
 				if err := s.client.Replay(ctx, &api.Span{Shard: shard, From: at.next, To: first}, take); err != nil {
 					return err
 				}

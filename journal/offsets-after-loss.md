@@ -54,7 +54,6 @@ learn of a fork after a stream has begun.
 
 ## Left
 
-- A holder that confirms by hand, and had unconfirmed readings whose sending the survivor never heard of, is offered
-  them again. The Go client ends with an error. So does a holder whose claim was lost. A restart mends both.
+- A subscription's holder could end with an error, which [has since been mended](bug-holder-ends-after-loss.md).
 - `end_offset - next_offset` overstates a lag until the cursor has passed the jump.
 - A survivor that runs the earlier release does not fork.

@@ -4,6 +4,7 @@ package forward_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,23 +34,82 @@ func TestPostgresGoesOnThroughAnAcceptedLoss(t *testing.T) {
 	send(1)
 	check(c.nodes[0].Stop(t.Context()))
 	send(2) // which the survivor misses
-	c.nodes[1].Kill()
-	c.nodes[2].Kill()
-	check(c.nodes[0].Start())
-	await.Until(t, "the survivor to wait", func() bool {
-		status, err := c.admin.GetStatus(t.Context(), &api.StatusRequest{})
-		return err == nil && len(provision.WaitingGroups(status)) > 0
-	})
-	c.reweave("cluster", "accept-loss", "--yes")
-	await.Until(t, "the survivor to be the only voter", func() bool {
-		status, err := c.admin.GetStatus(t.Context(), &api.StatusRequest{})
-		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
-	})
-	check(c.nodes[1].Start())
+	c.goOnFromFirstNode()
 	send(3)
 	restart(forwarder)
 	send(4)
 	if rows := db.count("SELECT count(*) FROM reweave_readings"); rows != 4*meters {
 		t.Errorf("%d rows, want %d", rows, 4*meters)
+	}
+}
+
+// goOnFromFirstNode accepts the loss of all that has happened since that node was stopped.
+func (c *cluster) goOnFromFirstNode() {
+	c.nodes[1].Kill()
+	c.nodes[2].Kill()
+	check(c.nodes[0].Start())
+	await.Until(c.t, "the survivor to wait", func() bool {
+		status, err := c.admin.GetStatus(c.t.Context(), &api.StatusRequest{})
+		return err == nil && len(provision.WaitingGroups(status)) > 0
+	})
+	c.reweave("cluster", "accept-loss", "--yes")
+	await.Until(c.t, "the survivor to be the only voter", func() bool {
+		status, err := c.admin.GetStatus(c.t.Context(), &api.StatusRequest{})
+		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
+	})
+	check(c.nodes[1].Start())
+}
+
+func TestAHolderGoesOnThroughTheLossOfItsClaim(t *testing.T) {
+	t.Parallel()
+	const meters, name = 200, consumerName + "/holder"
+	c := startCluster(t)
+	c.register(meters)
+	must(c.admin.Register(t.Context(), name))
+	c.sendRound(meters, 1)
+	await.Until(t, "the survivor to have the name and the readings", func() bool {
+		status, err := c.admin.GetStatus(t.Context(), &api.StatusRequest{})
+		if err != nil {
+			return false
+		}
+		var readings uint64
+		for _, r := range status.Nodes[0].Replicas {
+			readings += r.Totals.GetReadingsClean()
+		}
+		return readings == meters
+	})
+	check(c.nodes[0].Stop(t.Context()))
+
+	subscription := c.admin.NewSubscription(name, client.SubscribeOptions{ManualConfirm: true})
+	var got [4]atomic.Int64 // by counter
+	ended := make(chan error, 1)
+	go func() {
+		ended <- subscription.Run(t.Context(), func(b *api.ReadingBatch) error {
+			for _, r := range b.Readings {
+				if got[r.Fcnt].Add(1); r.Fcnt == 3 || b.Shard%2 == 0 {
+					subscription.Confirm(b)
+				}
+			}
+			return nil
+		})
+	}()
+	send := func(fcnt uint32) {
+		c.sendRound(meters, fcnt)
+		await.Until(t, "the holder to get a round", func() bool { return got[fcnt].Load() >= meters || len(ended) > 0 })
+		if len(ended) > 0 {
+			t.Fatal(<-ended)
+		}
+	}
+	send(2)
+	await.Until(t, "its confirmations", func() bool {
+		return !slices.ContainsFunc(c.consumer("holder").Unconfirmed, func(s *api.Span) bool { return s.Shard%2 == 0 && s.From < s.To })
+	})
+	c.goOnFromFirstNode()
+	send(3)
+	await.Until(t, "all to be confirmed and settled", func() bool { return c.unconfirmed("holder") == 0 && len(c.consumer("holder").InDoubt) == 0 })
+	for fcnt := 1; fcnt < len(got); fcnt++ {
+		if n := got[fcnt].Load(); n != meters {
+			t.Errorf("%d readings came with counter %d", n, fcnt)
+		}
 	}
 }

@@ -73,6 +73,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
 		op.Claim.Keeps = op.Claim.Keeps && l.fourth()
+		if op.Claim.Keeps && len(l.readingForks) > 0 {
+			l.consumers.Reinstate(op.Claim, l.readingForks.Last().At)
+		}
 		return l.consumers.Claim(op.Claim)
 	case *control.Command_Advance:
 		return l.consumers.Advance(op.Advance)

@@ -1,5 +1,7 @@
 package consumers
 
+import "fernmoor.example/reweave/internal/control"
+
 // These rules begin at the fourth level. A name that is new to a shard may have been registered in a part of its
 // history that was lost, and been sent readings there. A subscription must find those in doubt, and not get them again.
 
@@ -11,4 +13,19 @@ func (s *Registry) AssumeSentBefore(name string, fork uint64) uint64 {
 	c := s.consumer(name)
 	c.sent = max(c.sent, fork, s.restoredAt)
 	return c.sent
+}
+
+// Reinstate comes before the claim of a holder that resumes and keeps what it was sent. If it is later than the
+// holder on record, its first claim was lost at the fork, with all that this listed. So what is unconfirmed before
+// its place is listed, and it settles its own part. Once another has been sent newer readings, it stays fenced.
+func (s *Registry) Reinstate(claim *control.Claim, fork uint64) {
+	c := s.consumer(claim.Name)
+	if c == nil || claim.Handled == nil || claim.Holder <= c.holder || max(*claim.Handled, c.sent) > fork {
+		return
+	}
+	if handled := *claim.Handled; c.confirmed < handled {
+		c.doubt(span{c.confirmed, handled})
+		c.confirmed, c.sent = handled, max(c.sent, handled)
+	}
+	c.holder, c.unused = claim.Holder, c.unused && len(c.inDoubt) == 0
 }
