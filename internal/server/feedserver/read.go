@@ -64,6 +64,11 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 	if err := s.cfg.CheckShard(ctx, span.Shard); err != nil {
 		return err
 	}
+	release, err := s.reserve(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
 	f, err := s.newFollower(span.Shard, false)
 	if err != nil {
 		return err
@@ -107,6 +112,11 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts, followsSplits 
 	if len(t) == 0 {
 		return status.Error(codes.InvalidArgument, "the request names no shard")
 	}
+	release, err := s.reserve(ctx, len(t))
+	if err != nil {
+		return err
+	}
+	defer release()
 	ended, err := s.admit(ctx, followsSplits)
 	if err != nil {
 		return err

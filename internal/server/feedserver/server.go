@@ -74,6 +74,7 @@ type Server struct {
 	catchingUp       loop.Lock
 	sending, windows budget
 	earlier          earlierReaders
+	followers        followerQuota
 }
 
 // New returns a server, whose streams move only on its beats.
@@ -87,6 +88,7 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
 	s.earlier.seen = map[string]earlierReader{}
+	s.followers.byCaller = map[pki.Identity]int{}
 	return s
 }
 

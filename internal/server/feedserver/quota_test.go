@@ -1,0 +1,62 @@
+package feedserver
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+func TestAStreamPastTheQuotaIsRefusedUntilThereIsRoom(t *testing.T) {
+	s := serverOfOldVerdicts(t)
+	release, err := s.reserve(t.Context(), followersOfOneCredential-testShards)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isServed := func(shards uint32) bool {
+		var stopped sync.WaitGroup
+		c := consume(t, s, shards, 3, &stopped)
+		stopped.Wait()
+		return c.next.Load() > 0
+	}
+	var stopped sync.WaitGroup
+	consume(t, s, testShards, 0, &stopped)
+	if stopped.Wait(); isServed(1) {
+		t.Error("a stream past the quota was served")
+	}
+	if release(); !isServed(1) {
+		t.Error("a stream within it was not")
+	}
+}
+
+func TestNoCredentialTakesAllOfANodesFollowers(t *testing.T) {
+	q, taken := &New(Config{}).followers, 0
+	for n := range 2 * maxFollowers / followersOfOneCredential {
+		for range 2 {
+			if _, err := q.take(pki.Identity{Role: pki.Consumer, Name: fmt.Sprint(n)}, followersOfOneCredential); err == nil {
+				taken += followersOfOneCredential
+			} else if status.Code(err) != codes.Unavailable {
+				t.Error(err)
+			}
+		}
+		if taken != min((n+1)*followersOfOneCredential, maxFollowers) {
+			t.Fatalf("%d credentials have %d", n+1, taken)
+		}
+	}
+}
+
+func TestAConsumerWhoseBatchesHaveOnlyJustBeenSentIsNotCutOff(t *testing.T) {
+	knownbug.Expect(t, "H5-reader-cut-off", func() (err error) {
+		sending := &New(Config{}).sending
+		for range 220 {
+			sending.hold(&holding{evict: func() { err = errors.New("a reader of 220 streams is cut off") }}, 2*largeBatchBytes)
+		}
+		return err
+	})
+}
