@@ -10,7 +10,9 @@
 and takes it for a life elsewhere, which errs towards waiting. A roster with more than three nodes still drops its oldest, so that former members leave it.
 
 My first rule merged only while the list had fewer than three nodes. But the returning node is admitted before it is judged, and that made three.
+My second merged the oldest pair of any node. A tester showed on a6eb697c that this took the name of an absent node's life which had never caught up. Now each node merges its own past lives once the list is full, which costs it nothing, and otherwise the node with the most gives way.
 
-**Test.** `TestAMarkOutlastsTheRestartsOfOthers`. If the merged entry raises no doubt, `TestHalfACatchingUpProvesNoMark` loses a reading.
+**Test.** `TestAMarkOutlastsTheRestartsOfOthers` and `TestAMarkOutlastsLivesThatNeverCaughtUp`. If the merged entry raises no doubt, `TestHalfACatchingUpProvesNoMark` loses a reading.
 
-**What is left.** A node's own mark stops counting once about six of its processes in a row have ended before they caught up.
+**What is left.** A node's own mark may stop counting once three of its processes in a row have ended before they caught up. With three, that happened in 3 of 256 simulated runs, and with six it always does.
+A merged life has no name, so `cluster vouch` is no longer refused for a disk from before it.

@@ -50,18 +50,32 @@ func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[
 	return peers
 }
 
-// hearsay is what at least half of the peers that answer say of one that does not. Going by it, both
+// hearsay is what at least half of the nodes in reach, counting this one, say of a peer that does not answer. Going by it, both
 // ends of a cut link balance the leaders as everyone else does, and neither gives the other up.
+// One of them must hear all the rest, or there is no go-between, and only giving a node up brings the service back.
 func hearsay(id uint32, alive map[uint32]*control.Beacon) (heard, fit bool) {
 	var findFit, findUnfit int
-	for _, beacon := range alive {
+	wayRound := false
+	for witness, beacon := range alive {
 		if slices.Contains(beacon.HearsFit, id) {
 			findFit++
 		} else if slices.Contains(beacon.HearsUnfit, id) {
 			findUnfit++
+		} else {
+			continue
+		}
+		wayRound = wayRound || hearsAll(witness, alive)
+	}
+	return wayRound && 2*(findFit+findUnfit) > len(alive), findUnfit == 0
+}
+
+func hearsAll(witness uint32, alive map[uint32]*control.Beacon) bool {
+	for id := range alive {
+		if id != witness && !slices.Contains(alive[witness].HearsFit, id) && !slices.Contains(alive[witness].HearsUnfit, id) {
+			return false
 		}
 	}
-	return 2*(findFit+findUnfit) >= max(len(alive), 1), findUnfit == 0
+	return true
 }
 
 // Heard is for a beacon. It has only what this node hears itself, so that no rumour keeps itself alive.

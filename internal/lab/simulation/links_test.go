@@ -89,3 +89,16 @@ func TestANodeWhosePeersHaveAllLeftRejoins(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusCountsAChokedLinkAsCut(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, 3 }, func(c *cluster) {
+		slow := c.anyMachine()
+		for range 150 {
+			c.delay[slow.id] += 10 * ms
+			c.wait(100 * ms)
+		}
+		if unheard := c.statusOf(c.other(slow)).GetUnheard(); len(unheard) != 1 {
+			c.fail("node %d is 1.5 s away, and its peer lists %v as unheard", slow.id, unheard)
+		}
+	})
+}

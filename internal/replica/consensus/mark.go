@@ -150,6 +150,7 @@ func (c *Core) keep(w *unsyncedWrite) {
 	c.mark.Promises, c.mark.Last, c.mark.At = w.promises, w.last, w.at
 	if c.intact && !c.inherited {
 		c.mark.proven = max(c.mark.proven, w.last.Term)
+		c.mark.roster.retire(c.opts.ID, c.mark.proven)
 	}
 	c.renewMark()
 }

@@ -66,39 +66,48 @@ func (r *roster) add(a admission) {
 	if i >= 0 && list[i].term >= a.term || a.term <= r.unnamedTo(a.node) {
 		return
 	}
-	list = slices.Clone(list)
-	if i >= 0 {
-		list[i] = a
-	} else {
-		list = append(list, a)
+	covered := func(b admission) bool {
+		return b.node == a.node && (b.life == a.life || a.life == unnamed && b.term <= a.term)
 	}
+	list = append(slices.DeleteFunc(slices.Clone(list), covered), a)
 	slices.SortFunc(list, func(a, b admission) int {
 		return cmp.Or(cmp.Compare(b.term, a.term), cmp.Compare(a.node, b.node), cmp.Compare(a.life, b.life))
 	})
 	if len(list) > rosterLength {
 		list = r.shorten(list)
 	}
-	copy(r.list[:], list)
+	clear(r.list[copy(r.list[:], list):])
 }
 
-// shorten makes one unnamed admission of the oldest two that share a node, so that one node's restarts void no other's mark.
+// shorten makes one unnamed admission of the oldest two of the node that has most, so that one node's restarts void no other's mark.
 // Only a list that has more nodes than can vote gives up its oldest, which is how former members leave it.
 func (r *roster) shorten(list []admission) []admission {
-	oldest, pair := map[NodeID]int{}, -1
-	for i, a := range slices.Backward(list) {
-		if _, met := oldest[a.node]; met {
-			pair = max(pair, i)
-		} else {
-			oldest[a.node] = i
+	places := map[NodeID][]int{list[0].node: nil} // the newest does not count, since its node's mark is about to be judged
+	var most []int
+	for i := 1; i < len(list); i++ {
+		node := list[i].node
+		if places[node] = append(places[node], i); len(places[node]) > len(most) {
+			most = places[node]
 		}
 	}
-	if len(oldest) > MaxVoters {
+	if len(places) > MaxVoters {
 		r.from = max(r.from, list[rosterLength].term)
 		return list[:rosterLength]
 	}
-	list[pair].life = unnamed
-	i := oldest[list[pair].node]
-	return slices.Delete(list, i, i+1)
+	merged, oldest := most[len(most)-2], most[len(most)-1]
+	list[merged].life = unnamed
+	return slices.Delete(list, oldest, oldest+1)
+}
+
+// retire makes room in a full list. It merges the admissions of a node up to the term in which its mark was proven, which cost that mark nothing.
+func (r *roster) retire(node NodeID, proven uint64) {
+	past := func(a admission) bool { return a.node == node && a.term <= proven }
+	if r.list[rosterLength-1] == (admission{}) {
+		return
+	}
+	if i := slices.IndexFunc(r.list[:], past); i >= 0 && slices.ContainsFunc(r.list[i+1:], past) {
+		r.add(admission{node, unnamed, r.list[i].term})
+	}
 }
 
 func (r *roster) unnamedTo(node NodeID) (term uint64) {
@@ -121,7 +130,7 @@ func (r *roster) join(other *roster) {
 		}
 		r.from, r.told = max(r.from, other.from), other.told
 	}
-	for _, a := range other.admissions() {
+	for _, a := range slices.Backward(other.admissions()) { // the oldest may make room
 		r.add(a)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // In these runs no machine reboots until the last step, and no disk is bad. So any two nodes must serve.
@@ -96,5 +97,32 @@ func TestRestartsPutOffNoDemotion(t *testing.T) {
 		b.start()
 		w.wait(300 * ms)
 		w.awaitAck(restartLimit)
+	})
+}
+
+// Its mark lists those lives, so the rosters must go on naming them.
+func TestAMarkOutlastsLivesThatNeverCaughtUp(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		a, b, c := w.cast()
+		restartSome := func(nodes ...*node) {
+			for range w.IntN(16) {
+				n := nodes[w.IntN(len(nodes))]
+				n.kill()
+				n.start()
+				w.wait(500 * ms)
+				w.awaitAck(restartLimit)
+			}
+		}
+		restartSome(a, b, c)
+		w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
+		for range 1 + w.IntN(2) {
+			c.kill()
+			c.start()
+			w.wait(time.Second)
+		}
+		c.kill()
+		restartSome(a, b)
+		w.intercept = nil
+		w.standIn(c, b)
 	})
 }

@@ -101,3 +101,21 @@ func TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow(t *testing.T) {
 		return nil
 	})
 }
+
+// A mark lists only so many lives.
+func TestANodeStandsInAfterACrashLoop(t *testing.T) {
+	expectWait(t, "crash-loop-voids-a-mark", timing.MarksLast, func(w *world) {
+		_, b, c := w.cast()
+		w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
+		for range 9 {
+			c.kill()
+			w.wait(time.Second)
+			c.start()
+			w.wait(time.Second)
+		}
+		c.kill()
+		w.intercept = nil
+		b.kill()
+		c.start()
+	})
+}

@@ -65,7 +65,7 @@ func (s Service) askGoBetweens(ctx context.Context, r *api.StatusRequest, nodes 
 	defer cancel()
 	direct, calls := slices.Clone(nodes), loop.NewGroup(s.Process)
 	for i, missing := range direct {
-		if missing.Error == "" || s.Mesh.Alive(missing.Id) {
+		if missing.Error == "" || s.hears(missing.Id) {
 			continue
 		}
 		hears := func(n *api.NodeStatus) bool {
@@ -81,6 +81,9 @@ func (s Service) askGoBetweens(ctx context.Context, r *api.StatusRequest, nodes 
 	}
 	_ = calls.Wait() // none of them fails
 }
+
+// hears reports whether the link to a peer is neither cut nor choked.
+func (n *Node) hears(peer uint32) bool { return n.Mesh.Alive(peer) && !n.Router.Choked(peer) }
 
 // RelayStatus implements control.PeerServer.
 func (p PeerService) RelayStatus(ctx context.Context, r *control.RelayStatusRequest) (*api.NodeStatus, error) {
@@ -120,7 +123,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.Replicas.Risk()
 	s.FailedMicTrials = n.Replicas.FailedMICTrials()
-	s.Unheard = slices.DeleteFunc(topology.Peers(n.Layout.Get(), n.ID), n.Mesh.Alive)
+	s.Unheard = slices.DeleteFunc(topology.Peers(n.Layout.Get(), n.ID), n.hears)
 	s.CpuS, s.ResidentBytes = usage()
 	s.ReadersMissingSplits, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.SpareMemory()
 	s.HistoryIndexing = n.Historian.Indexing()
