@@ -189,6 +189,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 
 Each of these says who found a bug, how it showed, its cause, its fix and its test. The README lists those that are [still open](../README.md#known-issues).
 
+- [Spending the surplus under the same cap](budget-surplus.md)
 - [What makes each deletion safe](deletions.md)
 - [The fourth level of formats](fourth-level.md)
 - [What mending the missed repairs cost](repairs-that-were-missed.md)
@@ -205,11 +206,21 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [One bad block of kept frames stopped the delivery of all](bug-bad-kept-block-stops-retries.md)
 - [One bad spool file ended the agent](bug-bad-spool-file-stops-agent.md)
 - [Two meters with one key stream shared a verdict](bug-batch-key-shares-a-verdict.md)
+- [A clock that stepped back hid rows from jobs that load new ones](bug-clock-step-hides-rows.md)
 - [Copies that came in time were left out](bug-copies-window-too-short.md)
+- [One cut link made `status` call the cluster unavailable](bug-cut-link-called-unavailable.md)
+- [One cut link took all of a node's replicas](bug-cut-link-evicts-a-node.md)
+- [One cut link between nodes kept forwarders from starting](bug-cut-link-stops-consumers.md)
+- [A forwarder that was cut off sent readings that were listed as in doubt](bug-cut-off-forwarder-sends-listed.md)
+- [A silent first host kept the forwarder from the second](bug-dead-primary-hides-standby.md)
+- [A replica waited 20 s for a snapshot whose sender had lost its power](bug-dead-sender-holds-a-snapshot.md)
+- [Verdicts that an outage made late were counted as in time](bug-deadline-alert-blind.md)
+- [An overloaded leader was sent each request a hundred times](bug-declined-requests-flood-a-leader.md)
 - [A disk that hung at the start cost reports](bug-disk-hangs-at-start.md)
 - [A passing read error stranded the spool](bug-disk-hiccup-strands-spool.md)
 - [The documents disagreed in 22 places](bug-documents-disagree.md)
 - [An election just after a range's first import lost held frames](bug-election-after-first-import.md)
+- [An empty node never joined over slow links](bug-empty-node-never-joins-on-slow-links.md)
 - [An empty cell reset a known meter's header](bug-empty-rule-cell-resets-header.md)
 - [A device that was enabled again came back as plain](bug-enabled-again-as-plain.md)
 - [Equal damage stopped repair](bug-equal-damage-stops-repair.md)
@@ -217,21 +228,36 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A late copy brought an erased frame back](bug-erased-frame-served-again.md)
 - [An erased reading asked for a partition of 1970](bug-erased-reading-asks-for-1970.md)
 - [A waiting MQTT forwarder published an erased meter's readings](bug-erased-reading-published.md)
+- [The network server got an erased meter's readings after an outage](bug-erased-reading-sent-to-server.md)
 - [An erasure missed a meter's oldest addresses](bug-erasure-forgets-old-addresses.md)
 - [An expired credential ended the relay](bug-expired-agent-stops-relay.md)
+- [`explain` left out a damaged first attempt](bug-explain-omits-first-attempt.md)
+- [`explain` left out copies whose addresses were damaged](bug-explain-omits-matched-copies.md)
+- [`explain` showed frames of another counter](bug-explain-shows-other-counter.md)
+- [`explain` answered for a pending session that was never used](bug-explain-takes-pending-session.md)
 - [Explicit frames were not repaired](bug-explicit-frames-not-repaired.md)
 - [A node went on after failed fsyncs](bug-failed-fsync-ignored.md)
+- [One odd call made `status` report a rotation for good](bug-false-rotation.md)
 - [A node that failed as a subscription began put its first readings in doubt](bug-first-batch-lost.md)
 - [A first run long after a split left cursors that never worked](bug-first-run-after-split.md)
 - [A forwarder that froze in a COPY stopped all storage](bug-frozen-forwarder-stops-postgres.md)
+- [Deleting the cursors accepted a gap for only one share](bug-gap-accepted-for-one-share.md)
 - [Acknowledgements have no deadline](bug-H1-no-deadline-for-acknowledgements.md)
+- [A rejoin of the whole fleet could exhaust every node's memory (H4)](bug-H4-rejoin-fills-memory.md)
 - [Stations with a fixed list were asked to move without end](bug-H6-asked-to-move-without-end.md)
 - [A name that only some shards had was listed as registered](bug-half-registered-name.md)
 - [`status` was healthy while no reading came](bug-healthy-with-no-readings.md)
+- [A meter's history disagreed with the report](bug-history-miscounts-gaps.md)
+- [After an accepted loss, a subscription's holder ended with an error (H7)](bug-holder-ends-after-loss.md)
+- [One odd holder number shut out every later holder](bug-holder-overflow.md)
+- [`status` called data safe while nothing could be stored](bug-hung-disk-looks-safe.md)
 - [Readings that a sound gateway had heard stayed in doubt](bug-ignored-gateway-strands-readings.md)
 - [A frame whose keys came in time expired before it was tried](bug-kept-frame-expires-while-due.md)
+- [A process that was killed in an election could confirm no mark](bug-killed-in-a-vote.md)
 - [A station's backlog was called too old](bug-L1-backlog-too-old.md)
+- [A damaged frame that came before its keys was lost (L10)](bug-L10-damaged-before-keys.md)
 - [Frames of a new address range, or of a station with no room, were acknowledged and dropped (L10)](bug-L10-new-range-not-kept.md)
+- [An earlier release's losses last until the upgrade is final (L12, open)](bug-L12-fixes-wait-for-final.md)
 - [Mosquitto drops readings that it has acknowledged (L13)](bug-L13-mosquitto-drops.md)
 - [Calls on one meter crossed](bug-L14-calls-out-of-order.md)
 - [The scrub never reached the newer files of a node that restarted (L15)](bug-L15-scrub-restarts.md)
@@ -239,35 +265,59 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [On Kubernetes, lost volumes could begin a second, empty cluster](bug-L17-first-state-twice.md)
 - [A restored former member uses up a group's one bad disk (L18)](bug-L18-restored-former-member.md)
 - [A cursor of another history can pass for a valid one (open)](bug-L19-cursor-of-another-history.md)
+- [A lone frame with a far counter waited until it expired (L2)](bug-L2-lone-far-frame.md)
+- [The alert for expiring frames misses a few meters among strangers](bug-L20-few-meters-among-strangers.md)
+- [A damaged frame after a gap and a change of profile was lost (L3)](bug-L3-damaged-in-new-profile.md)
+- [A meter that jumped far and changed its profile was never found (L3)](bug-L3-jump-and-new-profile.md)
 - [A moved frame lost its time, and a silent meter got one look only (L4, V3)](bug-L4-moved-frames.md)
+- [One list with wrong keys held up every new `plain` meter (L5, L6)](bug-L5-wrong-keys-stop-plain.md)
+- [Splits left `plain`'s buckets too small (L6)](bug-L6-splits-thin-plain.md)
 - [Kept frames stood still for minutes after their keys had come (L7)](bug-L7-retries-stand-still.md)
 - [A session that was in use ended](bug-L8-export-displaces-session.md)
 - [One huge report stopped a station](bug-large-report-wedges-station.md)
 - [A former member deleted the last good copy](bug-last-good-copy-dropped.md)
 - [A confirmation that was held up counted for a later registration](bug-late-confirm.md)
 - [A copy that came 71 hours after the first was lost an hour later](bug-late-copy-not-kept.md)
+- [Readings that a sound but slower gateway had heard stayed in doubt](bug-late-copy-not-looked-up.md)
 - [A removal that was held up undid a later registration](bug-late-remove.md)
 - [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
 - [A passing read error made a node forget later writes](bug-log-read-error-rewinds-later.md)
 - [Two looped frames passed the limit on repeats](bug-looped-frames.md)
+- [A move put two of three voters in one zone](bug-move-crowds-a-zone.md)
+- [A running forwarder with a name made a restored table lose readings](bug-named-forwarder-spoils-restore.md)
+- [The first rotation cut off a holder that only a lost disk knew](bug-new-disk-forgets-holder.md)
+- [A new disk made a silent network healthy](bug-new-disk-forgets-silence.md)
 - [A new store could not join a cluster that was in use](bug-new-kafka-forwarder-refused.md)
+- [A new node said that its replicas had been overruled](bug-new-node-called-overruled.md)
 - [A newer backup, restored after an older one, lost its unconfirmed readings](bug-newer-backup-after-older.md)
 - [A nightly job's credential ended with no warning](bug-nightly-credential-no-warning.md)
+- [One node's restarts voided another's mark](bug-nine-restarts-void-a-mark.md)
 - [No critical alert fired when every node was down](bug-no-readings-alert-silent.md)
 - [A node's restart listed readings that a live forwarder still held](bug-node-restart-lists-doubt.md)
+- [One gateway with odd details held up every other gateway's readings](bug-odd-gateway-stalls-forwarder.md)
+- [A node whose peers had all left never rejoined](bug-old-disk-knows-no-peer.md)
 - [A replaced forwarder ended its successor when its broker came back](bug-old-forwarder-takes-name-back.md)
 - [A log file under the old key outlasted the message that all was encrypted anew (V1)](bug-old-key-after-message.md)
 - [Unconfirmed readings that every replica had lost were skipped in silence](bug-oldest-readings-lost-silently.md)
 - [One node's lost history was never mended](bug-oldest-verdicts-never-mended.md)
 - [One address in every row stalled a shard](bug-one-address-stalls-a-shard.md)
+- [One cut link failed imports](bug-one-cut-link-fails-imports.md)
+- [One cut link made a shard change leaders without end](bug-one-cut-link-flaps-leaders.md)
 - [One EUI in every row stalled a shard](bug-one-eui-stalls-a-shard.md)
 - [A leftover device displaced a live meter in silence](bug-one-eui-two-devices.md)
 - [One refused device stopped all of `sync`](bug-one-rule-stops-all-joins.md)
 - [A start that ran out of open files lost acknowledged readings](bug-open-files-at-start-lose-log.md)
 - [One meter's length stopped the splicing of others](bug-other-length-stops-splicing.md)
+- [An overruled node brought its topology back](bug-overruled-node-brings-old-topology.md)
 - [Deleting devices hid live ones from a round](bug-paging-skips-devices.md)
 - [A reader that named a parent and its children got the children twice](bug-parent-and-child-twice.md)
+- [A half-detached partition stopped all storage](bug-pending-detach-stops-storage.md)
+- [The pilot counted frames as lost that had a clean copy](bug-pilot-counts-clean-as-lost.md)
+- [A station's backlog changed the pilot's figures](bug-pilot-wrong-after-backlog.md)
 - [A planned stop on a thin link left 46,000 readings in doubt](bug-planned-stop-gives-up.md)
+- [A pooler hid the commits that a failover lost](bug-pooler-hides-lost-commits.md)
+- [A failover while no readings flowed left rows missing](bug-quiet-failover-loses-rows.md)
+- [In a fleet of random payloads, `status` blamed a few meters' keys](bug-random-fleet-blames-keys.md)
 - [A revoked station could fill a node's memory](bug-read-before-refusal.md)
 - [One disk with read errors stalled a reader](bug-read-errors-stall-readers.md)
 - [A reading carried another meter's payload](bug-reading-carries-another-meters-payload.md)
@@ -286,16 +336,21 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [An old copy of the authority overwrote good credentials](bug-renew-with-old-authority.md)
 - [`cluster replace` succeeded though the new node had never run](bug-replace-succeeds-with-no-node.md)
 - [A replaced session could not be given its right port or AppSKey](bug-replaced-session-cannot-be-mended.md)
-- [A killed forwarder's readings were listed only at its next start](bug-replay-after-kill-sends-nothing.md)
+- [A killed forwarder's readings are listed only at its next start](bug-replay-after-kill-sends-nothing.md)
 - [`consumers replay --settle` settled relays' frames without printing them](bug-replay-drops-relayed.md)
+- [The children of a split waited after a mere restart](bug-restart-at-split.md)
+- [A restart set an absent node's 10 minutes back](bug-restart-postpones-demotion.md)
+- [Rolling restarts put off the verdicts of a quiet shard](bug-restarts-postpone-verdicts.md)
 - [A restore refused a sound table after an earlier one had undone a split](bug-restore-after-undone-split.md)
 - [After a restore, a reader could confirm nothing](bug-restore-confirm-refused.md)
 - [A restore counted late readings as lost](bug-restore-counts-late-as-lost.md)
 - [A tombstone in the topic failed `restore --kafka`](bug-restore-refuses-tombstone.md)
 - [A subscription that began after a backup got its readings again](bug-restore-repeats-new-name.md)
 - [A stale cursor made a reader pass over a whole shard](bug-restore-stale-cursor-skips.md)
+- [A restored cluster served from two empty disks](bug-restored-cluster-trusts-empty-disks.md)
 - [A retransmission missed the first try's copy](bug-retransmission-misses-first-copy.md)
 - [A node that had been cut off served erased readings](bug-returning-node-serves-erased-readings.md)
+- [A revoked gateway hid its replacement from `rotate`](bug-revoked-hides-holder.md)
 - [The rings of counters filled small disks](bug-rings-fill-small-disks.md)
 - [A simulated run never ended](bug-run-waits-for-splits.md)
 - [A running forwarder made new tables in a database that was being restored](bug-running-forwarder-spoils-restore.md)
@@ -309,6 +364,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Short copies were not spliced](bug-short-copies-not-spliced.md)
 - [A short length stopped the repair of others](bug-short-length-stops-repair.md)
 - [SIGTERM left acknowledged readings of a sealed shard in doubt](bug-sigterm-after-split-leaves-doubt.md)
+- [A silence was counted at the rate of an earlier burst](bug-silence-counted-at-a-bursts-rate.md)
 - [`sync chirpstack` stayed on a dead connection](bug-silent-connection-never-redialled.md)
 - [A reader that began after a split could skip a child's readings in silence](bug-silent-gap-after-split.md)
 - [The last sound readings before a lost file never came](bug-skip-refused-before-hole.md)
@@ -317,45 +373,67 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Nodes deleted replicas that still voted](bug-slow-backup-loses-shard.md)
 - [A backlog grew without end on a slow link to PostgreSQL](bug-slow-database-never-catches-up.md)
 - [Slow deletes left a shard with two replicas](bug-slow-deletes-drop-voters.md)
+- [On very slow disks, verdicts came late and reports were not refused](bug-slow-disks-make-verdicts-late.md)
 - [A snapshot made a sound node delete unconfirmed readings](bug-snapshot-deletes-good-readings.md)
 - [The copies that a reading was rebuilt from were called unrecoverable](bug-source-called-unrecoverable.md)
 - [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
 - [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
 - [Backlog in memory was never synced](bug-spool-never-synced.md)
+- [`status` left out the risk of `plain` frames](bug-status-omits-plain-risk.md)
+- [Streams had no bound (H5)](bug-streams-unbounded.md)
 - [A waiting shard held up the backlog of the others](bug-stuck-shard-blocks-backlog.md)
 - [One waiting shard put every shard's unsent readings in doubt at a stop](bug-stuck-shard-spoils-stop.md)
 - [A join released frames under a doubted AppSKey](bug-suspended-then-rejoined.md)
 - [New keys overtook a station's backlog](bug-sync-overtakes-backlog.md)
 - [`sync` registered an erased meter again](bug-sync-revives-erased-meter.md)
 - [Two waits with a majority up](bug-T1-T2-waits.md)
+- [`status` hid the children of a split that waited](bug-T4-status-hides-waiting-children.md)
 - [`tail --cursors` repeated lines after SIGHUP or a closed pipe](bug-tail-hangup-repeats.md)
 - [A replaced MQTT forwarder went on publishing](bug-takeover-reorders-mqtt.md)
+- [A link that had been too thin for a while never recovered](bug-thin-link-collapse.md)
+- [A node behind a thin link served consumers many seconds late](bug-thin-link-serves-stale.md)
 - [Backlog never cleared on a thin uplink](bug-thin-uplink-never-clears.md)
+- [Reading to the end could hide a handler's error](bug-to-end-hides-handlers-error.md)
 - [A subscription with `ToEnd` left readings in doubt](bug-to-end-leaves-doubt.md)
 - [`ToEnd` stopped short of the end](bug-to-end-stops-short.md)
+- [Kafka's topics got too few replicas while brokers were down](bug-topic-with-too-few-replicas.md)
+- [The totals fell at restarts and splits](bug-totals-fall.md)
 - [`sync` delivered one meter's frames as another's](bug-twins-first-wins.md)
 - [Two formats of one length got in by two steps](bug-two-formats-one-length.md)
 - [Two forwarders stored a child's first readings twice](bug-two-forwarders-double-rows-at-split.md)
+- [A meter's type was garbled in a database that is not UTF-8](bug-type-garbled-in-latin1.md)
 - [One meter's type stopped the PostgreSQL forwarder](bug-type-not-utf8.md)
 - [A backlog was taken for a restart](bug-U1-false-counter-reset.md)
 - [An aged reading was called erased, and a resent frame outlived an erasure (U10)](bug-U10-aged-reading-called-erased.md)
 - [One or two rounded EUIs passed the import](bug-U11-rounded-euis.md)
+- [Four untrue answers](bug-U13-untrue-status.md)
 - [A consumer from before erasures took an erased reading for an empty one (U14)](bug-U14-earlier-consumer-misreads-erasure.md)
 - [A gateway's clock misdated spooled readings](bug-U15-gateway-clock.md)
 - [`tail --cursors` repeats lines after SIGKILL (U15)](bug-U15-tail-repeats-after-sigkill.md)
 - [The encoders accept FOpts with port 0](bug-U16-fopts-with-port-0.md)
+- [The pilot is too hopeful in a storm that destroys frames whole](bug-U17-pilot-too-hopeful.md)
 - [A restarted meter's new reading got the old one's verdict](bug-U2-old-readings-verdict.md)
+- [A restarted meter's new readings get `counter_used` (U3, open)](bug-U3-restart-called-used.md)
 - [A true copy of a delivered reading is called too damaged](bug-U4-true-copy-called-too-damaged.md)
 - [A wrong AppSKey gives garbage that is labelled clean](bug-U5-wrong-app-key.md)
 - [An emptied table passed as a witness where offsets jump](bug-U6-emptied-witness.md)
+- [Readings that waited for a rejoin's keys stayed missing](bug-U7-late-rejoin-missing.md)
+- [Late readings took back other meters' losses, and a gap could count twice](bug-U7-others-losses-taken-back.md)
+- [Readings stayed rescued after their clean copies came](bug-U7-rescued-too-high.md)
+- [Losses stayed after a split though their readings came](bug-U7-split-keeps-losses.md)
 - [Sound nodes told of damage after a power cut (U8)](bug-U8-false-damage-after-a-power-cut.md)
 - [After one long sync, a quiet node called its disk slow for good (U9)](bug-U9-slow-for-good.md)
 - [A lost broker listed thousands of unsent readings as in doubt](bug-unsent-listed-in-doubt.md)
 - [A removed node was given meters' keys](bug-V2-removed-node-believed.md)
 - [Restarts put off the renewal of a quiet log (V3)](bug-V3-log-renewal-timer.md)
 - [`sync` sent keys in the clear without asking](bug-V4-keys-in-the-clear.md)
+- [Some failed `plain` trials were not charged (V5)](bug-V5-plain-leak.md)
+- [Two cases in which a shard waits for a node to catch up](bug-waits-for-a-catching-up.md)
 - [Each broken stream let a subscription run another 4,096 readings ahead](bug-window-grows.md)
+- [Wiped former members elected a second leader in a restored cluster](bug-wiped-former-members-elect.md)
 - [A wiped node never joined once its first peers had been replaced](bug-wiped-node-never-rejoins.md)
 - [A report was acknowledged that had never been sent](bug-withdrawn-id-acked.md)
+- [The worst-served list lagged by minutes](bug-worst-served-lags.md)
 - [One start with a wrong file owner lost acknowledged readings](bug-wrong-owner-at-start-loses-log.md)
 - [`TestPilot` timed out on two shared cores](bug-Z1-pilot-timeout.md)
+- [The audit and the simulation excused too much](bug-Z3-Z5-excuses.md)

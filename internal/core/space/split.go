@@ -10,7 +10,7 @@ import (
 
 const (
 	// sessionBytes is what a session takes in a replica's memory, and more than it takes on disk.
-	sessionBytes = 300
+	sessionBytes = 330
 	// LeastDiskPerShard leaves room beside the segments in which its feeds end.
 	LeastDiskPerShard = 20 << 20
 )

@@ -15,7 +15,7 @@ func TestASplitSaysWhyItMustWait(t *testing.T) {
 		"catching up":            func(n *api.NodeStatus) { n.Replicas[0].Ready = false },
 		"still moving":           func(n *api.NodeStatus) { n.Replicas[0].Voters = []uint32{1, 2, 4} },
 		"shard 0 on node 2":      func(n *api.NodeStatus) { n.Replicas = nil },
-		"needs 644 MB of memory": func(n *api.NodeStatus) { n.SpareMemoryBytes = SpareMemory(4<<30, 3<<30) },
+		"needs 709 MB of memory": func(n *api.NodeStatus) { n.SpareMemoryBytes = SpareMemory(4<<30, 3<<30) },
 		"has 512 MB free":        func(n *api.NodeStatus) { n.DiskFreeBytes = 512 << 20 },
 	} {
 		nodes := []uint32{3, 1, 2}
