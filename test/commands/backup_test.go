@@ -69,7 +69,11 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 	s.transmit(station, 1, fleet...)
 	late := newMeter(30, 0)
 	s.transmit(station, 0, late)
-	await.Until(s, "a kept frame", func() bool { return strings.Contains(s.run("status --json"), `"waiting":1`) })
+	// A report that was still held would get its verdict in the restored cluster.
+	await.Until(s, "a kept frame that has its verdict", func() bool {
+		said := s.run("status --json")
+		return strings.Contains(said, `"waiting":1`) && strings.Contains(said, `"held_copies":0`)
+	})
 	s.Node(1).Kill()
 	s.run("backup site.backup" + withPassphrase)
 	s.transmit(station, 2, fleet...)
@@ -87,7 +91,7 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 		t.Errorf("the backup held the counters %s, and only 1 was unconfirmed", got)
 	}
 	if reports := s.lines("tail --no-follow --audit"); len(reports) > 0 {
-		t.Errorf("the backup held %d reports", len(reports))
+		t.Errorf("the backup held these reports: %+v", reports)
 	}
 	s.transmit(station, 1, fleet...)
 	s.transmit(station, 3, fleet...)
