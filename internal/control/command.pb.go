@@ -1310,7 +1310,9 @@ type Erase struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
 	// Those of their sessions that are in this shard.
-	Sessions      []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// From the fourth level on: it is refused as the erasure would be, and otherwise does nothing.
+	OnlyCheck     bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,6 +1359,13 @@ func (x *Erase) GetSessions() []*SessionRef {
 		return x.Sessions
 	}
 	return nil
+}
+
+func (x *Erase) GetOnlyCheck() bool {
+	if x != nil {
+		return x.OnlyCheck
+	}
+	return false
 }
 
 // Aged says before which positions a shard's history has passed its age.
@@ -2222,10 +2231,12 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"^\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"}\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
-	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\">\n" +
+	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
+	"\n" +
+	"only_check\x18\x03 \x01(\bR\tonlyCheck\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"y\n" +

@@ -29,13 +29,19 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	return removed, withProgress(g.withhold(ctx, euis), removed)
 }
 
-// reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none.
+// reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
 // Below the fourth level that would take their room twice.
 func (g Registry) reserve(ctx context.Context, euis []uint64) error {
 	if g.Reached != nil {
 		if reached, err := g.Reached(ctx, topology.Fourth); err != nil || !reached {
 			return err
 		}
+	}
+	// A listing cannot be undone, and only some shards know that a call is out of date.
+	if _, err := g.Shards.InEach(ctx, func(int) *control.Command {
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, OnlyCheck: true}}}
+	}); err != nil {
+		return err
 	}
 	return g.eraseInEach(ctx, euis, nil)
 }

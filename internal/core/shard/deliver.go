@@ -136,6 +136,11 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 	if d.level == entry.First {
 		return legacy{d.parts}.take(o)
 	}
+	if o.Frame.FCnt < m.Next()-min(m.Next(), counters.BacklogReach) && d.fourth() {
+		first, _ := d.accounts.FirstDelivered(o.Session)
+		o.Day = stats.DayOf(o.reports)
+		d.counters.CloseAfterRestart(o.Session, &o.Frame, first, d.clock)
+	}
 	if d.counters.State(o.Session, o.Frame.FCnt) == counters.Open {
 		if o.Frame.FCnt > m.Next() { // a kept frame may have a counter that this one passes
 			d.kept.TryAgain(kept.Due(m.Addr()))

@@ -30,6 +30,9 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	if rest.Len()+len(e.GetDevEuis()) > erased.Most {
 		return errTooManyErasures
 	}
+	if e.GetOnlyCheck() && l.fourth() {
+		return &control.Result{}
+	}
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.fourth() || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)

@@ -225,3 +225,14 @@ func TestFarFramesAreFoundThoughTheirMeterMovesOnDuringTheSearch(t *testing.T) {
 		r.wantCounters(listed, want...)
 	}
 }
+
+func TestKeptFramesFarBehindAndFarApartAreAllDelivered(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 2100)
+	for _, fcnt := range []uint32{100, 400, 700} {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	r.put(m)
+	r.offer(r.heard(m, 2100, 0))
+	r.run(time.Minute)
+	r.wantCounters(m, 2100, 700, 400, 100)
+}

@@ -144,3 +144,32 @@ func TestAFrameThatRepairIsUnsureOfWaitsForItsKeys(t *testing.T) {
 func TestARebuiltFrameIsKeptBeforeTheUpgradeIsFinal(t *testing.T) {
 	knownbug.Expect(t, "L12", func() error { return (&rig{t: t, thirdLevel: true}).start().rebuildBeforeKeys(true) })
 }
+
+func TestARebuiltFrameOfANewRangeIsKept(t *testing.T) {
+	r, other := newRig(t), newMeter(2, frame.Lean, 0)
+	other.DevAddr ^= 1 << 31
+	r.put(other)
+	knownbug.Expect(t, "rebuilt-new-range-lost", func() error { return r.rebuildBeforeKeys(true) })
+}
+
+func TestAFindingFromAfterAnErasureCounts(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	reasonOf := func(fcnt uint32) api.Reason {
+		report, number := damaged(r.heard(m, fcnt, 0)), r.state.held.End()
+		r.offer(report)
+		r.leader.Resolve(number, &record.Finding{EUI: m.DevEui, Session: record.SessionID(m.Meter), FCnt: fcnt, Frame: r.heard(m, fcnt, 0).Frame}, nil)
+		r.run(time.Minute)
+		return r.verdictOf(report).Reason
+	}
+	if reason := reasonOf(0); reason != api.Reason_REASON_UNSPECIFIED {
+		t.Fatalf("with no erasure, the copy got %v", reason)
+	}
+	r.listErasure(m, false)
+	r.wait(time.Minute)
+	knownbug.Expect(t, "erasure-spoils-later-repairs", func() error {
+		if reason := reasonOf(1); reason != api.Reason_REASON_UNSPECIFIED {
+			return errors.New("the copy got " + reason.String())
+		}
+		return nil
+	})
+}

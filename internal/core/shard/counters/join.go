@@ -57,6 +57,17 @@ func (s *Sets) CloseBelow(r table.Row, next uint32, lastUsed bool, clock time.Du
 	s.join(r, closedBelow(next, lastUsed), 0, clock)
 }
 
+// BacklogReach is a week's counters, at one reading every 15 minutes.
+const BacklogReach = 704
+
+// CloseAfterRestart closes the counters that lie far below a session's first reading, if a frame with one of them shows that the
+// meter has begun counting again. A put leaves them open for a backlog, but the meter used them before the cluster knew it.
+func (s *Sets) CloseAfterRestart(r table.Row, f *Frame, first uint32, clock time.Duration) {
+	if below := first - min(first, BacklogReach); f.FCnt < below && s.State(r, f.FCnt) == Open && s.at(r).showsReset(f, true) {
+		s.CloseBelow(r, below, false, clock)
+	}
+}
+
 func (s *Sets) join(r table.Row, b set, before uint64, clock time.Duration) {
 	a := s.copyOf(r)
 	open, accountedFrom := a.open().and(b.open()), max(a.accountedFrom(), b.accountedFrom())

@@ -22,6 +22,11 @@ func (l *List) origin(offset uint64) uint64 {
 func (l *List) Moved(from, floor, end uint64) *List {
 	origin := l.origin(from)
 	oldest := sort.Search(len(l.erasures), func(i int) bool { return l.erasures[i].Kept > origin })
+	return l.coveredFrom(oldest, floor, end)
+}
+
+// coveredFrom returns the list in which the erasures from some index on cover the last kept frame.
+func (l *List) coveredFrom(oldest int, floor, end uint64) *List {
 	if oldest == len(l.erasures) {
 		return l
 	}
@@ -30,6 +35,13 @@ func (l *List) Moved(from, floor, end uint64) *List {
 		one.first, moves = moves[last].first, moves[:last]
 	}
 	return &List{erasures: l.erasures, moves: append(slices.Clip(moves), one), Floors: l.Floors, Purges: l.Purges}
+}
+
+// KeptFromHeld returns the list after a frame has been kept from the held copy with some number. The erasures that cover
+// the copy cover the frame too, as if it had been moved from just before them. That takes a feed which was not empty then.
+func (l *List) KeptFromHeld(number, floor, end uint64) *List {
+	oldest := sort.Search(len(l.erasures), func(i int) bool { return l.erasures[i].Held > number && l.erasures[i].Kept > 0 })
+	return l.coveredFrom(oldest, floor, end)
 }
 
 func (l *List) movesFrom(floor uint64) []move {

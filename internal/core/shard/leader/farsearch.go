@@ -286,8 +286,9 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 		if layout.Profile() != frame.Plain && !paid && !f.unpaid { // whatever the step has found
 			f.unpaid = true
 			k.queueUnpaid(one.addr, leastWanted+2*f.failed)
-		} else if f.FromSavings && result.OK && meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
-			k.queueUnpaid(one.addr, 0) // for the other frames, whose searches end here
+		} else if others := len(one.frames)+len(here.running) > 2 || here.leftOut || f.FromSavings; others && paid && result.OK &&
+			meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
+			k.unpaid.queues[0].add(one.addr, 0, k.limits.MostFarFrames) // for the other frames, whose paid searches end here
 		}
 	}
 	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -160,7 +161,7 @@ func (k *retries) keepRebuilt(now time.Duration, rebuilt, sources []byte) {
 	}
 	layout := record.RebuiltLayout(k.shard.Format, rebuilt, sources)
 	r, next := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), entry.FollowsNothing
-	if copy(r.Frame(), rebuilt); !k.inFleet(r) || k.erasedLately(k.addrOf(r)) {
+	if copy(r.Frame(), rebuilt); !k.inFleet(r) || k.erasedLately(now, k.addrOf(r)) {
 		return
 	}
 	if len(k.metersAt(layout, k.addrOf(r), anyMeter)) > 0 {
@@ -171,10 +172,10 @@ func (k *retries) keepRebuilt(now time.Duration, rebuilt, sources []byte) {
 	}
 }
 
-// erasedLately reports whether the search may still have copies from before the erasure of a meter at an address.
-func (t *term) erasedLately(addr frame.DevAddr) bool {
+// erasedLately reports whether any shard may still hold copies from before the erasure of a meter at an address.
+func (t *term) erasedLately(now time.Duration, addr frame.DevAddr) bool {
 	for r := range t.shard.Sessions.Find(addr) {
-		if t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), t.shard.Clock()-groupsLast) {
+		if t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), now+t.skew-timing.Hold) {
 			return true
 		}
 	}

@@ -23,7 +23,7 @@ const (
 
 // unpaid is the addresses that wait for that.
 type unpaid struct {
-	// The first queue is for meters that are silent or have yet to be heard. Most frames in the second are strangers'.
+	// The first queue is for meters that are silent, have yet to be heard, or have just been found. Most frames in the second are strangers'.
 	queues [2]unpaidQueue
 	begun  []frame.DevAddr // the last that were made due
 }
@@ -41,11 +41,15 @@ func (k *retries) queueUnpaid(addr frame.DevAddr, trials int) {
 			q = &k.unpaid.queues[0]
 		}
 	}
+	q.add(addr, trials, k.limits.MostFarFrames)
+}
+
+func (q *unpaidQueue) add(addr frame.DevAddr, trials, most int) {
 	if len(q.addrs) == 0 {
 		q.wanted = map[frame.DevAddr]int{}
 	}
 	if q.wanted[addr] == 0 {
-		if len(q.addrs) >= k.limits.MostFarFrames {
+		if len(q.addrs) >= most {
 			return
 		}
 		q.addrs = append(q.addrs, addr)

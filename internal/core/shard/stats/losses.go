@@ -18,8 +18,8 @@ func lowestDelivered(m record.Session) (fcnt uint32, found bool) {
 	return m.Next() - uint32(span), span > 0
 }
 
-// firstDelivered returns a counter from which on a session's open ones are lost, or false if it has had no reading.
-func (as *Accounts) firstDelivered(r table.Row) (fcnt uint32, found bool) {
+// FirstDelivered returns a counter from which on a session's open ones are lost, or false if it has had no reading.
+func (as *Accounts) FirstDelivered(r table.Row) (fcnt uint32, found bool) {
 	m := record.Session(as.sessions.Rows.At(r))
 	if m.Is(record.HeardEarlier) {
 		return as.Ledgers.of(r).first(), true
@@ -29,8 +29,8 @@ func (as *Accounts) firstDelivered(r table.Row) (fcnt uint32, found bool) {
 
 // Join is for a session that takes over another's counters, which join does. The gaps among those have been counted.
 func (as *Accounts) Join(r, other table.Row, join func()) {
-	first, found := as.firstDelivered(r)
-	if others, ok := as.firstDelivered(other); ok && (!found || others < first) {
+	first, found := as.FirstDelivered(r)
+	if others, ok := as.FirstDelivered(other); ok && (!found || others < first) {
 		first, found = others, true
 	}
 	join()

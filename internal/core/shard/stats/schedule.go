@@ -126,7 +126,7 @@ func (s *Schedule) silenceOrigin(m record.Session, b beat, nowMs int64) origin {
 func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
 	b, nowMs := s.edit(r), first.UnixMs()
 	if s.accounts.fourthLevel && (fcnt < m.Next() || !b.is(beatExact)) {
-		if lowest, found := s.accounts.firstDelivered(r); !found {
+		if lowest, found := s.accounts.FirstDelivered(r); !found {
 			s.beforeFirst(r, m, fcnt, first, intervalMs)
 			return
 		} else if fcnt < lowest {

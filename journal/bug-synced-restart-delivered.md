@@ -1,0 +1,13 @@
+# A synced meter's restart went unnoticed, and ruined the accounts
+
+**Found** by a model that tested counters on 03410128, as real processes.
+
+**How it showed.** Ten meters that `sync` had loaded at counter 371,735 began again from 0. Their frames were delivered, and 3,717,300 readings were counted as lost.
+
+**Cause.** [An earlier fix](bug-sync-overtakes-backlog.md) leaves all counters below such a session's open, and only a frame with a closed counter was examined for a restart.
+
+**Fix.** At level 4, a frame over 704 counters below a session's first reading is examined too, by [the same rule](bug-U1-false-counter-reset.md). If it shows a restart, those counters close. Opening only a week's counters would have lost the backlog of a meter that sends often.
+
+**What remains.** A backlog that a station's clock dates after its meter's last reading can pass for a restart, and then loses those counters. A restart whose first 16 frames all go unheard is taken for a backlog, and still swells the losses.
+
+**Test.** `TestASyncedMetersRestartIsToldFromItsBacklog`.
