@@ -160,6 +160,8 @@ type Topology struct {
 	// The metadata group's number, which is how many shards the cluster began with.
 	// It is 0 until the first split, and the length of shards then stands for it.
 	MetadataGroup uint32 `protobuf:"varint,9,opt,name=metadata_group,json=metadataGroup,proto3" json:"metadata_group,omitempty"`
+	// The newest era that any shard is known to have had. One that loses every replica begins again in a later one.
+	NewestEra     uint64 `protobuf:"varint,10,opt,name=newest_era,json=newestEra,proto3" json:"newest_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Topology) GetOtherReadingBytes() []uint32 {
 func (x *Topology) GetMetadataGroup() uint32 {
 	if x != nil {
 		return x.MetadataGroup
+	}
+	return 0
+}
+
+func (x *Topology) GetNewestEra() uint64 {
+	if x != nil {
+		return x.NewestEra
 	}
 	return 0
 }
@@ -530,7 +539,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\xf2\x02\n" +
+	"reweave.v1\"\x91\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -540,7 +549,10 @@ const file_topology_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\arevoked\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12.\n" +
 	"\x13other_reading_bytes\x18\b \x03(\rR\x11otherReadingBytes\x12%\n" +
-	"\x0emetadata_group\x18\t \x01(\rR\rmetadataGroup\"q\n" +
+	"\x0emetadata_group\x18\t \x01(\rR\rmetadataGroup\x12\x1d\n" +
+	"\n" +
+	"newest_era\x18\n" +
+	" \x01(\x04R\tnewestEra\"q\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

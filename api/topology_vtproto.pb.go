@@ -48,6 +48,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestEra != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestEra))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MetadataGroup != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataGroup))
 		i--
@@ -428,6 +433,9 @@ func (m *Topology) SizeVT() (n int) {
 	}
 	if m.MetadataGroup != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetadataGroup))
+	}
+	if m.NewestEra != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestEra))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -843,6 +851,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MetadataGroup |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestEra", wireType)
+			}
+			m.NewestEra = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestEra |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -187,8 +187,7 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		rest := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return slices.Contains(forced, group) })
-		left, err := provision.RestartOnceReplaced(ctx, admin, rest)
+		left, err := provision.RestartOnceReplaced(ctx, admin, slices.Clone(groups), forced)
 		if err != nil {
 			return err
 		}

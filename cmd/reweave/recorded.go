@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"fernmoor.example/reweave/api"
@@ -11,7 +12,8 @@ import (
 
 // recorded makes a change of the topology, and notes it in the admin's own record.
 func (c *connection) recorded(ctx context.Context, admin *client.Client, change func() error) error {
-	if err := c.repeatRecorded(ctx, admin); err != nil {
+	// A revocation cannot wait for a damaged file. The warning comes with the attempt to save it.
+	if err := c.repeatRecorded(ctx, admin); err != nil && !errors.Is(err, provision.ErrUnreadable) {
 		return err
 	}
 	if err := change(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -97,4 +98,45 @@ func (c *cluster) sendRound(meters, fcnt uint32) {
 		check(station.Offer(&api.Report{Id: uint64(fcnt*meters + meter), Frame: onAir(meter, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
 	}
 	check(station.Flush(c.t.Context()))
+}
+
+func TestTwoRestoresOfOneBackupAreToldApart(t *testing.T) {
+	t.Parallel()
+	const meters = 60
+	c, db := startCluster(t), startPostgres(t)
+	monday, tuesday := filepath.Join(t.TempDir(), "monday"), filepath.Join(t.TempDir(), "tuesday")
+	forwardUpTo := func(rounds int) {
+		t.Helper()
+		defer c.forward("postgres", db.url).Kill()
+		await.Until(t, "the readings", func() bool {
+			return db.count("SELECT count(DISTINCT (dev_eui, fcnt)) FROM reweave_readings") == rounds*meters
+		})
+		if rows := db.count("SELECT count(*) FROM reweave_readings"); rows != rounds*meters {
+			t.Fatalf("the table has %d readings, want %d", rows, rounds*meters)
+		}
+	}
+	var nodes []*localcluster.Process
+	loseAndRestore := func(file string, flags ...string) {
+		for _, n := range nodes {
+			n.Kill()
+		}
+		_, nodes = c.restore(file, append(flags, "--postgres", db.url)...)
+	}
+	c.register(meters)
+	c.sendRound(meters, 1)
+	forwardUpTo(1)
+	c.reweave("backup", monday)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	loseAndRestore(monday)
+	c.sendRound(meters, 2)
+	c.reweave("backup", tuesday)
+	loseAndRestore(monday)
+	c.sendRound(meters, 3)
+	forwardUpTo(2)
+	loseAndRestore(tuesday, "--accept-repeats")
+	c.sendRound(meters, 3) // whose counters the table has closed
+	c.sendRound(meters, 4)
+	forwardUpTo(4)
 }

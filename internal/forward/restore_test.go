@@ -20,8 +20,12 @@ import (
 func (c *cluster) restore(backup string, flags ...string) (said string, nodes []*localcluster.Process) {
 	dir := provision.Dir(filepath.Join(c.t.TempDir(), "restored"))
 	said = run(c.t, append([]string{binary, "restore", backup, string(dir)}, flags...)...)
+	first := 101 // each generation of restores takes the next hundred
+	if _, err := os.Stat(dir.NodeCredential(201)); err == nil {
+		first = 201
+	}
 	for i, lost := range c.nodes {
-		id := uint32(101 + i)
+		id := uint32(first + i)
 		nodes = append(nodes, start(c.t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address))
 	}
 	return said, nodes

@@ -61,6 +61,9 @@ func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 	}
 	for _, field := range offsetsIn(command) {
 		position, known := forks.Position(*field)
+		if l.fourth() {
+			position, known = forks.Resume(*field)
+		}
 		if !known || command.GetSettle() == nil && position > l.totals.Readings() {
 			return control.Failure(codes.InvalidArgument, fmt.Sprintf("offset %d is past the feed's end, or of a history that was given up with accept-loss", *field))
 		}

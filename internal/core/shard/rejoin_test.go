@@ -61,3 +61,19 @@ func TestAChildTakesTheCursorOfOneThatAnEarlierRestoreHad(t *testing.T) {
 		t.Errorf("it goes on at %d; known: %v", position, known)
 	}
 }
+
+func TestACursorOfAnotherHistoryInTheBackupsOwnEraGoesOn(t *testing.T) {
+	const forkedAt = 2
+	own := numbering.Base(1, 500_000)
+	for _, other := range []uint64{numbering.Base(1, 100_000), numbering.Base(1, 900_000)} {
+		s := withReadings(t, 4).state
+		s.addFork(own, forkedAt, 0)
+		s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{other + 100}, forkedAt)+1, 1))
+		forks, _ := s.Forks()
+		for _, cursor := range []uint64{other + 99, other + 100, own + 1} {
+			if position, known := forks.Position(cursor); !known || position != forkedAt || forks.Offset(position) < numbering.Base(2, 0) {
+				t.Errorf("the cursor %d goes on at %d of %v; known: %v", cursor, position, forks, known)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"iter"
+	"slices"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -89,8 +90,8 @@ func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 	p.counters.Close(r, fcnt, p.clock)
 }
 
-// Rejoin lets consumers go on from their cursors in eras that began after the backup. It takes the furthest
-// known cursor of each era, in order, and returns the newest era that the feeds then know.
+// Rejoin lets consumers go on from their cursors in histories that the backup does not know. It takes the furthest
+// known cursor of each, in order, and returns the newest era that the feeds then know.
 //
 // They go on at the position resume. If that is before the feed's end, the readings from there on get
 // new offsets, so that no cursor has passed them.
@@ -101,18 +102,32 @@ func (s Restoring) Rejoin(cursors []uint64, resume uint64) (era uint64) {
 		s.readingForks, s.verdictForks = s.readingForks[:kept], s.verdictForks[:kept]
 	}
 	for _, cursor := range cursors {
-		if !api.Jumps(newest, cursor) {
+		if s.readingForks.Shares(cursor, resume) {
 			continue
 		}
-		if behind := numbering.Behind(cursor); behind < cursor { // for the readers that lag
-			s.addFork(behind, resume, s.totals.Verdicts())
+		if behind := numbering.Behind(cursor); behind < cursor && !s.readingForks.Shares(behind, resume) { // for the readers that lag
+			s.admit(behind, resume)
 		}
-		s.addFork(cursor, resume, s.totals.Verdicts())
-		newest = cursor
+		s.admit(cursor, resume)
+		newest = max(newest, cursor)
 	}
 	if era = newest >> api.EraShift; resume < s.totals.Readings() {
 		era++
 		s.addFork(numbering.Base(era, 0), resume, s.totals.Verdicts())
 	}
 	return era
+}
+
+// admit adds a fork that numbers no record, at a base that the feed does not share. The cursors just above
+// it then go on where the next fork does, or else at resume.
+func (s Restoring) admit(base, resume uint64) {
+	next := slices.IndexFunc(s.readingForks, func(f numbering.Fork) bool { return f.Base > base })
+	if next < 0 {
+		s.addFork(base, resume, s.totals.Verdicts())
+		return
+	}
+	insert := func(f numbering.Forks) numbering.Forks {
+		return slices.Insert(slices.Clone(f), next, numbering.Fork{At: f[next].At, Base: base})
+	}
+	s.readingForks, s.verdictForks = insert(s.readingForks), insert(s.verdictForks)
 }

@@ -22,29 +22,36 @@ func (c *cluster) healthAt(m *machine) (report *health.Report) {
 	return report
 }
 
-// Two of three nodes have faults of any kind. What the audit has seen acknowledged decides what status must say.
+// One node has a fault of any kind, and the disk of a second hangs. What the audit has seen acknowledged decides what status must say.
 func TestStatusIsUnavailableWheneverNothingIsAcknowledged(t *testing.T) {
 	const settling, watched = 6 * time.Second, 8 * time.Second
 	scenario(t, 25, threeNodes, func(c *cluster) {
 		first := c.anyMachine()
 		second := c.other(first)
 		c.withoutMajority(func() {
-			c.strike(pick(c, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.spoils })...), first)
+			if c.chance(0.5) {
+				first.kill()
+			} else {
+				c.strike(pick(c, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.spoils })...), first)
+			}
 			second.syncTime = 400 * ms // so that it hands its shard over before it hangs
 			c.wait(settling)
-			second.hungUntil = c.Now() + 2*(settling+watched)
+			second.syncTime = 3 * (settling + watched) // only its syncs hang, so it still answers the leader
 			c.wait(settling)
 			before := c.history.Progress().Acked
 			c.wait(watched)
 			for _, m := range c.active() {
 				switch r := c.healthAt(m); {
 				case r == nil:
-				case r.State != health.Unavailable && c.history.Progress().Acked == before:
+				case r.Groups[0].State != health.Unavailable && c.history.Progress().Acked == before:
 					c.fail("nothing is acknowledged, and node %d says:\n%s", m.id, r)
 				case r.State == health.Healthy:
 					c.fail("a disk hangs, and node %d says:\n%s", m.id, r)
 				}
 			}
+			hang := second.syncTime
+			second.syncTime = c.usualSync
+			c.wait(hang) // for the sync that is under way
 		})
 	})
 }

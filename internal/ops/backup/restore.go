@@ -116,6 +116,7 @@ type restorer struct {
 	nodes     map[uint32]hosted.Restorer
 	shards    *shardmap.Map
 	listings  listings
+	samples   [][]*api.Reading // by witness
 	// later has, for each live shard, those that were split from it after the backup.
 	later map[uint32][]laterShard
 	// laterEra is the newest of theirs. A split may give their numbers again, in any shard, and must then begin in a newer one.

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // Witness is a consumer that outlived the cluster, and knows what was delivered after the backup.
@@ -50,6 +51,7 @@ func (r *restorer) findLater(ctx context.Context) error {
 			return err
 		}
 		slices.SortFunc(samples, func(a, b *api.Reading) int { return cmp.Compare(a.GetShard(), b.GetShard()) }) // parents first
+		r.samples = append(r.samples, samples)
 		for _, sample := range samples {
 			later, ancestor := laterShard{i, sample.GetShard()}, r.shardOf(sample.DevAddr)
 			if slices.Contains(r.shards.All(), int(later.number)) {
@@ -90,19 +92,30 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 			r.Witnessed++
 		}
 	}
-	reached := map[uint64]uint64{} // the furthest cursor of each era
-	reach := func(cursor uint64) { reached[cursor>>api.EraShift] = max(reached[cursor>>api.EraShift], cursor) }
-	for _, w := range r.witnesses.All {
-		passedEnd := false
-		cursor, err := r.ask(ctx, w, number, end, func(offset uint64, d shard.Delivery) {
+	forks, _ := state.Forks()
+	reached := map[uint64]uint64{} // the furthest cursor under each base
+	reach := func(cursor uint64) {
+		base := numbering.BaseNear(cursor)
+		reached[base] = max(reached[base], cursor)
+	}
+	for i, w := range r.witnesses.All {
+		// Two restores of one backup begin the same era, so another history's offsets may lie on either side of the end.
+		from, passedEnd := end, false
+		for _, sample := range r.samples[i] {
+			if sample.GetShard() == number && !forks.Shares(sample.Offset, replica.End()) {
+				from = min(from, beforeEraOf(sample.Offset))
+			}
+		}
+		cursor, err := r.ask(ctx, w, number, from, func(offset uint64, d shard.Delivery) {
 			closeCounter(offset, d)
 			reach(offset + 1)
-			passedEnd = passedEnd || !api.Jumps(end, offset)
+			passedEnd = passedEnd || numbering.Continues(end, offset)
 		})
 		if err != nil {
 			return 0, err
 		}
-		if reach(cursor); api.Jumps(end, cursor) && !passedEnd {
+		reach(cursor)
+		if strayed := !forks.Shares(cursor, replica.End()) || cursor > end && !numbering.Continues(end, cursor); strayed && !passedEnd {
 			owed, err := r.firstOwed(ctx, w, replica, number)
 			if err != nil {
 				return 0, err
@@ -111,16 +124,17 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 		}
 	}
 	// A descendant begins in its parent's era. One of an earlier era was undone by a restore before the backup.
-	from := max(end>>api.EraShift<<api.EraShift, 1) - 1
 	for _, later := range r.later[number] {
-		if _, err := r.ask(ctx, r.witnesses.All[later.witness], later.number, from, closeCounter); err != nil {
+		if _, err := r.ask(ctx, r.witnesses.All[later.witness], later.number, beforeEraOf(end), closeCounter); err != nil {
 			return 0, fmt.Errorf("its descendant, shard %d: %w", later.number, err)
 		}
 	}
 	return max(state.Rejoin(slices.Sorted(maps.Values(reached)), resume), r.laterEra) + 1, nil
 }
 
-// firstOwed is for a witness that has gone on in an era that the backup does not know. That era may have begun from an
+func beforeEraOf(offset uint64) uint64 { return max(offset>>api.EraShift<<api.EraShift, 1) - 1 }
+
+// firstOwed is for a witness that has gone on in a history that the backup does not know. That may have begun from an
 // older backup, so its cursor does not show that it has had this one's readings. It returns the position from which it must get them.
 func (r *restorer) firstOwed(ctx context.Context, w Witness, replica hosted.RestoredShard, number uint32) (uint64, error) {
 	state := replica.State()
@@ -132,7 +146,7 @@ func (r *restorer) firstOwed(ctx context.Context, w Witness, replica hosted.Rest
 		}
 	}
 	_, err := w.Delivered(ctx, number, forks.Offset(had), func(offset uint64, _ shard.Delivery) {
-		if position, known := forks.Position(offset); known && position < replica.End() {
+		if position, known := forks.Position(offset); known && position < replica.End() && forks.Offset(position) == offset {
 			had = max(had, position+1)
 		}
 	})

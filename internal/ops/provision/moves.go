@@ -19,11 +19,13 @@ type Moves struct {
 	Absent uint32
 	// Lender is a node that keeps a replica which has moved, because the new ones are damaged, or 0.
 	Lender uint32
+	// Lost counts the groups of which no node has any data. They have nothing to move, and wait for an operator.
+	Lost int
 	// awaited says that the newcomer has yet to run.
 	awaited bool
 }
 
-func (m Moves) done() bool { return m.Settled == m.Groups && !m.awaited }
+func (m Moves) done() bool { return m.Settled+m.Lost == m.Groups && !m.awaited }
 
 func (m Moves) String() string {
 	text := fmt.Sprintf("%d of %d groups are in place", m.Settled, m.Groups)
@@ -32,6 +34,9 @@ func (m Moves) String() string {
 	}
 	if m.Lender != 0 {
 		text += fmt.Sprintf("; waiting for damaged replicas to be mended, since node %d may have the last good copy", m.Lender)
+	}
+	if m.Lost != 0 {
+		text += fmt.Sprintf("; %d have no data in reach: start the nodes that had them, or run `reweave cluster accept-loss` once three nodes run", m.Lost)
 	}
 	return text
 }
@@ -100,9 +105,19 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus, newcomer uint32) Moves {
 			m.Lender = nodes[i].Id
 		} else if ready == wanted && placement.State != api.ShardState_SHARD_STATE_SPLITTING {
 			m.Settled++
+		} else if newcomer != 0 && m.Absent == 0 && nothingToMove(t, nodes, g) {
+			m.Lost++
 		}
 	}
 	return m
+}
+
+// nothingToMove is false during a drain, whose end may bar a node that has the group.
+func nothingToMove(t *api.Topology, nodes []*api.NodeStatus, group int) bool {
+	hasData := func(r *api.ReplicaStatus) bool { return int(r.Group) == group && r.LastIndex > 0 }
+	return topology.Groups(t)[group].State != api.ShardState_SHARD_STATE_PENDING &&
+		!slices.ContainsFunc(t.Nodes, func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_DRAINING }) &&
+		!slices.ContainsFunc(nodes, func(n *api.NodeStatus) bool { return slices.ContainsFunc(n.Replicas, hasData) })
 }
 
 // WaitingGroups returns each group that has no leader, with the reason that its

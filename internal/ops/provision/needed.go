@@ -80,7 +80,8 @@ func (g *groupView) add(status *api.ClusterStatus, node uint32, r *api.ReplicaSt
 
 // RestartOnceReplaced accepts the loss of groups that had no replica to restart from. The cluster gives such a group
 // empty ones once it has marked its nodes dead. It returns those that still wait when that cannot be, or takes too long.
-func RestartOnceReplaced(ctx context.Context, admin *client.Client, groups []uint32) (left []uint32, _ error) {
+// That a group has been forced counts only if it has data: empty replicas decline until all of them answer.
+func RestartOnceReplaced(ctx context.Context, admin *client.Client, groups, forced []uint32) (left []uint32, _ error) {
 	const patience = 90 * time.Second // longer than the default of serve --dead-after
 	for giveUp := time.Now().Add(patience); len(groups) > 0; time.Sleep(2 * time.Second) {
 		status, err := admin.GetStatus(ctx, &api.StatusRequest{})
@@ -89,12 +90,19 @@ func RestartOnceReplaced(ctx context.Context, admin *client.Client, groups []uin
 		}
 		groups = slices.DeleteFunc(groups, func(group uint32) bool {
 			return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
-				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Group == group && r.Leader == n.Id })
+				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool {
+					return r.Group == group && (r.Leader == n.Id || r.LastIndex > 0 && slices.Contains(forced, group))
+				})
 			})
 		})
 		answering := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return n.Error != "" })
 		voters := slices.DeleteFunc(slices.Clone(status.Topology.Metadata.Nodes), func(id uint32) bool { return !answers(status, id) })
-		if len(groups) == 0 || len(answering) < topology.Replicas || len(voters) < 2 || time.Now().After(giveUp) {
+		allAnswer := func(group uint32) bool {
+			placements := topology.Groups(status.Topology)
+			return slices.Contains(forced, group) && int(group) < len(placements) &&
+				!slices.ContainsFunc(placements[group].Nodes, func(id uint32) bool { return !answers(status, id) })
+		}
+		if len(groups) == 0 || !slices.ContainsFunc(groups, allAnswer) && (len(answering) < topology.Replicas || len(voters) < 2) || time.Now().After(giveUp) {
 			break
 		}
 		if _, err := admin.AcceptLoss(ctx, groups...); err != nil {

@@ -30,6 +30,17 @@ func RecordOf(path string, credential *pki.Credential) Record {
 
 const recordVersion = 1
 
+// ErrUnreadable marks a record that exists and cannot be used. It is never overwritten.
+var ErrUnreadable = errors.New("cannot read")
+
+// pathFor gives each restore a file of its own, so that a rehearsal's changes do not replace the live cluster's.
+func (r Record) pathFor(top *api.Topology) string {
+	if restore := topology.RestoreOf(top); restore != 0 {
+		return fmt.Sprint(r.Path, ".", restore)
+	}
+	return r.Path
+}
+
 type recordFile struct {
 	Version int               `json:"version"`
 	Cluster string            `json:"cluster"`
@@ -40,7 +51,8 @@ type recordFile struct {
 
 // read returns an empty file unless there is one of this cluster, and of the same restore.
 func (r Record) read(top *api.Topology) (file recordFile, err error) {
-	text, err := os.ReadFile(r.Path)
+	path := r.pathFor(top)
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	} else if err == nil {
@@ -48,9 +60,9 @@ func (r Record) read(top *api.Topology) (file recordFile, err error) {
 	}
 	switch {
 	case err != nil:
-		return file, fmt.Errorf("cannot read %s: %w", r.Path, err)
+		return file, fmt.Errorf("%w %s: %w", ErrUnreadable, path, err)
 	case file.Version != recordVersion:
-		return file, fmt.Errorf("%s has format version %d, and this release reads %d", r.Path, file.Version, recordVersion)
+		return file, fmt.Errorf("%w %s: it has format version %d, and this release reads %d", ErrUnreadable, path, file.Version, recordVersion)
 	case file.Cluster != r.Cluster || pki.RestoreIn(file.Revoked) != topology.RestoreOf(top):
 		return recordFile{}, nil
 	}
@@ -101,9 +113,12 @@ func (r Record) Repeat(ctx context.Context, admin *client.Client) ([]*api.Revoca
 
 // Save notes the topology after a change that this client has made. Repeat must have succeeded before it.
 func (r Record) Save(top *api.Topology) error {
+	if _, err := r.read(top); err != nil {
+		return err
+	}
 	text, err := json.Marshal(recordFile{recordVersion, r.Cluster, time.Now().Unix(), top.Nodes, top.Revoked})
 	if err != nil {
 		return err
 	}
-	return vfs.WriteFile(vfs.System, r.Path, text)
+	return vfs.WriteFile(vfs.System, r.pathFor(top), text)
 }

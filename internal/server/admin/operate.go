@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/peers"
 )
 
 // ChangeTopology implements api.AdminServer.
@@ -92,6 +93,9 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 			return nil, err
 		}
 	}
+	if err := s.prepareEmptyReplicas(ctx, cluster, r.Groups); err != nil {
+		return nil, err
+	}
 	for _, group := range r.Groups {
 		node := topology.BestSurvivor(cluster, group)
 		if node == 0 {
@@ -107,6 +111,19 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 		response.Forced = append(response.Forced, group)
 	}
 	return response, nil
+}
+
+// prepareEmptyReplicas has each node with an empty replica of the groups tell it which eras are taken,
+// by a Force that names no group. Any of them may be the one to begin its group again.
+func (s Service) prepareEmptyReplicas(ctx context.Context, cluster *api.ClusterStatus, groups []uint32) error {
+	for _, n := range cluster.Nodes {
+		if slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.LastIndex == 0 && slices.Contains(groups, r.Group) }) {
+			if _, err := peers.Ask(ctx, s.Peers, n.Id, control.PeerClient.Force, &api.AcceptLossRequest{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // regrowMetadata gives a metadata group that has lost every replica new, empty ones, and returns a status that has them.
@@ -138,6 +155,9 @@ func (s Service) regrowMetadata(ctx context.Context, cluster *api.ClusterStatus)
 // Force implements control.PeerServer.
 func (p PeerService) Force(_ context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	for h := range p.Replicas.All() {
+		if h.Shard != nil && h.Replica.Status().LastIndex == 0 && !h.Replica.Outrank(p.Layout.Get().NewestEra) {
+			return nil, status.Errorf(codes.Unavailable, "node %d's replica of shard %d is busy", p.ID, h.Number())
+		}
 		if slices.Contains(r.Groups, uint32(h.Number())) {
 			p.Logger.Warn("an operator accepts the loss of data", "group", h.Number())
 			h.Replica.Force()

@@ -10,7 +10,7 @@ import (
 // behind learns of a fork late.
 func (f *follower) crossFork() (moved bool, err error) {
 	forks, was := f.feed.Forks(), f.offset
-	position, known := forks.Position(was)
+	position, known := forks.Resume(was)
 	if !known {
 		return false, status.Errorf(codes.OutOfRange,
 			"offset %d of shard %d is of a history that was given up with accept-loss: read from the oldest, and discard repeats", was, f.number)

@@ -19,10 +19,12 @@ import (
 )
 
 // Exportable reports whether this replica is sure to have all that was acknowledged.
-func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mender.readings.awaited() }
+func (s *Shard) Exportable() bool {
+	return s.Replica.Status().Leading && !s.mender.readings.awaited() && !s.mender.kept.awaited()
+}
 
 // Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
-// It calls progress for each block that it reads. The snapshot is whole unless some block is damaged on every replica.
+// It calls progress for each block that it reads. The snapshot is whole unless some block is damaged or missing on every replica.
 func (s *Shard) Export(ctx context.Context, w *bufio.Writer, progress func()) (whole bool, err error) {
 	capture := func() replica.Image { return s.imageWith(s.state.CaptureForBackup()) }
 	if err := s.Replica.Copy(ctx, capture, func(im replica.Image) (err error) {

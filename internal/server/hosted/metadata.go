@@ -26,6 +26,7 @@ type metadataService struct {
 
 	queue    []routing.Request
 	proposed bool // for queue[0]
+	noting   bool // a new era is proposed, which nobody asked for
 }
 
 const metadataVersion = 1
@@ -40,7 +41,7 @@ func (m *metadataService) serve(r routing.Request) {
 
 // flush makes one change at a time, each from the result of the last.
 func (m *metadataService) flush() bool {
-	for len(m.queue) > 0 && !m.proposed {
+	for len(m.queue) > 0 && !m.proposed && !m.noting {
 		now := m.env.Layout.Get()
 		switch next, err := topology.Next(now, m.queue[0].Body); {
 		case err != nil:
@@ -48,14 +49,23 @@ func (m *metadataService) flush() bool {
 		case next == now:
 			m.answer(&control.Result{Topology: now})
 		default:
-			if m.Replica.Status().Lineage > 0 { // no leader knows whether the version has jumped since the loss
-				next.Version = topology.Overruling(next.Version, m.env.Process.Wall())
-			}
-			m.proposed = m.Replica.Propose(append([]byte{metadataVersion}, control.Encode(next)...))
+			m.proposed = m.propose(next)
 			return true
 		}
 	}
+	if now := m.env.Layout.Get(); !m.proposed && !m.noting {
+		if next := m.env.withNewestEra(now); next != now {
+			m.noting = m.propose(next)
+		}
+	}
 	return len(m.queue) > 0
+}
+
+func (m *metadataService) propose(next *api.Topology) bool {
+	if m.Replica.Status().Lineage > 0 { // no leader knows whether the version has jumped since the loss
+		next.Version = topology.Overruling(next.Version, m.env.Process.Wall())
+	}
+	return m.Replica.Propose(append([]byte{metadataVersion}, control.Encode(next)...))
 }
 
 func (m *metadataService) answer(result *control.Result) {
@@ -70,6 +80,7 @@ func (m *metadataService) Apply(entry []byte) {
 	}
 	m.state = append([]byte(nil), entry...)
 	m.env.Layout.Adopt(top)
+	m.noting = false
 	if m.proposed {
 		m.answer(&control.Result{Topology: top})
 	}
@@ -93,7 +104,7 @@ func (m *metadataService) Follow() {
 	for _, r := range m.queue {
 		r.Decline()
 	}
-	m.queue, m.proposed = nil, false
+	m.queue, m.proposed, m.noting = nil, false, false
 }
 
 func (m *metadataService) Capture() replica.Image { return metadataImage(m.state) }

@@ -22,7 +22,7 @@ type Excerpt struct {
 
 // Export is Send for a feed that begins anew, with no record before an offset. The rest keep
 // their offsets. Their blocks are cut again and numbered from 0, so the copy is no replica of this feed.
-// It reports whether the copy is whole, which it is unless some block is damaged on every replica.
+// It reports whether the copy is whole, which it is unless some block is damaged on every replica, or the feed has lost its start.
 func (im Image) Export(w io.Writer, e Excerpt) (whole bool, err error) {
 	f := im.feed
 	if err := f.awaitWritten(im.sealed); err != nil {
@@ -86,7 +86,8 @@ func (im Image) recut(e Excerpt, emit func(block) error) (open block, whole bool
 		return emit(full.seal())
 	}
 	buf := openBlock(nil, 0)
-	for number := im.blockOf(reader, e.From); number <= im.sealed; number++ {
+	start := im.blockOf(reader, e.From)
+	for number := start; number <= im.sealed; number++ {
 		b := im.open
 		if number < im.sealed {
 			b, err = e.soundBlock(reader, number)
@@ -99,6 +100,9 @@ func (im Image) recut(e Excerpt, emit func(block) error) (open block, whole bool
 		}
 		if err != nil {
 			return nil, false, err
+		}
+		if number == start && b.first() > e.From {
+			whole = false
 		}
 		wanted := b.records().from(min(max(e.From, b.first()), b.end()))
 		if filling == nil {

@@ -100,3 +100,20 @@ func TestAnExportShowsProgressBeforeItWritesAnything(t *testing.T) {
 		t.Errorf("%d signs of progress while %d blocks were counted, %v", early, f.written, err)
 	}
 }
+
+func TestAnExportOfAFeedThatHasLostItsStartIsNotWhole(t *testing.T) {
+	const oldest = 3
+	var wire bytes.Buffer
+	_, err := replicaIn(t, t.TempDir(), func(files) {}).Capture().Export(&wire, Excerpt{From: oldest, Progress: func() {}})
+	must(t, err)
+	f := New(t.TempDir(), Options{})
+	defer f.Close()
+	install, err := f.Receive(&wire)
+	must(t, err)
+	install()
+	for from := range uint64(oldest + 2) {
+		if whole, err := f.Capture().Export(io.Discard, Excerpt{From: from, Progress: func() {}}); err != nil || whole != (from >= oldest) {
+			t.Errorf("an export from %d is whole: %v, %v", from, whole, err)
+		}
+	}
+}

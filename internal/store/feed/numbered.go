@@ -37,7 +37,7 @@ func (n Numbered) Oldest() (uint64, error) {
 
 // Expired reports whether an offset has passed its age, though its file may still be there.
 func (n Numbered) Expired(offset uint64) bool {
-	position, known := n.Forks().Position(offset)
+	position, known := n.Forks().Resume(offset)
 	return known && position < n.feed.expired.Load()
 }
 

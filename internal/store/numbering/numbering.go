@@ -69,6 +69,24 @@ func (f Forks) Position(cursor uint64) (position uint64, known bool) {
 	return position, true
 }
 
+// Resume is Position, but also knows the cursors of all eras before the feed's first, as when a shard has lost
+// every replica. Their holders can have had none of its records.
+func (f Forks) Resume(cursor uint64) (position uint64, known bool) {
+	if api.Jumps(cursor, f[:min(len(f), 1)].Offset(0)) {
+		return 0, true
+	}
+	return f.Position(cursor)
+}
+
+// Shares reports whether a cursor may be of this feed's history, if the feed has lost what it had from a position on.
+func (f Forks) Shares(cursor, end uint64) bool {
+	position, known := f.Position(cursor)
+	return known && position <= end+maxLost
+}
+
+// Continues reports whether an offset follows a feed's end so closely that it cannot be under another base.
+func Continues(end, offset uint64) bool { return offset >= end && offset-end < 1<<(saltShift-1) }
+
 // Consecutive returns how many of the positions from one up to another have
 // consecutive offsets.
 func (f Forks) Consecutive(from, to uint64) uint64 {
