@@ -7,8 +7,10 @@ One that failed was charged only beside the highest such frame, and only once th
 
 **Cause.** A match set off a look at all the frames of its address, and a failure did not.
 
-**Fix.** A failure now sets off the same look, at an address where a match waits, and pays in it. When a meter's first waiting match is noted, its address gets one more look, for the failures that came meanwhile.
+**Fix.** A failure now sets off the same look, and pays in it. When a meter's first waiting match is noted, its address gets one more look, for the failures that came meanwhile.
 
-**Cost.** Each unverified `plain` frame at such an address adds a step to the log and a look, within the leader's limit of CPU for kept frames.
+The first form of this looked only where a match waited. A reviewer, also a model, showed that this was worse than the leak: that look could deliver the waiting match itself, whose failure would never have been charged. It also found that a paused leader kept surplus which its successor had earned too.
 
-**Test.** `TestAFailureBesideAnyFrameThatWaitsIsCharged`.
+**Cost.** Each unverified `plain` frame at a registered address adds a step to the log and a look, within the leader's limit of CPU for kept frames.
+
+**Test.** `TestAFailureBesideAnyFrameThatWaitsIsCharged`, `TestAFreeTrialThatCanDeliverIsCharged` and `TestALeaderThatWasPausedKeepsNoSurplusOfThatTime`.

@@ -73,6 +73,9 @@ func (b *Budget) SetRate(now time.Duration, perSecond float64) {
 		b.tagged[i].setRate(now, t.share*RiskPerTransmission*max(0, perSecond))
 	}
 	b.plain.setRate(now, max(0, perSecond))
+	if perSecond <= 0 { // a leader that was paused has earned beside its successor
+		b.tagged[searchBucket].spilt = 0
+	}
 }
 
 // Totals returns the counts since NewBudget.

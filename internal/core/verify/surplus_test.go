@@ -1,8 +1,11 @@
 package verify
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // Whatever is taken from the surplus, and from the buckets that it refills, was earned or was there at the start.
@@ -31,4 +34,27 @@ func TestTheSurplusAddsNothingToTheCap(t *testing.T) {
 	if used := (taken + saved() - opening) / income; used > 1+1e-9 || used < 0.99 {
 		t.Errorf("%v of the income was spent or saved", used)
 	}
+}
+
+func TestALeaderThatWasPausedKeepsNoSurplusOfThatTime(t *testing.T) {
+	b := NewBudget(0, 2500)
+	b.SetRate(24*time.Hour, 0)
+	if b.ShareSurplus(24 * time.Hour); b.FarTrials() > 0 {
+		t.Errorf("it has saved %d trials", b.FarTrials())
+	}
+}
+
+func TestAStartAddsNoMoreRiskWithManyShards(t *testing.T) {
+	knownbug.Expect(t, "starts-add-risk-by-shard", func() error {
+		const shards = 384
+		b, risk := NewBudget(0, 0), 0.0
+		b.Open(shards)
+		for i := range b.tagged {
+			risk += shards * b.tagged[i].level
+		}
+		if risk > 1.6e-9 {
+			return fmt.Errorf("a start of a node adds %g", risk)
+		}
+		return nil
+	})
 }

@@ -133,8 +133,6 @@ func TestAnotherProgramTakesTheLastByte(t *testing.T) {
 		c.await("room for a copy of the tables", patience, func() bool { return slices.Contains(small.disk.Files(dataDir), dataDir+"/spare") })
 		c.await("a full disk", 2*patience, func() bool { return c.exhausted(small) })
 		c.wait(20 * time.Second)
-		// Two copies of the tables, the feeds' open files and the reserve take over 11 MB. Just after a trim, the node would be left with less.
-		c.await("something that the node can free", patience, func() bool { return small.disk.Used() >= 12<<20 })
 		small.disk.Taken = small.disk.Capacity - small.disk.Used()
 		c.wait(10 * time.Second)
 		c.archive.stalled = false

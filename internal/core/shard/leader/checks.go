@@ -214,7 +214,9 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 		case result.Behind:
 			c.retries.postpone(u.addr, briefPause)
 		case u.layout.Profile() == frame.Plain:
-			c.retries.lookBesideMatches(u.addr)
+			// A match would have set off a look, so a failure sets off the same one, in which it pays.
+			// That must not depend on what has matched before, or a free trial could deliver.
+			c.retries.markDue(u.addr, 0)
 		}
 		return refusal
 	default:

@@ -86,16 +86,3 @@ func (k *retries) noteUnconfirmed(addr frame.DevAddr, matches []verify.Match) {
 		}
 	}
 }
-
-// lookBesideMatches is for a plain frame that has matched nothing. A match would have set off a look, and been believed beside any
-// that waits there. So a failure sets off the same look, in which it pays.
-func (k *retries) lookBesideMatches(addr frame.DevAddr) {
-	waits := k.noted.Has(nil, uint64(addr), 0)
-	for r := range k.shard.Sessions.Find(addr) {
-		_, noted := k.shard.Kept.Unconfirmed(r)
-		waits = waits || noted
-	}
-	if waits {
-		k.markDue(addr, 0)
-	}
-}
