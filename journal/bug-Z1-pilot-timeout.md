@@ -9,3 +9,5 @@
 **The fix.** The tests have no limit of their own for the sum of their steps. Each wait keeps its minute, and `go test`'s own limit ends a hung command.
 
 **The test.** `TestPilot`, under that load.
+
+A reviewer noted that this left single commands with no limit, so each command and each call of the harness now has the 2 minutes to itself.

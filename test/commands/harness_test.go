@@ -97,10 +97,10 @@ func newSiteOf(t *testing.T, nodes int, serveFlags ...string) *site {
 // awaitLeaders waits until each group's first node leads it. Until then leaders
 // move, and a call that is repeated for that does not count what its first try did.
 func (s *site) awaitLeaders() {
-	groups := topology.Groups(must(s.admin.Topology(s.ctx)))
+	groups := topology.Groups(must(s.admin.Topology(s.oneStep())))
 	await.Until(s, "leaders to stop moving", func() bool {
 		settled := 0
-		for _, node := range must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes {
+		for _, node := range must(s.admin.GetStatus(s.oneStep(), &api.StatusRequest{})).Nodes {
 			for _, r := range node.Replicas {
 				if r.Leader == groups[r.Group].Nodes[0] {
 					settled++
@@ -130,7 +130,7 @@ func (s *site) client(credential *client.Credential) *client.Client {
 
 // command passes the words that start with REWEAVE_ in the environment.
 func (s *site) command(line string) *exec.Cmd {
-	cmd := exec.CommandContext(s.ctx, program)
+	cmd := exec.CommandContext(s.oneStep(), program)
 	cmd.Dir, cmd.Env = s.work, append(os.Environ(), "REWEAVE_CREDENTIAL="+s.Dir.Admin())
 	for word := range strings.FieldsSeq(line) {
 		if strings.HasPrefix(word, "REWEAVE_") {
@@ -171,7 +171,7 @@ func (s *site) refused(line, why string) string {
 
 // alerts returns the alerts of all nodes that answer.
 func (s *site) alerts() (all string) {
-	for _, node := range must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes {
+	for _, node := range must(s.admin.GetStatus(s.oneStep(), &api.StatusRequest{})).Nodes {
 		all += strings.Join(node.Alerts, "\n")
 	}
 	return all
@@ -239,7 +239,7 @@ func (s *site) register(count int) (fleet []meter) {
 		m.Profile, m.Fport, m.Confirmed = api.Profile_PROFILE_STRONG, 2, true
 		meters = append(meters, m)
 	}
-	_, err := s.admin.PutMeters(s.ctx, meters...)
+	_, err := s.admin.PutMeters(s.oneStep(), meters...)
 	s.check(err)
 	return fleet
 }
@@ -258,7 +258,7 @@ func (s *site) transmit(station *client.Station, fcnt uint32, meters ...meter) {
 	for _, m := range meters {
 		s.check(station.Offer(m.report(fcnt), time.Time{}))
 	}
-	s.check(station.Flush(s.ctx))
+	s.check(station.Flush(s.oneStep()))
 }
 
 // delivered waits until the feed has count readings, and returns them.
@@ -272,4 +272,11 @@ func (s *site) delivered(count int) (all []line) {
 		s.Fatalf("%d readings, want %d", len(all), count)
 	}
 	return all
+}
+
+// oneStep limits a single command or call.
+func (s *site) oneStep() context.Context {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Minute)
+	s.Cleanup(cancel)
+	return ctx
 }
