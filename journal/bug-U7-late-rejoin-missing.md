@@ -10,6 +10,8 @@
 
 What the first reading counts as unheard is taken back by lower counters, since stations send their newest first. If the new session was heard while it was pending, the old one counts only up to that session's counter 0. A join is a sign of life, so the inherited readings do not make the meter silent.
 
+A later tester pointed out that counters which the put had passed were all lost on the first reading's day. Those that came after midnight could then be taken off another type. They now count for the days on which they were due.
+
 **The cost.** About 20 more bytes in the log for each rejoin of a meter with an interval.
 
 **What remains.** `U7-backlog-of-replaced-session` is open. Readings of the old session that arrive after it was replaced stay missing, since now it is their shard that has nothing to take back. Whichever shard holds the count, the other may get the readings. A negative account in one shard would cancel it, but every partial sum, such as a node's metrics, would wrap. Shards send each other no messages. A rejoin that also changes the interval is counted as before.

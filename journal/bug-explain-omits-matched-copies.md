@@ -6,7 +6,7 @@
 
 **The cause.** The verdict is in the shard of the address that the copy showed, and only the meter's shard was asked.
 
-**The fix.** For a delivered transmission, every other shard is searched for verdicts that name it, back to ten minutes before it. If one does not answer within six seconds, the answer says that it is not complete.
+**The fix.** For a delivered transmission, every other shard is searched for verdicts that name it, back to ten minutes before it. If one does not answer within six seconds, the answer says that it is not complete. The sessions are traced at once, so that those waits do not add up.
 
 **The cost.** One search in each shard, eight at a time, where there was one in all. For an old reading in a large fleet it may run out of time.
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -201,5 +202,18 @@ func TestTheWorstServedOfALargeShardAreFoundInOneRound(t *testing.T) {
 	}
 	if worst := r.leader.Worst(); len(worst) != leader.WorstListed {
 		t.Errorf("only %d were found", len(worst))
+	}
+}
+
+func TestCountersThatAPutPassedAreLostOnTheDaysTheyWereDue(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Strong, 0)
+	slot := func(i uint32) time.Time { return newYear.Add(time.Duration(i)*time.Hour - 150*time.Minute) }
+	r.putEvery(m, time.Hour, slot(9))
+	m.NextFcnt = 10
+	r.putEvery(m, time.Hour, slot(9))
+	r.hearAt(m, 0, slot(0))
+	today := api.DayOf(newYear.UnixMilli())
+	if got, _, _ := r.missingAt(slot(9), &api.AccountsRequest{}); !maps.Equal(got, map[uint32]uint64{today - 1: 2, today: 7}) {
+		t.Errorf("the missing by day are %v", got)
 	}
 }

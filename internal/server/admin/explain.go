@@ -41,13 +41,22 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 		traced = meter.Sessions[at : at+1]
 	}
 	all := &api.Explanation{Meter: meter, Complete: true}
+	// The sessions are traced at once, since each may wait for a shard that does not answer.
+	traces, calls := make([]*api.Explanation, len(traced)), loop.NewGroup(s.Process)
 	for i, session := range traced {
-		asked := &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt}
-		one, err := s.trace(ctx, asked)
-		if err != nil {
-			return nil, err
-		}
-		s.addFarCopies(ctx, asked, one)
+		calls.Try(func() (err error) {
+			asked := &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt}
+			if traces[i], err = s.trace(ctx, asked); err == nil {
+				s.addFarCopies(ctx, asked, traces[i])
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	for i, session := range traced {
+		one := traces[i]
 		// Reports that name no session go with the newest one at their address.
 		if slices.ContainsFunc(traced[i+1:], func(later *api.SessionInfo) bool { return later.DevAddr == session.DevAddr }) {
 			one.Verdicts = slices.DeleteFunc(one.Verdicts, func(v *api.Verdict) bool { return v.Session == 0 })

@@ -28,6 +28,8 @@ const (
 	searchFor = 3 * time.Second
 	// mostInHistory readings, and as many failures, are given of a meter: 50 days' at one in 15 minutes.
 	mostInHistory = 5000
+	// mostTied more are given if they have the time of the last.
+	mostTied = 500
 )
 
 // GetMeterHistory implements api.AdminServer.
@@ -76,7 +78,6 @@ func cut(h *api.MeterHistory, sinceMs int64) *api.MeterHistory {
 // latest cuts a list to mostInHistory, but not among records of one time, since the next page is asked for by a time. One more shows where it was cut.
 func latest[T interface{ GetTimeUnixMs() int64 }](all []T) []T {
 	slices.SortStableFunc(all, func(a, b T) int { return cmp.Compare(a.GetTimeUnixMs(), b.GetTimeUnixMs()) })
-	const mostTied = 500
 	first := max(0, len(all)-mostInHistory)
 	for first > 0 && len(all)-first < mostInHistory+mostTied && all[first-1].GetTimeUnixMs() == all[first].GetTimeUnixMs() {
 		first--
@@ -96,9 +97,10 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	var readingsDone, failuresDone bool
 	searches := loop.NewGroup(p.Process)
 	searches.Try(func() (err error) {
+		var newest newestTimes
 		later := firstReadings{bySession: map[uint64]*api.Reading{}}
 		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
-			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory + 1,
+			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: math.MaxInt,
 			Match: func(stored []byte) bool {
 				if record.ReadingEUI(stored) != eui {
 					return false
@@ -107,9 +109,8 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 				if isLater {
 					later.add(stored)
 				}
-				return !isLater
+				return !isLater && newest.admits(record.ReadingTime(stored))
 			},
-			Aside: func(stored []byte) bool { return record.ReadingTime(stored) < sinceMs },
 		})
 		found.Later = inOrderOfKeys(later.bySession)
 		found.ReadingsFromUnixMs = keptFrom(s.Readings, record.ReadingTime)
@@ -120,10 +121,12 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 		for _, addr := range r.DevAddrs {
 			keys = append(keys, pack.StrayKey(frame.DevAddr(addr).NwkAddr()))
 		}
+		var newest newestTimes
 		found.Failures, failuresDone, err = p.searchVerdicts(ctx, s, feed.Query{
-			Keys: keys, Since: since, Most: mostInHistory + 1,
+			Keys: keys, Since: since, Most: math.MaxInt,
 			Match: func(stored []byte) bool {
-				return slices.Contains(keys, keyed.Key(stored)) && record.VerdictTime(stored) >= sinceMs && record.VerdictTime(stored) <= untilMs
+				return slices.Contains(keys, keyed.Key(stored)) && record.VerdictTime(stored) >= sinceMs && record.VerdictTime(stored) <= untilMs &&
+					newest.admits(record.VerdictTime(stored))
 			},
 		})
 		found.FailuresFromUnixMs = keptFrom(s.Verdicts, record.VerdictTime)
@@ -134,6 +137,29 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	}
 	found.Complete = readingsDone && failuresDone
 	return cut(found, sinceMs), nil
+}
+
+// newestTimes bounds what a search keeps. It cannot stop at a count instead, since a backlog is stored after newer records.
+type newestTimes struct {
+	mu      sync.Mutex
+	times   []int64
+	floorMs int64
+}
+
+// admits reports false for a time that latest would cut, given those that it has admitted.
+func (n *newestTimes) admits(unixMs int64) bool {
+	const kept = mostInHistory + mostTied + 1
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.floorMs > 0 && unixMs <= n.floorMs {
+		return false
+	}
+	if n.times = append(n.times, unixMs); len(n.times) == 2*kept {
+		slices.Sort(n.times)
+		n.times = slices.Delete(n.times, 0, kept)
+		n.floorMs = n.times[0]
+	}
+	return true
 }
 
 // firstReadings has the counter and the time of each session's lowest reading, among those that any goroutine adds.

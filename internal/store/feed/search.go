@@ -26,8 +26,6 @@ type Query struct {
 	Earlier int
 	// Most ends the search once it has so many, though it may return more.
 	Most int
-	// Aside, if set, reports whether a matching record is left out of that count.
-	Aside func(record []byte) bool
 }
 
 // Record is a copy of one, with the offset that consumers know it by.
@@ -44,7 +42,6 @@ type search struct {
 	end     uint64 // blocks before this have yet to be handed out
 	found   []Record
 	earlier int
-	aside   int
 	reached bool // a segment from before Since
 }
 
@@ -91,7 +88,7 @@ func (s *search) nextSegment(ctx context.Context, first uint64) (from, to uint64
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	to = s.end
-	if to > first && (!s.reached || s.earlier < s.Earlier) && len(s.found)-s.aside < s.Most && ctx.Err() == nil {
+	if to > first && (!s.reached || s.earlier < s.Earlier) && len(s.found) < s.Most && ctx.Err() == nil {
 		s.end = to - 1 - (to-1)%s.feed.SegmentBlocks
 	}
 	return s.end, to
@@ -128,9 +125,6 @@ func (s *search) visit(run Run, old bool) {
 		if s.Match(record) && position >= s.feed.expired.Load() {
 			s.mu.Lock()
 			s.found = append(s.found, Record{s.feed.Numbered().Forks().Offset(position), bytes.Clone(record)})
-			if s.Aside != nil && s.Aside(record) {
-				s.aside++
-			}
 			if old {
 				s.earlier++
 			}

@@ -150,14 +150,19 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 	if as.lost.back == as.lost.counted { // the gap is from before the accounts began
 		return
 	}
+	scheduled := o.ownDay
 	if n, own := as.losses.about(m.ID(), fcnt), o; n != nil {
 		if o = n.origin(); own.ownDay {
 			o.day = own.day
 		}
 	}
 	as.lost.back++
-	as.types.find(lostAt, uint64(o.deviceType), o.day).sub(lostAt, 1)
-	as.stations.find(lostAt, o.station, o.day).sub(lostAt, 1)
+	find := (*dailyTotals).find
+	if as.fourthLevel && scheduled { // a gap above a late reading is counted on that one's day
+		find = (*dailyTotals).nearest
+	}
+	find(&as.types, lostAt, uint64(o.deviceType), o.day).sub(lostAt, 1)
+	find(&as.stations, lostAt, o.station, o.day).sub(lostAt, 1)
 }
 
 // enter adds to a figure of an origin's accounts, and shares it out over days if the origin has times.

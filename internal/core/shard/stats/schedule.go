@@ -167,8 +167,14 @@ func (s *Schedule) beforeFirst(r table.Row, m record.Session, fcnt uint32, first
 		owed -= early
 	}
 	o := s.accounts.originOf(m, first)
+	passed := int64(m.Next()) - 1 - int64(fcnt) // by a put
+	if passed > 0 && b.isSet() {
+		putMs := b.unixMs(nowMs) + int64(b.inherited()+min(b.inherited(), 1))*intervalMs
+		o.stepMs = min(intervalMs, min(max(putMs-nowMs, 0), longestSilence)/passed)
+		o.firstMs = nowMs + o.stepMs
+	}
 	s.accounts.countGapIfAny(r, m, fcnt, o)
-	if passed := int64(m.Next()) - 1 - int64(fcnt); passed > 0 { // by a put. They are lost, so the beat moves past them
+	if passed > 0 { // they are lost, so the beat moves past them
 		b.set(nowMs+min(passed, longestSilence/intervalMs)*intervalMs, s.numberOf(o.station), beatKnown)
 		return
 	}
