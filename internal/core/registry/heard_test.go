@@ -51,6 +51,43 @@ func TestOnlyANewMetersImportClosesCounters(t *testing.T) {
 	}
 }
 
+func TestAPendingSessionDoesNotMakeANewMeterKnown(t *testing.T) {
+	for commands := range 12 { // before a first try fails
+		c, g := newCluster(3)
+		first := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4})
+		c.left = commands
+		_, _ = put(t, g, first, offered(2))
+		c.left = -1
+		mustPut(t, g, first, offered(2))
+		if got := c.hear(t, g, first, 1, 2, 3, 4); got != 1 {
+			t.Errorf("after a try of %d commands it gave %d readings", commands, got)
+		}
+	}
+}
+
+func TestAMeterWithNoCurrentSessionIsStillKnown(t *testing.T) {
+	for i := range 24 {
+		c, g := newCluster(3)
+		removed, commands := i%2 == 0, i/2
+		if removed {
+			mustPut(t, g, joined(1, 1))
+			if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+				t.Fatal(err)
+			}
+		} else {
+			mustPut(t, g, offered(1))
+		}
+		second := with(onPort(joined(1, 2), 1), &api.Meter{NextFcnt: 4})
+		c.left = commands
+		_, _ = put(t, g, second)
+		c.left = -1
+		mustPut(t, g, second)
+		if got := c.hear(t, g, second, 1, 0, 3, 4, 3); got != 3 {
+			t.Errorf("removed %t: after a try of %d commands it gave %d readings", removed, commands, got)
+		}
+	}
+}
+
 func TestADisplacedSessionThatIsInUseBecomesCurrentAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		late     []uint32 // counters of the replaced session, on day 5

@@ -29,14 +29,14 @@ func (g Registry) leaveOutMixed(ctx context.Context, meters []*api.Meter) (rest 
 	if len(euis) == 0 {
 		return meters, nil, nil
 	}
-	current, err := g.currentSessions(ctx, euis)
+	known, err := g.confirmedSessions(ctx, euis)
 	if err != nil {
 		return nil, nil, err
 	}
 	var doubted []*control.SessionRef
 	named := map[uint64]bool{}
 	for _, m := range meters {
-		was := current[m.DevEui]
+		was := known.pairBefore(m)
 		if !isPaired(m) || len(was.GetAppSKeyFingerprint()) == 0 { // as for a new meter
 			rest = append(rest, m)
 			continue
@@ -107,19 +107,37 @@ func hasAppKey(s *api.SessionInfo, m *api.Meter) bool {
 
 func isPaired(m *api.Meter) bool { return m.KeysChangeTogether && !m.Pending }
 
-// currentSessions returns those that some meters have.
-func (g Registry) currentSessions(ctx context.Context, euis []uint64) (map[uint64]*api.SessionInfo, error) {
+// confirmedSessions returns those of some meters that have a row and are not pending.
+func (g Registry) confirmedSessions(ctx context.Context, euis []uint64) (knownMeters, error) {
 	listed, err := g.listings(ctx, slices.Compact(euis))
 	if err != nil {
 		return nil, err
 	}
-	// A meter's sessions are listed oldest first, so the last live one wins. One that is
-	// listed after it and has no row is of a call that failed halfway.
-	current := make(map[uint64]*api.SessionInfo, len(euis))
-	_, err = g.describe(ctx, slices.DeleteFunc(listed, (*control.SessionRef).GetPending), func(eui uint64, session *api.SessionInfo) {
-		if session.State != api.SessionState_SESSION_STATE_ENDED {
-			current[eui] = session
+	known := make(knownMeters, len(euis))
+	_, err = g.describe(ctx, slices.DeleteFunc(listed, (*control.SessionRef).GetPending), func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) })
+	return known, err
+}
+
+// current returns a meter's last live session, or nil. One that is listed after it and has no row is of a call that failed halfway.
+func (known knownMeters) current(eui uint64) *api.SessionInfo {
+	for _, s := range slices.Backward(known[eui]) {
+		if isLive(s) {
+			return s
 		}
-	})
-	return current, err
+	}
+	return nil
+}
+
+// pairBefore returns the session whose keys a meter's are compared with, or nil.
+// For a meter that was removed, that is the one which it would bring back, or else its last.
+func (known knownMeters) pairBefore(m *api.Meter) (was *api.SessionInfo) {
+	if was = known.current(m.DevEui); was != nil {
+		return was
+	}
+	for _, was = range known[m.DevEui] {
+		if was.Session == record.SessionID(m) {
+			break
+		}
+	}
+	return was
 }

@@ -79,6 +79,44 @@ func TestAJoinDoesNotSayWhichAppSKeyASuspendedSessionHad(t *testing.T) {
 	}
 }
 
+func TestARemovedMetersKeysAreStillCompared(t *testing.T) {
+	for name, test := range map[string]struct {
+		again         *api.Meter
+		erased, mixed bool
+	}{
+		"the doubted AppSKey": {again: paired(1, 1, 2), mixed: true},
+		"another NwkSKey":     {again: paired(1, 2, 1), mixed: true},
+		"the change undone":   {again: paired(1, 1, 1)},
+		"both keys":           {again: paired(1, 2, 2)},
+		"an erased meter":     {again: paired(1, 1, 2), erased: true},
+		"its earlier session": {again: paired(7, 7, 7)},
+		"that with a new key": {again: paired(7, 7, 8), mixed: true},
+	} {
+		for _, disabled := range []bool{false, true} {
+			c, g := newCluster(1)
+			for _, m := range []*api.Meter{paired(7, 7, 7), paired(1, 1, 1), paired(1, 1, 2)} {
+				mustPut(t, g, m)
+			}
+			remove := g.RemoveMeters
+			if test.erased {
+				remove = g.EraseMeters
+			}
+			for range 2 {
+				if _, err := remove(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: disabled}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := c.states[0].Check(); err != nil || len(sessionsOf(t, g, 1)[1].AppSKeyFingerprint) > 0 {
+				t.Errorf("%s: once it is removed: %v, %v", name, sessionsOf(t, g, 1), err)
+			}
+			r := mustPut(t, g, test.again)
+			if live := states(t, g); (len(r.MixedKeys) == 1) != test.mixed || (len(live) == 0) != test.mixed {
+				t.Errorf("%s, disabled %t: it gave %v, and the sessions %v", name, disabled, r, live)
+			}
+		}
+	}
+}
+
 func TestTheSecondKeyOfAChangeEndsTheSuspension(t *testing.T) {
 	for commands := range 12 { // before a first try fails
 		c, g := newCluster(3)

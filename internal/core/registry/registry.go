@@ -178,6 +178,9 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 		if newest.Pending && newest.ShortId == record.ShortID(session.Session) && session.State == api.SessionState_SESSION_STATE_CURRENT {
 			session.State = api.SessionState_SESSION_STATE_PENDING
 		}
+		if !isLive(session) {
+			session.AppSKeyFingerprint = nil
+		}
 		// A session that was removed and added again is listed twice.
 		info.Sessions = append(slices.DeleteFunc(info.Sessions, func(old *api.SessionInfo) bool { return old.Session == session.Session }), session)
 	})

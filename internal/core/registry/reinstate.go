@@ -21,13 +21,13 @@ func (g Registry) reinstate(ctx context.Context, listed *enrolment) error {
 	if len(heard) == 0 {
 		return nil
 	}
-	current, err := g.currentSessions(ctx, euisOf(heard))
+	known, err := g.confirmedSessions(ctx, euisOf(heard))
 	if err != nil {
 		return err
 	}
 	chosen := map[uint64]name{}
 	for _, ref := range heard {
-		if rows[nameOf(ref)].LastDay > current[ref.DevEui].GetLastDay() {
+		if rows[nameOf(ref)].LastDay > known.current(ref.DevEui).GetLastDay() {
 			chosen[ref.DevEui] = nameOf(ref)
 		}
 	}

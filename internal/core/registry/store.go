@@ -35,25 +35,34 @@ type kin struct {
 	settings map[uint64]*api.SessionInfo
 	// offered has the pending session of each meter that has a confirmed one too.
 	offered map[uint64]*control.SessionRef
+	// later has the sessions that are not their meter's first import, at least those that come with a counter.
+	later map[name]bool
 }
 
-func (g Registry) kinOf(ctx context.Context, listed enrolment) (kin, error) {
+func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolment) (kin, error) {
 	k := kin{settings: map[uint64]*api.SessionInfo{}, offered: map[uint64]*control.SessionRef{}}
 	others := slices.Concat(listed.earlier, listed.beside)
 	for _, ref := range slices.Concat(others, listed.overtaken) {
 		k.settings[ref.DevEui] = nil
 	}
-	rolls, err := g.listings(ctx, euisOf(listed.beside))
+	asked := slices.Clone(listed.beside)
+	for i, m := range meters {
+		if m.NextFcnt > 0 {
+			asked = append(asked, listed.refs[i])
+		}
+	}
+	rolls, err := g.listings(ctx, euisOf(asked))
 	if err != nil {
 		return k, err
 	}
-	pending := map[name]bool{}
+	k.later = laterSessions(listed.refs, rolls)
+	pending, withBoth := map[name]bool{}, euisOf(listed.beside)
 	for _, ref := range rolls {
-		if pending[nameOf(ref)] = ref.Pending; ref.Pending {
-			k.offered[ref.DevEui] = ref
+		if _, both := slices.BinarySearch(withBoth, ref.DevEui); both && ref.Pending {
+			pending[nameOf(ref)], k.offered[ref.DevEui] = true, ref
 		}
 	}
-	k.rows, err = g.described(ctx, slices.DeleteFunc(slices.Clone(listed.refs), func(ref *control.SessionRef) bool { return !k.has(ref.DevEui) }))
+	k.rows, err = g.described(ctx, slices.DeleteFunc(slices.Clone(listed.refs), func(ref *control.SessionRef) bool { return !k.has(ref.DevEui) && !k.later[nameOf(ref)] }))
 	if err != nil {
 		return k, err
 	}
@@ -67,6 +76,28 @@ func (g Registry) kinOf(ctx context.Context, listed enrolment) (kin, error) {
 	return k, err
 }
 
+// laterSessions returns a call's sessions but for each new meter's first. A meter is new if its home lists
+// only sessions of this call, and so none of a removal. That stays true for the repeat of a call that failed halfway.
+func laterSessions(called, rolls []*control.SessionRef) map[name]bool {
+	inCall := make(map[name]bool, len(called))
+	for _, ref := range called {
+		inCall[nameOf(ref)] = true
+	}
+	oldest, known := make(map[uint64]name, len(rolls)), map[uint64]bool{}
+	for _, ref := range slices.Backward(rolls) {
+		if oldest[ref.DevEui] = nameOf(ref); !inCall[nameOf(ref)] {
+			known[ref.DevEui] = true
+		}
+	}
+	later := map[name]bool{}
+	for _, ref := range called {
+		if first, listed := oldest[ref.DevEui]; listed && (known[ref.DevEui] || first != nameOf(ref)) {
+			later[nameOf(ref)] = true
+		}
+	}
+	return later
+}
+
 func (k kin) has(eui uint64) bool {
 	_, has := k.settings[eui]
 	return has
@@ -78,7 +109,7 @@ func isLive(s *api.SessionInfo) bool {
 
 // store puts sessions in their shards.
 func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
-	k, err := g.kinOf(ctx, listed)
+	k, err := g.kinOf(ctx, meters, listed)
 	if err != nil {
 		return storing{}, err
 	}
@@ -130,7 +161,7 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 				}
 			}
 		}
-		if c.replaces && row == nil && m.NextFcnt > 0 {
+		if k.later[own] && row == nil && m.NextFcnt > 0 {
 			sessions = append(sessions, c.fromZero())
 		}
 		sessions = append(sessions, c)

@@ -76,7 +76,10 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 			if l.fourth() && !refs.KeepSettings {
 				l.sessions.KeepAtMost(r, l.clock+counters.OpenFor) // in case it was disabled
 			}
-			l.endSession(r, keepRow)
+			fingerprint := sessions.FingerprintOf(l.sessions.At(r))
+			if l.endSession(r, keepRow); l.fourth() {
+				l.sessions.Doubts().Remember(r, fingerprint)
+			}
 		}
 	}
 	l.sessions.DropExpiries(early)
@@ -152,9 +155,7 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 		if r, ok := l.sessions.LookUp(ref); ok {
 			m := l.sessions.At(r)
 			info := l.sessions.Info(m)
-			if !m.Is(record.Ended) { // it costs an AES key schedule, so pages of sessions have none
-				info.AppSKeyFingerprint = new(new(m.AppSKey()).Fingerprint())[:]
-			}
+			info.AppSKeyFingerprint = sessions.FingerprintOf(m) // it costs an AES key schedule, so pages of sessions have none
 			if l.fourth() {
 				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			}

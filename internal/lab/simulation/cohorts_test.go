@@ -312,12 +312,13 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 				row.IntervalS = new(pick(k.cluster, 60, 900, uint32(86400)))
 			}
 			edit(row)
-			k.beforePut(r.session, row, slices.ContainsFunc(r.replaced, func(old *session) bool { return old.row != nil }))
+			k.beforePut(r.session, row, len(r.replaced) > 0)
 			request.Meters = append(request.Meters, row)
 		}
 		calls.Go(func() {
 			k.putMeters(request)
 			for _, r := range batch {
+				k.excuseIfForgotten(r.session, r.replaced)
 				k.afterPut(r.session)
 				for _, old := range r.replaced {
 					if r.row.DevEui == r.eui && !r.row.Pending && !old.row.GetPending() { // a pending one stays beside the current

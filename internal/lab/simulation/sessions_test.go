@@ -58,6 +58,8 @@ type session struct {
 	// Counters under closedBelow are closed to the frames that were not stored by closedAt.
 	closedBelow uint64
 	closedAt    time.Duration
+	// overtaken are its frames below the counter of its first import that were not stored when that began.
+	overtaken []*transmission
 	// These are times on the calendar, or 0, at which the operator began to replace or remove it.
 	replacedAt, removedAt time.Duration
 	// grace is how long it is accepted after replacedAt. mayBeHeard says that it may have a new reading in that time, and so go on.
@@ -178,9 +180,11 @@ func (c *cluster) newFrame(s *session) *transmission {
 // beforePut must come before a call that may list a session, and afterPut once that has succeeded.
 // Only the import of a meter that is not known closes counters.
 func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
-	if s.lastEUI == 0 && !known {
-		s.closedBelow = uint64(row.NextFcnt)
-		c.forgoWhere("its counter was imported as used", s, func(tx *transmission) bool { return tx.fcnt < row.NextFcnt && !tx.stored })
+	if s.lastEUI == 0 {
+		s.overtaken = slices.DeleteFunc(slices.Clone(s.inOrder), func(tx *transmission) bool { return tx.fcnt >= row.NextFcnt || tx.stored })
+		if !known {
+			c.closeBelow(s, row.NextFcnt)
+		}
 	}
 	s.suspendedAt = 0
 	if key := frame.Key(row.AppSKey); key != s.AppSKey {
@@ -188,6 +192,27 @@ func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
 	}
 	c.tell(s, "import begins: EUI %x, port %d, %d bytes, counter %d, unknown %t", row.DevEui, row.Fport, row.ReadingBytes, row.NextFcnt, row.CounterUnknown)
 	s.row, c.names[record.SessionID(row)] = row, &name{session: s}
+}
+
+func (c *cluster) closeBelow(s *session, counter uint32) {
+	s.closedBelow = uint64(counter)
+	for _, tx := range s.overtaken {
+		if !tx.forgone {
+			c.forgo("its counter was imported as used", tx)
+		}
+	}
+}
+
+// excuseIfForgotten must come before afterPut. A removed meter is known only until the rows of its
+// earlier sessions are freed. Once they may have been, the import of a new session may close counters or not.
+func (c *cluster) excuseIfForgotten(s *session, earlier []*session) {
+	remembered := func(old *session) bool {
+		return old.row != nil || c.sweeping.After == 0 && c.calendar()-min(old.removedAt, old.replacedAt+old.grace) <= rowLasts-clockSlack
+	}
+	if s.lastEUI == 0 && len(earlier) > 0 && !slices.ContainsFunc(earlier, remembered) {
+		c.closeBelow(s, s.row.NextFcnt)
+		s.disturbed = true
+	}
 }
 
 func (c *cluster) afterPut(s *session) {

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -56,6 +57,35 @@ func (s Doubts) Explain(r table.Row, successors []byte) (resumed bool) {
 func (s Doubts) settle(r table.Row) {
 	s.edit(r).SetSuspended(false)
 	delete(s.doubts, r)
+}
+
+// A removal ends a suspension and settles nothing, and a key may also change while its meter is removed. So from
+// the fourth level on, a removed session's row has | fingerprint (3) | 1 (1) | in place of its AppSKey, for its meter's return.
+const rememberedAt = record.AppSKeyAt + len(frame.Fingerprint{})
+
+// Remember gives an ended session's row the fingerprint of the AppSKey that it had, or none.
+func (s Doubts) Remember(r table.Row, fingerprint []byte) {
+	if m := s.At(r); m.Is(record.Ended) && !slices.Equal(FingerprintOf(m), fingerprint) {
+		le.PutUint32(s.edit(r)[record.AppSKeyAt:], uint32(doubtOf(fingerprint)))
+	}
+}
+
+// FingerprintOf returns that of a session's AppSKey, or nil if it has ended and none is remembered.
+func FingerprintOf(m record.Session) []byte {
+	switch {
+	case !m.Is(record.Ended):
+		return new(new(m.AppSKey()).Fingerprint())[:]
+	case m[rememberedAt] == 0:
+		return nil
+	}
+	return slices.Clone(m[record.AppSKeyAt:rememberedAt])
+}
+
+// hasKeyLeft reports whether an ended session's row has anything but a remembered fingerprint where its AppSKey was.
+func hasKeyLeft(m record.Session) bool {
+	var allowed frame.Key
+	le.PutUint32(allowed[:], uint32(doubtOf(FingerprintOf(m))))
+	return m.AppSKey() != allowed
 }
 
 // AppendHead appends a counted list, each | row (4) | fingerprint (3) | 1, or 0 if nothing explains it (1) |.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -83,7 +82,7 @@ func (s *Store) checkRow(r table.Row, expiring bool) error {
 	switch {
 	case m.Is(record.Superseded) != expiring:
 		return errors.New("has an expiry though it is not superseded, or none though it is")
-	case m.Is(record.Ended) && m.AppSKey() != frame.Key{}:
+	case m.Is(record.Ended) && hasKeyLeft(m):
 		return errors.New("has ended, and still has a key")
 	case !m.Live():
 		return nil
