@@ -1190,9 +1190,11 @@ type Silence struct {
 	// The station that last heard it, or 0.
 	LastStation uint64 `protobuf:"fixed64,2,opt,name=last_station,json=lastStation,proto3" json:"last_station,omitempty"`
 	// A session that replaces this one goes on with it.
-	Heritable     bool `protobuf:"varint,3,opt,name=heritable,proto3" json:"heritable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Heritable bool `protobuf:"varint,3,opt,name=heritable,proto3" json:"heritable,omitempty"`
+	// How many counters after its first reading's the session has delivered or lost.
+	CountersSinceFirst uint32 `protobuf:"varint,4,opt,name=counters_since_first,json=countersSinceFirst,proto3" json:"counters_since_first,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Silence) Reset() {
@@ -1244,6 +1246,13 @@ func (x *Silence) GetHeritable() bool {
 		return x.Heritable
 	}
 	return false
+}
+
+func (x *Silence) GetCountersSinceFirst() uint32 {
+	if x != nil {
+		return x.CountersSinceFirst
+	}
+	return 0
 }
 
 type ExplainRequest struct {
@@ -3825,11 +3834,12 @@ const file_admin_proto_rawDesc = "" +
 	"\vstill_heard\x18( \x01(\bR\n" +
 	"stillHeard\x12\x19\n" +
 	"\blast_day\x18) \x01(\rR\alastDay\x12-\n" +
-	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\"n\n" +
+	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\"\xa0\x01\n" +
 	"\aSilence\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12!\n" +
 	"\flast_station\x18\x02 \x01(\x06R\vlastStation\x12\x1c\n" +
-	"\theritable\x18\x03 \x01(\bR\theritable\"W\n" +
+	"\theritable\x18\x03 \x01(\bR\theritable\x120\n" +
+	"\x14counters_since_first\x18\x04 \x01(\rR\x12countersSinceFirst\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +

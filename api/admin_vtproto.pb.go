@@ -1071,6 +1071,11 @@ func (m *Silence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountersSinceFirst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountersSinceFirst))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Heritable {
 		i--
 		if m.Heritable {
@@ -3836,6 +3841,9 @@ func (m *Silence) SizeVT() (n int) {
 	}
 	if m.Heritable {
 		n += 2
+	}
+	if m.CountersSinceFirst != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountersSinceFirst))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7172,6 +7180,25 @@ func (m *Silence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Heritable = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountersSinceFirst", wireType)
+			}
+			m.CountersSinceFirst = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountersSinceFirst |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

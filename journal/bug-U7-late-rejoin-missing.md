@@ -8,7 +8,7 @@
 
 **The fix.** From level 4 the new session inherits the time and the station at which the meter was last heard, and the old one counts nothing. The registry already describes the old session before it stores the new one, so this adds no call, and a repeat is harmless. Passing on the count after the old session was marked would have lost it in a call that failed between the two.
 
-What the first reading counts as unheard is taken back by lower counters, since stations send their newest first. If the new session was heard while it was pending, the old one counts only up to that session's counter 0. A join is a sign of life, so the inherited readings do not make the meter silent.
+What the first reading counts as unheard is taken back by lower counters, since stations send their newest first. If the new session was heard while it was pending, the old one counts only up to that session's first reading. The first version took its counter 0 instead, and a later tester showed that this forgot the readings that it never heard. A join is a sign of life, so the inherited readings do not make the meter silent.
 
 A later tester pointed out that counters which the put had passed were all lost on the first reading's day. Those that came after midnight could then be taken off another type. They now count for the days on which they were due.
 

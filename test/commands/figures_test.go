@@ -154,7 +154,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(6), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(7), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -191,6 +191,12 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			s.delivered(delivered)
 			put(m, 0, false)
 		}, 0},
+		{"a pending session's first five were never heard", func(m meter) {
+			put(m, 0, true)
+			send(m, 2, 5, 6, 7)
+			s.delivered(delivered)
+			put(m, 8, false)
+		}, 5},
 		{"three were never heard", func(m meter) { send(m, 2, 2, 3, 5, 6, 7); put(m, 0, false) }, 3},
 	} {
 		if got := newlyMissing(func(old, rejoined meter) { send(old, 0, 1); s.delivered(delivered); c.story(rejoined) }); got != c.want {

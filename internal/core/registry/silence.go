@@ -35,8 +35,8 @@ func (k kin) handOverSilences(sessions []completed, listed enrolment) (expectedU
 	return expectedUntil
 }
 
-// begunAt estimates when a session that has a silence sent its counter 0.
+// begunAt estimates when a session that has a silence had its first reading.
 func begunAt(s *api.SessionInfo) (unixMs int64) {
 	intervalMs := 1000 * int64(max(s.IntervalS, 1))
-	return s.Silence.SinceUnixMs - min(int64(max(s.NextFcnt, 1)-1), (s.Silence.SinceUnixMs-1)/intervalMs)*intervalMs
+	return s.Silence.SinceUnixMs - min(int64(s.Silence.CountersSinceFirst), (s.Silence.SinceUnixMs-1)/intervalMs)*intervalMs
 }

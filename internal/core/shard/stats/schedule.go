@@ -268,6 +268,9 @@ func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
 func (s *Schedule) DescribeSilence(r table.Row, nowMs int64, info *api.SessionInfo) {
 	if b := s.of(r); b.isSet() && nowMs > 0 {
 		info.Silence = &api.Silence{SinceUnixMs: b.unixMs(nowMs), LastStation: s.stationOf(b.station()), Heritable: b.is(beatKnown) && s.accounts.fourthLevel}
+		if first, found := s.accounts.FirstDelivered(r); found {
+			info.Silence.CountersSinceFirst = max(record.Session(s.sessions.Rows.At(r)).Next(), first+1) - first - 1
+		}
 	}
 }
 
