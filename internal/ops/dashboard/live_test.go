@@ -172,7 +172,8 @@ func TestBrowserTracesOneMeter(t *testing.T) {
 	b.click("#meter-choice button")
 	// A page does not end among readings that have one time.
 	b.run(`window.delivered = () => parseInt(document.querySelector("#history b")?.textContent.replace(",", "")); 0`)
-	b.until(`(window.firstPage = delivered()) >= 5000 && firstPage < 5003`)
+	b.until(`(window.firstPage = delivered()) >= 5000`)
+	b.until(`new Set([...document.querySelectorAll("#history .reading")].slice(4999).map((what) => what.closest("tr").firstChild.textContent)).size === 1`)
 	b.click("#history a[href*=until]")
 	b.until(`[...document.querySelectorAll("#history td a")].filter((a) => a.textContent === "2").length === 2`)
 	b.until(`firstPage + delivered() === 5208`)
