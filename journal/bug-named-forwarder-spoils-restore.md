@@ -9,3 +9,9 @@
 **The fix.** A process that has had cursors in a store never makes them again. It waits, and says why. It does not exit, since a supervisor would start it again as a new one. An emptied table is now guarded like a missing one, and a new table under a used name is logged.
 
 **The test.** `TestARunningForwarderWaitsForItsTablesToBeRestored`.
+
+**What the first form broke.** Another tester, also a model, found three faults in it on 4e4662be.
+
+- A table with rows and no cursor table was no longer refused under a default name in use, so two tables could share it and lose readings. See `TestACopyOfATableMayNotShareTheDefaultName`.
+- Under the default name the forwarder exited, where it should have waited. See `TestARunningForwarderMakesNoTablesInAnEmptiedDatabase`.
+- Kafka stores its cursors only with its first readings, so an outage before those looked like their loss, and the forwarder waited for good. The rule is now PostgreSQL's alone. Only the tester's script covers that.

@@ -40,3 +40,14 @@ func TestAShareMakesOnlyItsOwnDeletedCursorsAgain(t *testing.T) {
 	send(0)
 	db.awaitCount(t, 10, "reweave_readings")
 }
+
+func TestACopyOfATableMayNotShareTheDefaultName(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	c.forward("postgres", db.url)
+	c.fiveMeters()(0)
+	db.awaitCount(t, 5, "reweave_readings")
+	await.Until(t, "their confirmation", func() bool { return c.unconfirmed("postgres") == 0 })
+	db.exec("CREATE TABLE copied AS TABLE reweave_readings")
+	awaitLogged(t, c.forward("postgres", db.url, "--table", "copied"), "a --name of its own")
+}

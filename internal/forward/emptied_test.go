@@ -17,6 +17,7 @@ func TestARunningForwarderMakesNoTablesInAnEmptiedDatabase(t *testing.T) {
 	await.Until(t, "their confirmation", func() bool { return c.unconfirmed("postgres") == 0 })
 	db.exec("DROP TABLE reweave_readings_cursors, reweave_readings")
 	send(0)
-	awaitLogged(t, forwarder, "a --name of its own")
+	awaitLogged(t, forwarder, "cursors are gone")
+	awaitLogged(t, c.forward("postgres", db.url), "a --name of its own")
 	db.awaitCount(t, 0, "pg_tables WHERE tablename LIKE 'reweave%'")
 }

@@ -99,15 +99,15 @@ func (s Source) CheckUnused(initial Initial) error {
 		return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
 			"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
 	}
-	err := s.CheckNotBegun()
-	if used && err == nil {
+	if used {
 		s.Log.Warn("this table or topic is new, and will lack the readings that its consumer name has already confirmed", "consumer", s.Name)
 	}
-	return err
+	return nil
 }
 
 // CheckNotBegun keeps a running forwarder from replacing cursors that have vanished. The store
 // may be in the middle of a restore, and new cursors would lie past the readings that it lacks.
+// It is only for a store whose Open commits the cursors.
 func (s Source) CheckNotBegun() error {
 	if s.begun {
 		return errors.New("the store's cursors are gone: the forwarder waits for them to be restored, and makes new ones only if you restart it")

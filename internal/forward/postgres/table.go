@@ -14,6 +14,7 @@ import (
 	"maps"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -144,6 +145,12 @@ func (c *connection) Reopened() bool { return c.reopened }
 // prepare makes the tables if they are missing, adds the cursors
 // that they lack of initial, and returns them all.
 func (c *connection) prepare(ctx context.Context, from forward.Source, initial forward.Initial) (stored client.Cursors, err error) {
+	checkNew := sync.OnceValue(func() error {
+		if err := from.CheckNotBegun(); err != nil {
+			return err
+		}
+		return from.CheckUnused(initial)
+	})
 	err = c.transact(ctx, func(tx pgx.Tx) error {
 		if err := c.lockSchema(ctx, tx); err != nil {
 			return err
@@ -153,8 +160,8 @@ func (c *connection) prepare(ctx context.Context, from forward.Source, initial f
 			return err
 		}
 		if missing {
-			if from.CheckNotBegun() != nil { // even tables that are rolled back would hold up a restore
-				return from.CheckUnused(initial)
+			if err := checkNew(); err != nil {
+				return err
 			}
 			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, c.readings.Sanitize(), c.cursors.Sanitize(), pgx.Identifier{c.readings[len(c.readings)-1] + "_meter"}.Sanitize(), definitions())); err != nil {
 				return err
@@ -163,7 +170,7 @@ func (c *connection) prepare(ctx context.Context, from forward.Source, initial f
 		if stored, err = c.lockCursors(ctx, tx); err != nil {
 			return err
 		}
-		lacking, err := c.newCursors(ctx, tx, from, initial, stored)
+		lacking, err := c.newCursors(ctx, tx, from, initial, stored, checkNew)
 		if err != nil {
 			return err // and the tables are not made
 		}
@@ -190,7 +197,7 @@ func isMissing(ctx context.Context, tx pgx.Tx, table pgx.Identifier) (missing bo
 
 // newCursors returns those that the table lacks. If it has rows, its cursors were deleted, and it may lack readings that its name has
 // confirmed, so each begins just after its shard's rows. Each share then makes its own, since only their maker knows that a gap was accepted.
-func (c *connection) newCursors(ctx context.Context, tx pgx.Tx, from forward.Source, initial forward.Initial, stored client.Cursors) (client.Cursors, error) {
+func (c *connection) newCursors(ctx context.Context, tx pgx.Tx, from forward.Source, initial forward.Initial, stored client.Cursors, checkNew func() error) (client.Cursors, error) {
 	own := from.Own(initial).Lacking(stored)
 	if len(own) == 0 && len(stored) > 0 {
 		return own, nil
@@ -199,7 +206,7 @@ func (c *connection) newCursors(ctx context.Context, tx pgx.Tx, from forward.Sou
 		return nil, err
 	}
 	if !c.reopened && len(stored) == 0 {
-		return initial.Lacking(stored), from.CheckUnused(initial)
+		return initial.Lacking(stored), checkNew()
 	} else if err := from.CheckNotBegun(); err != nil || !c.reopened {
 		return initial.Lacking(stored), err
 	}
