@@ -68,6 +68,8 @@ func file(t testing.TB, name, content string) string {
 }
 
 func run(t testing.TB, argv ...string) (output string) {
+	runtime.LockOSThread() // a command may be set to die with its thread, so no goroutine that ends threads must get it
+	defer runtime.UnlockOSThread()
 	command := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 	command.Dir = os.TempDir()
 	out, err := command.CombinedOutput()

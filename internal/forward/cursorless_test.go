@@ -49,5 +49,5 @@ func TestACopyOfATableMayNotShareTheDefaultName(t *testing.T) {
 	db.awaitCount(t, 5, "reweave_readings")
 	await.Until(t, "their confirmation", func() bool { return c.unconfirmed("postgres") == 0 })
 	db.exec("CREATE TABLE copied AS TABLE reweave_readings")
-	awaitLogged(t, c.forward("postgres", db.url, "--table", "copied"), "a --name of its own")
+	awaitLogged(t, start(t, c.forwardArgs("postgres", db.url, "--table", "copied")...), "a --name of its own")
 }

@@ -18,6 +18,6 @@ func TestARunningForwarderMakesNoTablesInAnEmptiedDatabase(t *testing.T) {
 	db.exec("DROP TABLE reweave_readings_cursors, reweave_readings")
 	send(0)
 	awaitLogged(t, forwarder, "cursors are gone")
-	awaitLogged(t, c.forward("postgres", db.url), "a --name of its own")
+	awaitLogged(t, start(t, c.forwardArgs("postgres", db.url)...), "a --name of its own")
 	db.awaitCount(t, 0, "pg_tables WHERE tablename LIKE 'reweave%'")
 }
