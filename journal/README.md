@@ -193,6 +193,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [What makes each deletion safe](deletions.md)
 - [The fourth level of formats](fourth-level.md)
 - [What mending the missed repairs cost](repairs-that-were-missed.md)
+- [An erasure that was refused as out of date still erased](bug-aborted-erase-erases.md)
+- [`accept-loss` said that it had restarted a shard that still waited](bug-accept-loss-claims-restart.md)
 - [An accepted loss undid a revocation, and gave an id out again](bug-accept-loss-revives-barred.md)
 - [A cluster that had lost its whole metadata group could not be mended](bug-accept-loss-skips-lost-group.md)
 - [Accepting a gap in PostgreSQL also dropped what the cluster still had](bug-accepting-gap-drops-kept-readings.md)
@@ -202,6 +204,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A backup that succeeded could not be restored](bug-backup-does-not-restore.md)
 - [A large backlog made every backup fail](bug-backup-fails-on-backlog.md)
 - [A backup could hold a topology that was out of date](bug-backup-overlaps-finalize.md)
+- [A backup without the oldest readings replaced their last copy](bug-backup-silent-on-lost-start.md)
 - [A meter that was imported during a backup could not be removed after a restore](bug-backup-tears-registry.md)
 - [One bad block of kept frames stopped the delivery of all](bug-bad-kept-block-stops-retries.md)
 - [One bad spool file ended the agent](bug-bad-spool-file-stops-agent.md)
@@ -225,11 +228,14 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A device that was enabled again came back as plain](bug-enabled-again-as-plain.md)
 - [Equal damage stopped repair](bug-equal-damage-stops-repair.md)
 - [Repeated erasures used up the limit](bug-erase-uses-up-its-limit.md)
+- [A frame from before an erasure was rebuilt and kept again](bug-erased-frame-rebuilt-again.md)
 - [A late copy brought an erased frame back](bug-erased-frame-served-again.md)
 - [An erased reading asked for a partition of 1970](bug-erased-reading-asks-for-1970.md)
 - [A waiting MQTT forwarder published an erased meter's readings](bug-erased-reading-published.md)
 - [The network server got an erased meter's readings after an outage](bug-erased-reading-sent-to-server.md)
+- [Erasing a twin delivered its payloads under the other's EUI](bug-erased-twin-delivered.md)
 - [An erasure missed a meter's oldest addresses](bug-erasure-forgets-old-addresses.md)
+- [An erasure spoiled its meter's repairs for ten minutes (partly open)](bug-erasure-spoils-later-repairs.md)
 - [An expired credential ended the relay](bug-expired-agent-stops-relay.md)
 - [`explain` left out a damaged first attempt](bug-explain-omits-first-attempt.md)
 - [`explain` left out copies whose addresses were damaged](bug-explain-omits-matched-copies.md)
@@ -252,6 +258,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [One odd holder number shut out every later holder](bug-holder-overflow.md)
 - [`status` called data safe while nothing could be stored](bug-hung-disk-looks-safe.md)
 - [Readings that a sound gateway had heard stayed in doubt](bug-ignored-gateway-strands-readings.md)
+- [A test's database was killed as it was made](bug-initdb-killed-by-chance.md)
 - [A frame whose keys came in time expired before it was tried](bug-kept-frame-expires-while-due.md)
 - [A process that was killed in an election could confirm no mark](bug-killed-in-a-vote.md)
 - [A station's backlog was called too old](bug-L1-backlog-too-old.md)
@@ -283,6 +290,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
 - [A passing read error made a node forget later writes](bug-log-read-error-rewinds-later.md)
 - [Two looped frames passed the limit on repeats](bug-looped-frames.md)
+- [A shard that had lost every replica began again in an old era](bug-lost-shard-begins-in-old-era.md)
 - [A move put two of three voters in one zone](bug-move-crowds-a-zone.md)
 - [A running forwarder with a name made a restored table lose readings](bug-named-forwarder-spoils-restore.md)
 - [The first rotation cut off a holder that only a lost disk knew](bug-new-disk-forgets-holder.md)
@@ -312,6 +320,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Deleting devices hid live ones from a round](bug-paging-skips-devices.md)
 - [A reader that named a parent and its children got the children twice](bug-parent-and-child-twice.md)
 - [A half-detached partition stopped all storage](bug-pending-detach-stops-storage.md)
+- [A pending session made a first import close no counters](bug-pending-opens-first-import.md)
 - [The pilot counted frames as lost that had a clean copy](bug-pilot-counts-clean-as-lost.md)
 - [A station's backlog changed the pilot's figures](bug-pilot-wrong-after-backlog.md)
 - [A planned stop on a thin link left 46,000 readings in doubt](bug-planned-stop-gives-up.md)
@@ -320,8 +329,11 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [In a fleet of random payloads, `status` blamed a few meters' keys](bug-random-fleet-blames-keys.md)
 - [A revoked station could fill a node's memory](bug-read-before-refusal.md)
 - [One disk with read errors stalled a reader](bug-read-errors-stall-readers.md)
+- [The import of a removed meter's new session overtook a backlog](bug-readded-import-closes-backlog.md)
 - [A reading carried another meter's payload](bug-reading-carries-another-meters-payload.md)
 - [A damaged copy was taken for intact because of its reason](bug-reason-taken-for-intactness.md)
+- [Damaged frames of a new address range are lost (open)](bug-rebuilt-new-range-lost.md)
+- [The admin's record of changes could block a revocation, or be replaced by a rehearsal's](bug-record-of-changes.md)
 - [A meter's later readings overtook one that the broker refused](bug-refusal-reorders-mqtt.md)
 - [One odd reception stopped a gateway's readings](bug-refused-frame-blocks-forwarder.md)
 - [One odd frame ended the agent's store and forward](bug-refused-frame-blocks-spool.md)
@@ -331,6 +343,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A rehearsal overruled the real restore](bug-rehearsal-overrules-restore.md)
 - [A station with a new credential never counted as gone](bug-reissued-station-never-gone.md)
 - [A rekey took a pending session's old settings](bug-rekey-takes-old-settings.md)
+- [A disabled device that returns with new keys loses its frames under the old ones (open)](bug-rekeyed-while-disabled.md)
+- [Disabling and enabling a device released its kept frames under a doubted AppSKey](bug-removal-ends-suspension.md)
 - [`cluster remove` barred nodes that groups were waiting for](bug-remove-bars-needed-nodes.md)
 - [A renewal made a revoked credential valid again](bug-renew-revives-revoked.md)
 - [An old copy of the authority overwrote good credentials](bug-renew-with-old-authority.md)
@@ -346,6 +360,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A restore counted late readings as lost](bug-restore-counts-late-as-lost.md)
 - [A tombstone in the topic failed `restore --kafka`](bug-restore-refuses-tombstone.md)
 - [A subscription that began after a backup got its readings again](bug-restore-repeats-new-name.md)
+- [Two restores of one backup chose the same era](bug-restore-same-era-twice.md)
 - [A stale cursor made a reader pass over a whole shard](bug-restore-stale-cursor-skips.md)
 - [A restored cluster served from two empty disks](bug-restored-cluster-trusts-empty-disks.md)
 - [A retransmission missed the first try's copy](bug-retransmission-misses-first-copy.md)
@@ -357,6 +372,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A new subscription missed readings of a shard that came back](bug-running-name-registers-late.md)
 - [Equal FOpts gave a copy another meter's verdict](bug-same-fopts-share-a-verdict.md)
 - [Equal FOpts stopped repair](bug-same-fopts-stop-repair.md)
+- [Of several kept frames far behind, only one was delivered](bug-second-far-frame-never-paid.md)
 - [A second header was skipped, whatever it said](bug-second-header-ignored.md)
 - [A second problem of one kind was not logged](bug-second-problem-not-logged.md)
 - [A second restore refused the cursors of readers that lagged](bug-second-restore-refuses-cursors.md)
@@ -379,6 +395,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
 - [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
 - [Backlog in memory was never synced](bug-spool-never-synced.md)
+- [Each start adds risk for every replica](bug-starts-add-risk-by-shard.md)
 - [`status` left out the risk of `plain` frames](bug-status-omits-plain-risk.md)
 - [Streams had no bound (H5)](bug-streams-unbounded.md)
 - [A waiting shard held up the backlog of the others](bug-stuck-shard-blocks-backlog.md)
@@ -386,6 +403,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A join released frames under a doubted AppSKey](bug-suspended-then-rejoined.md)
 - [New keys overtook a station's backlog](bug-sync-overtakes-backlog.md)
 - [`sync` registered an erased meter again](bug-sync-revives-erased-meter.md)
+- [A synced meter's restart went unnoticed, and ruined the accounts](bug-synced-restart-delivered.md)
 - [Two waits with a majority up](bug-T1-T2-waits.md)
 - [`status` hid the children of a split that waited](bug-T4-status-hides-waiting-children.md)
 - [`tail --cursors` repeated lines after SIGHUP or a closed pipe](bug-tail-hangup-repeats.md)
