@@ -21,7 +21,8 @@ func TestOneNewKeyIsStoredOnlyWhenItIsConfirmed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, g := newCluster(3)
 		var server, stored keys
-		var suspended bool
+		doubted := map[byte]bool{}          // the other AppSKeys that the stored session has been offered
+		staysSuspended := map[uint64]bool{} // by replaced session
 		_, err := g.PutMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{meterOf(server, true)}})
 		for range 20 {
 			for _, part := range []*byte{&server.addr, &server.network, &server.application} {
@@ -39,16 +40,23 @@ func TestOneNewKeyIsStoredOnlyWhenItIsConfirmed(t *testing.T) {
 
 			newApplication := server.application != stored.application
 			mixed := paired && newApplication != (server.network != stored.network)
-			if mixed {
-				suspended = suspended || newApplication && server.addr == stored.addr
-			} else {
-				stored, suspended = server, false
+			if !mixed {
+				explained := len(doubted) == 1 && doubted[server.application]
+				staysSuspended[record.SessionID(meterOf(stored, false))] = len(doubted) > 0 && !explained
+				stored, doubted = server, map[byte]bool{}
+			} else if newApplication && server.addr == stored.addr {
+				doubted[server.application] = true
 			}
 			last, want := info.Sessions[len(info.Sessions)-1], meterOf(stored, false)
 			fingerprint := new(frame.Key(want.AppSKey)).Fingerprint()
 			if mixed != (len(response.MixedKeys) == 1) || mixed && response.MixedKeys[0].NewAppSKey != newApplication ||
-				last.Session != record.SessionID(want) || !bytes.Equal(last.AppSKeyFingerprint, fingerprint[:]) || last.Suspended != suspended {
+				last.Session != record.SessionID(want) || !bytes.Equal(last.AppSKeyFingerprint, fingerprint[:]) || last.Suspended != (len(doubted) > 0) {
 				t.Fatalf("the server has %v, and the cluster should have %v: %v, %v", server, stored, response, last)
+			}
+			for _, earlier := range info.Sessions[:len(info.Sessions)-1] {
+				if want := staysSuspended[earlier.Session] && isLive(earlier); earlier.Suspended != want {
+					t.Fatalf("a replaced session should have suspended %t: %v", want, earlier)
+				}
 			}
 		}
 	})

@@ -55,6 +55,20 @@ func (k *cohort) lookUp(some []*resident) {
 			}) {
 				k.fail("session %016x of meter %016x has been replaced or removed, but its sessions are %v", old.id, r.eui, sessions)
 			}
+			if slices.ContainsFunc(sessions, func(s *api.SessionInfo) bool {
+				return s.Session == old.id && s.State != api.SessionState_SESSION_STATE_ENDED
+			}) {
+				old.seenLiveAt = max(old.seenLiveAt, askedAt-k.replicas.behind)
+			}
+		}
+	}
+}
+
+// checkGraces waits for the end of a run, since at a look-up a session's last reading may not have reached a consumer.
+func (c *cluster) checkGraces() {
+	for _, s := range c.sessions {
+		if s.supersededAt > 0 && s.seenLiveAt > s.endsBy() {
+			c.fail("session %016x of meter %016x was replaced at %v and had its last reading by %v, but had not ended at %v", s.id, s.eui, s.supersededAt, s.lastReadingAt, s.seenLiveAt)
 		}
 	}
 }
@@ -77,6 +91,7 @@ func (k *cohort) correct(some []*resident) {
 
 // inquire is for the end of a run.
 func (c *cluster) inquire() {
+	c.checkGraces()
 	if c.nextFault == nil || c.lodgers || c.replicas.forked {
 		return
 	}
@@ -159,5 +174,27 @@ func TestNoFormerLeaderCorrectsWithAnOldKey(t *testing.T) {
 				c.fail("node %d finds nothing to correct", former.id)
 			}
 		})
+	})
+}
+
+// Few random runs leap over two graces.
+func TestAReplacedSessionEndsOnceItIsNoLongerHeard(t *testing.T) {
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		k := c.newCohort(6)
+		old := k.residents[0].session
+		c.do("a join, and a frame that it overtakes", func() {
+			k.damaged = 0
+			k.importRightly(k.residents)
+			k.sendOne(old, true, 0)
+			k.rekey(k.residents)
+			k.importRightly(k.residents)
+			k.emptySpool(1)
+		})
+		c.await("its delivery", patience, func() bool { return old.lastReadingAt > 0 })
+		for range 2 {
+			c.leap(graceFor + time.Hour)
+			c.wait(5 * time.Second)
+		}
+		c.do("a look-up", func() { k.lookUp(k.residents) })
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -247,19 +248,26 @@ func TestLeaderThatCannotCommitTakesFewCommands(t *testing.T) {
 }
 
 func TestLateCopyOfACommandUndoesNothing(t *testing.T) {
-	scenario(t, 10, threeNodes, func(c *cluster) { c.overtakeCommand(func(*machine) {}) })
+	overtakeEitherCommand(t, threeNodes, func(*machine) {})
 }
 
 // The leader loses its place for a moment, too briefly for any connection to be replaced.
 func TestCommandOfAnEarlierTermUndoesNothing(t *testing.T) {
-	scenario(t, 10, func(s *shape) { s.nodes, s.shards, s.usualSync = 4, 1, ms }, func(c *cluster) {
-		c.overtakeCommand(func(leader *machine) { leader.life.Pause(timing.Abdicate) })
-	})
+	overtakeEitherCommand(t, func(s *shape) { s.nodes, s.shards, s.usualSync = 4, 1, ms }, func(leader *machine) { leader.life.Pause(timing.Abdicate) })
+}
+
+func overtakeEitherCommand(t *testing.T, reshape func(*shape), meanwhile func(leader *machine)) {
+	t.Parallel()
+	for _, late := range []string{"Register", "Unregister"} {
+		t.Run(late, func(t *testing.T) {
+			scenario(t, 10, reshape, func(c *cluster) { c.overtakeCommand(late == "Register", meanwhile) })
+		})
+	}
 }
 
 // overtakeCommand holds a command up on its way to the leader, until it has been sent
 // again and a later one has undone it. The first copy then arrives, and must do nothing.
-func (c *cluster) overtakeCommand(meanwhile func(leader *machine)) {
+func (c *cluster) overtakeCommand(registerIsLate bool, meanwhile func(leader *machine)) {
 	leader := c.leader()
 	via := c.other(leader)
 	for _, m := range c.active() {
@@ -268,20 +276,33 @@ func (c *cluster) overtakeCommand(meanwhile func(leader *machine)) {
 		}
 	}
 	feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: "brief"}
-	register := func() {
-		_, err := feed.Register(c.ctx, request)
-		c.check(err)
+	late, later, write := feed.Register, feed.Unregister, &control.Command{Op: &control.Command_Register{Register: request.Name}}
+	if !registerIsLate {
+		late, later, write.Op = later, late, &control.Command_Unregister{Unregister: request.Name}
+		c.do("a consumer", func() {
+			_, err := feed.Register(c.ctx, request)
+			c.check(err)
+		})
 	}
-	c.do("a consumer", register) // which begins by reading, and so is not the one to hold up
+	var lateErr error
+	c.chores.Go(func() { _, lateErr = late(c.ctx, request) })
+	encoded := control.Encode(write)
+	onItsWay := func() bool {
+		return slices.ContainsFunc(via.life.ends, func(e *end) bool {
+			return e.far.id == leader.id && slices.ContainsFunc(e.inFlight, func(p packet) bool { return bytes.Contains(p.data, encoded) })
+		})
+	}
+	if !c.Run(patience, onItsWay) { // Register begins with a command that only reads
+		c.fail("the command that writes was never sent")
+	}
 	release := c.holdUp(via, leader)
-	var removed error
-	c.chores.Go(func() { _, removed = feed.Unregister(c.ctx, request) })
 	c.wait(10 * ms)
 	meanwhile(leader)
 	c.do("both commands", func() {
 		c.check(c.chores.Wait())
-		c.check(removed)
-		register()
+		c.check(lateErr)
+		_, err := later(c.ctx, request)
+		c.check(err)
 	})
 	c.leader()
 	release()
@@ -289,7 +310,12 @@ func (c *cluster) overtakeCommand(meanwhile func(leader *machine)) {
 		loop.Sleep(c.ctx, c.clients, time.Second)
 		c.insist("GetConsumer", func(ctx context.Context, ch channel) error {
 			_, err := api.NewFeedClient(ch).GetConsumer(ctx, request)
-			if status.Code(err) == codes.NotFound {
+			switch gone := status.Code(err) == codes.NotFound; {
+			case registerIsLate && gone:
+				return nil
+			case registerIsLate && err == nil:
+				c.fail("a consumer that was removed is back")
+			case gone:
 				c.fail("a consumer that was registered again is gone")
 			}
 			return err

@@ -67,6 +67,12 @@ type session struct {
 	mayBeHeard bool
 	// supersededAt is when the import of a later session was complete, or 0.
 	supersededAt time.Duration
+	// lastReadingAt is when a consumer last got a new reading of it. Its shard made that no later.
+	lastReadingAt time.Duration
+	// renewedBy is where the leap landed that passed the end of its grace. The next grace begins only there.
+	renewedBy time.Duration
+	// seenLiveAt is a time that its shard's clock had reached when the operator last found it replaced and not ended.
+	seenLiveAt time.Duration
 	// otherRowEndedAt is when it was first removed under an EUI that it then changed. That row leaves a tombstone too.
 	otherRowEndedAt time.Duration
 	// topAtRemoval is where a tombstone would have it, after so many removals.
@@ -268,6 +274,19 @@ func (c *cluster) beforeReplacement(s *session) {
 	s.mayBeHeard = slices.ContainsFunc(s.inOrder, func(tx *transmission) bool { return !tx.delivered })
 }
 
+// graceOverBy is the latest end of the grace in which a replaced session had its last reading, or else of its first.
+func (s *session) graceOverBy() time.Duration {
+	return max(s.supersededAt, s.lastReadingAt) + graceFor + clockSlack
+}
+
+// endsBy allows a replaced session one more grace if it has had a reading since.
+func (s *session) endsBy() time.Duration {
+	if s.lastReadingAt < s.replacedAt {
+		return s.graceOverBy()
+	}
+	return max(s.graceOverBy(), s.renewedBy) + graceFor + clockSlack
+}
+
 // abandon is for a session that will never be listed again.
 func (c *cluster) abandon(why string, s *session) {
 	s.ended = true
@@ -278,6 +297,9 @@ func (c *cluster) abandon(why string, s *session) {
 func (c *cluster) noteLeap() {
 	now := c.calendar()
 	for _, s := range c.sessions {
+		if s.renewedBy < s.graceOverBy() {
+			s.renewedBy = now
+		}
 		if s.replacedAt > 0 && now-s.replacedAt > s.grace-clockSlack {
 			s.disturbed = true
 			c.abandon("its session was replaced long ago", s)
@@ -326,7 +348,9 @@ func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.Re
 			c.fail("shard %d offset %d has counter %d of meter %016x, which %s\n\t%s", batch.Shard, r.Offset, r.Fcnt, r.DevEui, but, strings.Join(n.story, "\n\t"))
 		}
 		for _, tx := range n.sent[r.Fcnt] {
-			tx.delivered = true
+			if !tx.delivered {
+				tx.delivered, n.lastReadingAt = true, c.calendar()
+			}
 		}
 		c.rename(&r.DevEui, &r.Session)
 	}
