@@ -190,6 +190,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 Each of these says who found a bug, how it showed, its cause, its fix and its test. The README lists those that are [still open](../README.md#known-issues).
 
 - [Spending the surplus under the same cap](budget-surplus.md)
+- [What the fixes cost the main job](cost-of-the-fixes.md)
 - [What makes each deletion safe](deletions.md)
 - [The fourth level of formats](fourth-level.md)
 - [What mending the missed repairs cost](repairs-that-were-missed.md)
@@ -219,6 +220,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A replica waited 20 s for a snapshot whose sender had lost its power](bug-dead-sender-holds-a-snapshot.md)
 - [Verdicts that an outage made late were counted as in time](bug-deadline-alert-blind.md)
 - [An overloaded leader was sent each request a hundred times](bug-declined-requests-flood-a-leader.md)
+- [A disabled meter with a pending session takes mixed keys](bug-disabled-with-pending-takes-mixed-keys.md)
 - [A disk that hung at the start cost reports](bug-disk-hangs-at-start.md)
 - [A passing read error stranded the spool](bug-disk-hiccup-strands-spool.md)
 - [The documents disagreed in 22 places](bug-documents-disagree.md)
@@ -234,6 +236,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A waiting MQTT forwarder published an erased meter's readings](bug-erased-reading-published.md)
 - [The network server got an erased meter's readings after an outage](bug-erased-reading-sent-to-server.md)
 - [Erasing a twin delivered its payloads under the other's EUI](bug-erased-twin-delivered.md)
+- [An erased twin's held copies are repaired for the other](bug-erased-twin-repaired.md)
+- [Erasing a former EUI loses the meter's later kept frames](bug-erasing-old-eui-loses-frames.md)
 - [An erasure missed a meter's oldest addresses](bug-erasure-forgets-old-addresses.md)
 - [An erasure spoiled its meter's repairs for ten minutes (partly open)](bug-erasure-spoils-later-repairs.md)
 - [An expired credential ended the relay](bug-expired-agent-stops-relay.md)
@@ -453,5 +457,6 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A report was acknowledged that had never been sent](bug-withdrawn-id-acked.md)
 - [The worst-served list lagged by minutes](bug-worst-served-lags.md)
 - [One start with a wrong file owner lost acknowledged readings](bug-wrong-owner-at-start-loses-log.md)
+- [A young synced meter's restart is not noticed](bug-young-synced-restart-unnoticed.md)
 - [`TestPilot` timed out on two shared cores](bug-Z1-pilot-timeout.md)
 - [The audit and the simulation excused too much](bug-Z3-Z5-excuses.md)

@@ -8,4 +8,4 @@
 
 **The fix.** Beside a kill, the run waits for splits until 10 s after its last event. It then says that they wait for the killed node, and audits as usual.
 
-**The test.** `play.TestARunEndsThoughItsSplitsWaitForTheKilledNode`. Two other tests of that package gave their shares 5 s to get ready, and failed on a busy machine. They now choose the start once both are ready. Another expected a known meter's unused counter 0 to be closed, which [is no longer the rule](bug-sync-overtakes-backlog.md). It now expects that reading, and the old expectation has its own test, with new meters.
+**The test.** `play.TestARunEndsThoughItsSplitsWaitForTheKilledNode`. Two other tests of that package gave their shares 5 s to get ready, and failed on a busy machine. They now choose the start once both are ready.

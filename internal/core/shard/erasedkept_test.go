@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func (r *rig) listErasure(m meter, onlyCheck bool) {
@@ -47,4 +49,23 @@ func TestTheCheckOfAnErasureWithholdsNothing(t *testing.T) {
 	if r.listErasure(newMeter(1, frame.Lean, 0), true); r.state.Erased().Len() > 0 {
 		t.Error("the meter is erased")
 	}
+}
+
+func TestErasingAFormerEUISparesTheMetersLaterFrames(t *testing.T) {
+	r := newRig(t)
+	former, m := twins()
+	r.put(former)
+	r.remove(former)
+	r.put(m)
+	r.remove(m)
+	r.send(m, 10, 11)
+	r.listErasure(former, false)
+	r.put(m)
+	r.run(15 * time.Second)
+	knownbug.Expect(t, "erasing-old-eui-loses-frames", func() error {
+		if len(r.readings) != 2 {
+			return fmt.Errorf("%d of 2 were delivered", len(r.readings))
+		}
+		return nil
+	})
 }

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // Sync puts a session from 0 and then with its counter, which leaves the lower ones open.
@@ -25,4 +27,19 @@ func TestASyncedMetersRestartIsToldFromItsBacklog(t *testing.T) {
 		}
 		r.checkFollower()
 	}
+}
+
+func TestAYoungSyncedMetersRestartIsNoticed(t *testing.T) {
+	const today, next = 20_000 * api.DayMs, 8000
+	r, m := newRig(t), newMeter(1, frame.Lean, next)
+	r.put(newMeter(1, frame.Lean, 0))
+	r.put(m)
+	r.refusals(record.AppendReport(nil, r.heard(m, next, 0), 1, today))
+	r.refusals(record.AppendReport(nil, r.heard(m, 0, 0), 1, today+1))
+	knownbug.Expect(t, "young-synced-restart-unnoticed", func() error {
+		if len(r.readings) > 1 {
+			return errors.New("counter 0 was delivered")
+		}
+		return nil
+	})
 }

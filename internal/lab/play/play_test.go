@@ -197,7 +197,9 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 	fleet, _, log := scenario(t, frame.Lean, calm)
 	logged := running
 	logged.Traffic = FromLog(fleet, withAReboot(log), 0)
-	play("a known meter's unused counter", logged, 100)
+	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
+		t.Errorf("a reboot: %v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
+	}
 	logged.Traffic = FromLog(fleet, log, 0)
 	play("a log", logged, 100)
 	play("the same log again", logged, 100)

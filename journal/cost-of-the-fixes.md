@@ -1,0 +1,15 @@
+# What the fixes cost the main job
+
+`benchmarks/run.sh main` ran on 94be405 and d78682b5 in turn, with the seeds 10801 to 10803, on a quiet machine of 32 cores. That is 27M `lean` water meters in a storm, with a node killed.
+No run refused a report, or had a wrong, repeated or missing reading.
+
+| | 94be405 | d78682b5 |
+|---|---|---|
+| Recovered, % | 94.1, 94.1, 94.1 | 94.0, 94.1, 94.1 |
+| CPU for a report, µs | 54.3, 49.3, 48.9 | 64.1, 62.7, 64.1 |
+| A node's memory, GB | 6.33, 6.32, 6.33 | 9.59, 9.56, 9.57 |
+| Acknowledgement p99, ms | 137, 129, 123 | 267, 158, 253 |
+| Delivery p99, ms | 206, 238, 218 | 509, 339, 509 |
+| Failover, ms | 281, 383, 321 | 535, 544, 456 |
+
+The memory matches the 117 bytes a session of the [rings](bug-L1-backlog-too-old.md) and the accounts' new table. The CPU has not been traced to any one fix.
