@@ -10,3 +10,5 @@
 snapshots to members that were only a little behind. The period fell from three hours to two, so that the bound of six still holds across a restart.
 
 **Test.** `TestRestartsDoNotPutOffTheRenewalOfTheLog`.
+
+The test then failed about once in 100 runs. An old file that is released just after the start becomes a spare, with its bytes, and the log then seemed fresh. An overdue renewal now happens whatever has been released. A wrong guess was that a checkpoint had written the entry to the log again.

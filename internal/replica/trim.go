@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -167,6 +168,9 @@ func (h *Host) renew(before uint64) {
 	wait := renewEvery
 	if written := h.log.OldestWrite(); !written.IsZero() {
 		wait = max(renewAfter, renewEvery-h.cfg.Process.Wall().Sub(written).Abs())
+	}
+	if wait == renewAfter { // it is overdue even if its old files are released meanwhile, since they keep their bytes as spares
+		before = math.MaxUint64
 	}
 	for ; loop.Sleep(h.ctx, h.cfg.Process, wait); wait = renewEvery {
 		oldest, head := h.log.Bounds()
