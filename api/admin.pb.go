@@ -1480,7 +1480,8 @@ type MeterHistory struct {
 	FailuresFromUnixMs int64 `protobuf:"varint,5,opt,name=failures_from_unix_ms,json=failuresFromUnixMs,proto3" json:"failures_from_unix_ms,omitempty"`
 	// False if the search, newest first, found too much or ran out of time.
 	Complete bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
-	// Each session's first reading after the period, to show where a gap ends. Only its session, counter and time are set.
+	// Readings that were left out, mostly for being after the period, whose counters are the nearest to those of the
+	// listed ones. They show where a gap ends. Only the session, the counter and the time are set.
 	Later []*Reading `protobuf:"bytes,7,rep,name=later,proto3" json:"later,omitempty"`
 	// When the search began. 0 if a node of an earlier release took part, which gives no later readings.
 	AsOfUnixMs int64 `protobuf:"varint,8,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`

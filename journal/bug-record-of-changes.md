@@ -9,5 +9,3 @@
 **Fix.** A change goes ahead with a warning, and leaves the damaged file as it is. `accept-loss` still fails on it, after it has forced the groups. Each restore has a file of its own.
 
 **Test.** `TestADamagedRecordHoldsUpNoRevocation` and `TestARehearsalLeavesTheLiveClustersRecord`.
-
-**What is left.** Such a change of a rehearsal's nodes still writes their addresses into the credential.

@@ -138,7 +138,7 @@ func (c *Credential) Servers() []string {
 	return slices.Clone(servers)
 }
 
-// SetServers changes the addresses, also in the file that the credential came from.
+// SetServers changes the addresses, also in the file that the credential came from, unless they may be a rehearsal's.
 func (c *Credential) SetServers(servers []string) error {
 	if slices.Equal(c.Servers(), servers) {
 		return nil
@@ -146,7 +146,10 @@ func (c *Credential) SetServers(servers []string) error {
 	c.mu.Lock()
 	c.servers = servers
 	c.mu.Unlock()
-	if c.path == "" {
+	c.trust.mu.Lock()
+	visited := c.trust.visited
+	c.trust.mu.Unlock()
+	if c.path == "" || visited {
 		return nil
 	}
 	return c.Save(c.path)

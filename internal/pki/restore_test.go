@@ -2,6 +2,8 @@ package pki
 
 import (
 	"math"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +29,27 @@ func TestARestoreBarsEveryEarlierNodeAndNoLaterOne(t *testing.T) {
 		cert := must(authority.ForRestore(c.madeFor).Issue(c.id, nil, time.Hour)).Certificate()
 		if got := Revoked([]*api.Revocation{removed, BarEarlierNodes(c.restore)}, cert); got != c.barred {
 			t.Errorf("%s: barred is %v", name, got)
+		}
+	}
+}
+
+func TestARehearsalsAddressesAreNotSavedInTheLiveCredential(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "admin.pem")
+	if err := issue(must(NewAuthority()), "admin:admin").Save(path); err != nil {
+		t.Fatal(err)
+	}
+	restored := []*api.Revocation{BarEarlierNodes(1_800_000_000)}
+	for _, c := range []struct{ reached, want []string }{
+		{reached: []string{"rehearsal:1"}, want: []string{"a:1", "b:2"}},
+		{reached: []string{"b:2", "c:3"}, want: []string{"b:2", "c:3"}},
+	} {
+		admin := must(LoadCredential(path))
+		admin.Visit(c.reached, restored)
+		if err := admin.SetServers(c.reached); err != nil {
+			t.Fatal(err)
+		}
+		if got := must(LoadCredential(path)).Servers(); !slices.Equal(got, c.want) {
+			t.Errorf("after a change at %v the file has %v, want %v", c.reached, got, c.want)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -294,4 +295,21 @@ func TestTotalsNeverFallThroughRestartsAndASplit(t *testing.T) {
 		got, whole := assess(s.ctx)
 		return whole && got.Delivered == uint64(rounds*len(fleet))
 	})
+}
+
+func TestAHistoryCallsNoReadingLostThatIsDatedOutOfOrder(t *testing.T) {
+	s := newSite(t)
+	m, station := s.register(1)[0], s.station(s.credential("station:"+gateway), client.StationOptions{})
+	const sent, unheard = 6000, 3000
+	began := time.Now().UTC().AddDate(0, 0, -2)
+	// A wrong clock has put a reading of each page on the other.
+	misdated := map[uint32]uint32{100: 4000, 4000: 100, sent - 1: 200}
+	for fcnt := range uint32(sent) {
+		if fcnt != unheard {
+			s.check(station.Offer(m.report(fcnt), began.Add(time.Duration(cmp.Or(misdated[fcnt], fcnt))*time.Second)))
+		}
+	}
+	s.awaitFigures(figures{Delivered: sent - 1, Lost: 1})
+	newest := s.run(fmt.Sprintf("meters history %016x", m.eui), " 1 lost,")
+	s.run(fmt.Sprintf("meters history %016x %s", m.eui, regexp.MustCompile(`--until \S+`).FindString(newest)), " 0 lost,")
 }

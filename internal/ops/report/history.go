@@ -135,17 +135,21 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 	readings := slices.SortedFunc(slices.Values(slices.Concat(found.Readings, found.Later)), func(a, b *api.Reading) int {
 		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Fcnt, b.Fcnt))
 	})
+	unlisted := map[*api.Reading]bool{}
+	for _, r := range found.Later {
+		unlisted[r] = true
+	}
 	for i, r := range readings {
-		if i > 0 && readings[i-1].Session == r.Session {
+		// Between two unlisted readings there may be more.
+		if i > 0 && readings[i-1].Session == r.Session && (!unlisted[r] || !unlisted[readings[i-1]]) {
 			h.addGap(sessions[r.Session], readings[i-1], r.Fcnt, r.TimeUnixMs, r.TimeUnixMs)
 		}
-		if slices.Contains(found.Later, r) {
+		if unlisted[r] {
 			continue
 		}
 		h.addReading(r)
 		// A network server may have told of later counters. But a node that gives no Later may well have their readings.
-		if last := i == len(readings)-1 || readings[i+1].Session != r.Session; last && (h.Until.IsZero() || found.AsOfUnixMs > 0) &&
-			!slices.ContainsFunc(found.Later, func(later *api.Reading) bool { return later.Session == r.Session }) {
+		if last := i == len(readings)-1 || readings[i+1].Session != r.Session; last && (h.Until.IsZero() || found.AsOfUnixMs > 0) {
 			h.addGap(sessions[r.Session], r, sessions[r.Session].GetNextFcnt(), r.TimeUnixMs, found.AsOfUnixMs)
 		}
 	}

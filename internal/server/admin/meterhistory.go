@@ -65,17 +65,19 @@ func (s Service) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest
 		all.Later, all.AsOfUnixMs = append(all.Later, part.Later...), min(all.AsOfUnixMs, part.AsOfUnixMs)
 		all.Complete, all.Erased = all.Complete && part.Complete, all.Erased || part.Erased
 	}
-	return cut(all, r.SinceUnixMs), nil
+	return cut(all, usedBy(all.Later, false), r.SinceUnixMs), nil
 }
 
 // cut keeps the newest of a history. The readings from before its period only show where a gap begins, so it is complete without some.
-func cut(h *api.MeterHistory, sinceMs int64) *api.MeterHistory {
-	h.Readings, h.Failures = latest(h.Readings), latest(h.Failures)
+func cut(h *api.MeterHistory, unlisted []usedCounter, sinceMs int64) *api.MeterHistory {
+	found := h.Readings
+	h.Readings, h.Failures = latest(found), latest(h.Failures)
+	h.Later = neighbours(h.Readings, append(unlisted, usedBy(found[:len(found)-len(h.Readings)], false)...))
 	h.Complete = h.Complete && (len(h.Readings) <= mostInHistory || h.Readings[0].TimeUnixMs < sinceMs) && len(h.Failures) <= mostInHistory
 	return h
 }
 
-// latest cuts a list to mostInHistory, but not among records of one time, since the next page is asked for by a time. One more shows where it was cut.
+// latest sorts a list, and cuts it to mostInHistory, but not among records of one time, since the next page is asked for by a time. One more shows where it was cut.
 func latest[T interface{ GetTimeUnixMs() int64 }](all []T) []T {
 	slices.SortStableFunc(all, func(a, b T) int { return cmp.Compare(a.GetTimeUnixMs(), b.GetTimeUnixMs()) })
 	first := max(0, len(all)-mostInHistory)
@@ -95,24 +97,28 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	untilMs := cmp.Or(r.Of.GetUntilUnixMs(), math.MaxInt64)
 	found, since := &api.MeterHistory{AsOfUnixMs: p.Process.Wall().UnixMilli(), Erased: s.Erased().HasSince(eui, 0)}, time.UnixMilli(sinceMs)
 	var readingsDone, failuresDone bool
+	var unlisted []usedCounter
 	searches := loop.NewGroup(p.Process)
 	searches.Try(func() (err error) {
 		var newest newestTimes
-		later := firstReadings{bySession: map[uint64]*api.Reading{}}
+		var mu sync.Mutex
 		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
 			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: math.MaxInt,
 			Match: func(stored []byte) bool {
 				if record.ReadingEUI(stored) != eui {
 					return false
 				}
-				isLater := record.ReadingTime(stored) > untilMs
-				if isLater {
-					later.add(stored)
+				unixMs := record.ReadingTime(stored)
+				if unixMs <= untilMs && newest.admits(unixMs) {
+					return true
 				}
-				return !isLater && newest.admits(record.ReadingTime(stored))
+				session, fcnt := record.ReadingCounter(stored)
+				mu.Lock()
+				defer mu.Unlock()
+				unlisted = append(unlisted, usedCounter{session: session, fcnt: fcnt, unixMs: unixMs})
+				return false
 			},
 		})
-		found.Later = inOrderOfKeys(later.bySession)
 		found.ReadingsFromUnixMs = keptFrom(s.Readings, record.ReadingTime)
 		return err
 	})
@@ -136,7 +142,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 		return nil, err
 	}
 	found.Complete = readingsDone && failuresDone
-	return cut(found, sinceMs), nil
+	return cut(found, unlisted, sinceMs), nil
 }
 
 // newestTimes bounds what a search keeps. It cannot stop at a count instead, since a backlog is stored after newer records.
@@ -160,21 +166,6 @@ func (n *newestTimes) admits(unixMs int64) bool {
 		n.floorMs = n.times[0]
 	}
 	return true
-}
-
-// firstReadings has the counter and the time of each session's lowest reading, among those that any goroutine adds.
-type firstReadings struct {
-	mu        sync.Mutex
-	bySession map[uint64]*api.Reading
-}
-
-func (f *firstReadings) add(stored []byte) {
-	session, fcnt := record.ReadingCounter(stored)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if first := f.bySession[session]; first == nil || fcnt < first.Fcnt {
-		f.bySession[session] = &api.Reading{Session: session, Fcnt: fcnt, TimeUnixMs: record.ReadingTime(stored)}
-	}
 }
 
 func (p PeerService) search(ctx context.Context, s *hosted.Shard, f *feed.Feed, q feed.Query) ([]feed.Record, bool, error) {
