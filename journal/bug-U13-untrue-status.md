@@ -9,6 +9,7 @@ A minority's `no_leader` also says that it is one. The test is in `deploy/promet
 Learning the usual pause was considered, but a backhaul that fails every hour would then teach the cluster to ignore it. Waiting for the meters' intervals would put off the alarm for a real fleet from 30 s to half an hour.
 Both would hide a loss to spare a false alarm, so neither was built. `health.TestAFleetThatSendsInBurstsIsNotCalledSilent` is expected to fail.
 
-**Meters that skip counters raise `readings_lost`.** This stays, and docs/report.md defines a loss so. A counter that was never sent and one that no station heard leave the same frames.
+**Meters that skip counters raise `readings_lost`.** This stays, and docs/report.md defines a loss so. A counter that was never sent and one that no station heard leave the same frames, so no fix exists. `commands.TestAMeterThatSkipsCountersLosesNoReadings` is expected to fail.
 
-**An import whose first answer was lost counts new meters as known.** This stays, as the Go client's documentation says. The meters are stored rightly. To tell, a shard would have to store which call listed each meter.
+**An import whose first answer was lost counts new meters as known.** This stays, as the Go client's documentation says. The meters are stored rightly. To tell, a shard would have to store which call listed each meter. Without that, a meter that another caller has just added leaves the same state and the same answer.
+That would take 8 bytes for each of 27M meters, for one line that an import prints, and was not built. `client.TestAMeterWhoseFirstAnswerWasLostCountsAsAdded` is expected to fail.

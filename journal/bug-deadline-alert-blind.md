@@ -11,3 +11,6 @@
 **The test.** `TestTheTimeForWhichAllNodesWereDownCountsAsAWait` in the simulation, which also checks that a quick restart counts none as late.
 
 **What is left.** If every copy that a shard held at such a restart came in a backlog, the backlog's age counts too. So does a difference between the nodes' times of day. Either can raise the alert after a restart that was in time.
+Only the time of day measures a time in which nothing ran, so a clock that was set forward by a minute and a minute's outage leave the nodes the same. No fix exists for that.
+The time of the log's file would not be misled by a backlog, but any start or vote renews it, so a second restart would hide a real outage. A false alert is the safer mistake.
+`TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate` is expected to fail, as `deadline-alert-after-restart`.

@@ -313,3 +313,17 @@ func TestAHistoryCallsNoReadingLostThatIsDatedOutOfOrder(t *testing.T) {
 	newest := s.run(fmt.Sprintf("meters history %016x", m.eui), " 1 lost,")
 	s.run(fmt.Sprintf("meters history %016x %s", m.eui, regexp.MustCompile(`--until \S+`).FindString(newest)), " 0 lost,")
 }
+
+func TestAMeterThatSkipsCountersLosesNoReadings(t *testing.T) {
+	s := newSite(t)
+	m, station := s.register(1)[0], s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.transmit(station, 0, m)
+	s.transmit(station, 2, m)
+	s.delivered(2)
+	knownbug.Expect(t, "U13-skipped-counters", func() error {
+		if lost := decoded[figures](s, "report --json").Lost; lost > 0 {
+			return fmt.Errorf("all that it sent was delivered, and %d are lost", lost)
+		}
+		return nil
+	})
+}

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
@@ -106,4 +108,30 @@ func TestTheTimeForWhichAllNodesWereDownCountsAsAWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate(t *testing.T) {
+	var late uint64
+	c := newCluster(1)
+	c.shape.nodes, c.shape.shards, c.shape.damaged = 3, 3, 0.5
+	err := c.run(func() {
+		c.wait(timing.Deadline)
+		c.withoutMajority(func() {
+			for _, m := range c.active() {
+				m.kill()
+				m.stepClock(time.Minute)
+			}
+		})
+		c.wait(timing.Deadline)
+		late = c.lateByMetrics()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "deadline-alert-after-restart", func() error {
+		if late > 0 {
+			return fmt.Errorf("the metrics count %d late verdicts", late)
+		}
+		return nil
+	})
 }
