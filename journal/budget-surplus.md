@@ -9,7 +9,8 @@ The cap holds if two things do: no risk is spent that was not earned, and whethe
 | Income: 10⁻¹⁵ × 30,000 × 31,557,600 s | 0.000947 |
 | `plain`'s openings: 48 shards × 6 buckets × 640 × 2⁻³² | 0.000043 |
 | The tags' openings: 6,000 starts × 48 shards × 3.2 × 10⁻¹¹ | 0.000009 |
-| Sum | 0.000999 |
+| The same for 500 moves of a replica of every shard | 0.0000008 |
+| Sum, before rounding | 0.0009996 |
 
 None of these has changed, and the savings open at zero. The new code only moves risk:
 

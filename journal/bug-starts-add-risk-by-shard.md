@@ -6,6 +6,15 @@
 
 **The cause.** Only `plain`'s opening balances shrink past 48 shards.
 
-**The fix.** None yet, for lack of time. The balances for tags should shrink likewise, by the part that the shard has when it starts.
+**The fix.** The balances for tags now shrink likewise, and so does every reserve that is a part of them. A shard that is one in *n* opens with min(1, 48/*n*) of them.
+The live shards' 1/*n* add up to 1, however unevenly they were split, so a start adds at most 48 × 3.2 × 10⁻¹¹. [The sum](budget-surplus.md#no-risk-is-spent-twice) then holds for any cluster.
 
-**The test.** `verify.TestAStartAddsNoMoreRiskWithManyShards` is an expected failure.
+Scaling by the cluster's first shards, as `plain` does, would not have been enough: `plain`'s buckets come back from the log, and these are new at each start. So a replica gives back what its splits leave it no right to, before it first leads.
+The capacities stay, since income alone fills them. With 1,024 shards a new bucket could not pay for one step of a far search, so past 768 the steps are shorter.
+
+**The same mistake in the income.** Each shard earned by the highest of its share of 30,000, its sessions, and half of its readings in 200 ms. A shard that chance had given more earned more, and the others no less.
+With 27M meters and 60,000 readings a second, that made 0.00102 a year in 48 shards, and 0.00111 in 1,024. Each count now has three standard deviations taken off. The figures are sums over the Poisson distribution, in the test below.
+
+**The cost.** After a start, a cluster of over 48 shards has the savings of 48 until income fills its buckets. One that earns by its readings earns a little less: 8% less at 300,000 a second in 48 shards. Nothing stored has changed.
+
+**The tests.** `verify.TestAStartAddsNoMoreRiskWithManyShards`, `verify.TestTheSmallestShardCanPayForEveryKindOfTrialAsItStarts` and `hosted.TestTheCapHoldsWithAnyNumberOfShards`.

@@ -51,13 +51,16 @@ type Budget struct {
 	plain   plainBuckets
 	surplus surplus
 	totals  Totals
+	// part is how much of the opening balances the shard is due. It never rises, and the reserves shrink with it.
+	// The buckets' capacities do not, since only income fills them further.
+	part float64
 }
 
 // NewBudget returns the budget of a shard that carries perSecond transmissions
 // a second. Stations must not be able to inflate that figure: take it from
 // settings, or from readings delivered, never from reports received.
 func NewBudget(now time.Duration, perSecond float64) *Budget {
-	b := &Budget{}
+	b := &Budget{part: 1}
 	for i, t := range terms {
 		b.tagged[i] = newBucket(now, t.opening)
 	}
@@ -90,7 +93,7 @@ func (b *Budget) Spare() bool { return b.Solvent() && b.tagged[searchBucket].spa
 func (b *Budget) Solvent() bool {
 	p := &b.tagged[searchBucket]
 	p.advance(b.tagged[cleanBucket].at)
-	return p.level >= p.opening
+	return p.level >= b.opening(searchBucket)
 }
 
 // Clean finds the sender of a copy that arrived intact: Window guesses on every
@@ -175,7 +178,7 @@ func (b *Budget) Candidate(now time.Duration, from Station, l *frame.Layout, dat
 	if likely {
 		return b.payer(now, from, l, searchBucket, 0).try(data, meters, Window)
 	}
-	reserve := terms[searchBucket].opening * (0.75 - 4/float64(8+rank))
+	reserve := b.opening(searchBucket) * (0.75 - 4/float64(8+rank))
 	return b.payer(now, from, l, searchBucket, reserve).try(data, meters, Near)
 }
 

@@ -109,6 +109,21 @@ func TestCleanCopiesBorrowWhatUnlikelyCandidatesMustLeave(t *testing.T) {
 	}
 }
 
+func TestTheSmallestShardCanPayForEveryKindOfTrialAsItStarts(t *testing.T) {
+	b, l, m := verify.NewBudget(0, 0), format.Layout(frame.Lean), meter(frame.Lean, 1, 1000)
+	b.Open(1024)
+	meters, far := []verify.Meter{m}, send(m, 11_000)
+	if r := b.Candidate(0, 1, l, send(m, 1000), meters, false, 191); !r.OK {
+		t.Errorf("the least likely candidate got %+v", r)
+	}
+	if r := b.Clean(0, 1, l, far, meters); !r.OK {
+		t.Errorf("a far counter got %+v", r)
+	}
+	if r, paid := b.PayForStep(0, 2, new(verify.FarSearch), l, far, meters, 256); !r.OK || !paid {
+		t.Errorf("a far search got %+v, paid: %t", r, paid)
+	}
+}
+
 // Ten times the meters that a prefix has addresses for, each a few counters on.
 func TestCleanCopiesAreNotRefusedOnCrowdedAddresses(t *testing.T) {
 	const frames, sharing = 20_000, 9

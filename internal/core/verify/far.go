@@ -129,7 +129,10 @@ func (b *Budget) PayForStep(now time.Duration, from Station, s *FarSearch, l *fr
 	if l.Profile() == frame.Plain {
 		return s.Step(l, data, meters, work), false
 	}
-	p, most := b.payer(now, from, l, farBucket, terms[farBucket].opening/2), mostTrialsAWrap*max(work, len(meters))
+	if !s.FromSavings {
+		work = int(math.Ceil(float64(work) * min(1, 16*b.part))) // so that the smallest shards open with enough for a step
+	}
+	p, most := b.payer(now, from, l, farBucket, b.opening(farBucket)/2), mostTrialsAWrap*max(work, len(meters))
 	r := s.Step(l, data, meters, work)
 	switch {
 	case s.FromSavings && b.surplus.far >= float64(most)*p.cost:

@@ -6,11 +6,14 @@ import "time"
 // Most buckets refill in minutes. Plain's take months, and with a quarter of their opening balance they
 // turn real frames away. So those are topped up, to what a cluster would have had if it had been made with so many shards.
 
-// fundedShards is how many of plain's opening balances a cluster may have, however it came by its shards: see docs/risk.md.
+// fundedShards is how many opening balances a cluster's shards may have between them, however it came by them: see docs/risk.md.
 const fundedShards = 48
 
-// plainPart is the part of plainOpening that is due to a shard, if it is one in so many of its cluster's.
-func plainPart(of int) float64 { return min(1, fundedShards/float64(of)) }
+// partOf is the part of the opening balances that is due to a shard, if it is one in so many of its cluster's.
+func partOf(of int) float64 { return min(1, fundedShards/float64(of)) }
+
+// opening returns what is due to one of the buckets for tags.
+func (b *Budget) opening(which int) float64 { return b.part * terms[which].opening }
 
 // Open gives a new budget the opening balance of one in so many first shards.
 func (b *Budget) Open(of int) {
@@ -20,14 +23,22 @@ func (b *Budget) Open(of int) {
 	}
 }
 
-// SetPart says that a shard has one in so many of the cluster's meters. Plain's reserves shrink with what it was given.
-func (b *Budget) SetPart(of int) { b.plain.opening = plainOpening * plainPart(max(1, of)) }
+// SetPart says that a shard has at most one in so many of the cluster's meters. A replica opens its budget before it
+// knows how often its shard was split, so this takes back what was not due. It must come before the first trial.
+func (b *Budget) SetPart(of int) {
+	if part := partOf(max(1, of)); part < b.part {
+		b.part, b.plain.opening = part, plainOpening*part
+		for i := range b.tagged {
+			b.tagged[i].level = min(b.tagged[i].level, b.opening(i))
+		}
+	}
+}
 
 // Half returns the budget of a child that is one in so many. This one must not be spent from afterwards.
 func (b *Budget) Half(now time.Duration, of int) *Budget {
 	half := NewBudget(now, 0)
 	half.SetPart(of)
-	topUp := float64(plainOpening * (plainPart(of) - plainPart(of/2)/2)) // the conversion keeps a processor from fusing this with the sum
+	topUp := float64(plainOpening * (partOf(of) - partOf(of/2)/2)) // the conversion keeps a processor from fusing this with the sum
 	for i := range b.tagged {
 		half.tagged[i].takeHalfOf(&b.tagged[i], now)
 	}

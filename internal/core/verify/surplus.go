@@ -50,6 +50,6 @@ func (b *Budget) FarTrials() int {
 func (b *Budget) SaveForFar(now time.Duration) {
 	search := &b.tagged[searchBucket]
 	search.advance(now)
-	taken := max(0, min(search.spare/2, search.rate/4, search.level-search.opening, mostSurplus-b.surplus.far))
+	taken := max(0, min(search.spare/2, search.rate/4, search.level-b.opening(searchBucket), mostSurplus-b.surplus.far))
 	search.level, b.surplus.far = search.level-taken, b.surplus.far+taken
 }

@@ -1,11 +1,9 @@
 package verify
 
 import (
-	"fmt"
+	"math"
 	"testing"
 	"time"
-
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // Whatever is taken from the surplus, and from the buckets that it refills, was earned or was there at the start.
@@ -45,16 +43,20 @@ func TestALeaderThatWasPausedKeepsNoSurplusOfThatTime(t *testing.T) {
 }
 
 func TestAStartAddsNoMoreRiskWithManyShards(t *testing.T) {
-	knownbug.Expect(t, "starts-add-risk-by-shard", func() error {
-		const shards = 384
-		b, risk := NewBudget(0, 0), 0.0
-		b.Open(shards)
-		for i := range b.tagged {
-			risk += shards * b.tagged[i].level
+	for first := 1; first <= 1024; first++ {
+		for shards := first; shards <= 1024; shards *= 2 {
+			b, risk := NewBudget(0, 0), 0.0
+			b.Open(first)
+			if shards > first {
+				b.SetPart(shards)
+				b.SetPart(first) // as while it waits for a snapshot
+			}
+			for i := range b.tagged {
+				risk += float64(shards) * b.tagged[i].level
+			}
+			if want := 3.2e-11 * float64(min(shards, 48)); math.Abs(risk/want-1) > 1e-9 || !b.Solvent() {
+				t.Fatalf("with %d shards that were %d, a start adds %g, and they are solvent: %t", shards, first, risk, b.Solvent())
+			}
 		}
-		if risk > 1.6e-9 {
-			return fmt.Errorf("a start of a node adds %g", risk)
-		}
-		return nil
-	})
+	}
 }

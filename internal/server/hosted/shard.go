@@ -146,6 +146,7 @@ func (s *Shard) Lead() {
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	now := env.Process.Now()
+	s.budget.SetPart(s.oneIn())
 	leading := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, leader.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
 		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),

@@ -12,14 +12,6 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
-// The risk budget is that of the registered meters, each sending this often,
-// of leastTraffic transmissions a second in the cluster, or of half the readings
-// being delivered, whichever is most. Stations can inflate none of them.
-const (
-	readingEvery = 15 * time.Minute
-	leastTraffic = 30_000
-)
-
 // summary is what other goroutines may know of the state. It is up to a
 // fraction of a second old.
 type summary struct {
@@ -67,7 +59,7 @@ func (s *Shard) summarize() {
 	// A node that has just begun to lead may be counting from before a replay.
 	var delivering float64
 	if was := s.summary.Load(); s.leading && now.at > was.at {
-		delivering = float64(now.delivered-was.delivered) / (now.at - was.at).Seconds()
+		delivering = surely(now.delivered-was.delivered) / (now.at - was.at).Seconds()
 	}
 	// Shards' seconds begin at different surveys. If all shrank their tables at once, the old arrays would
 	// be counted beside the new ones, and the node would take that much more memory.
@@ -79,7 +71,7 @@ func (s *Shard) summarize() {
 		if newSecond {
 			now.worst = s.term.leader.Worst()
 		}
-		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic*env.clusterPart(s.number), delivering/2)
+		rate = earningRate(s.oneIn(), now.totals.Sessions, delivering)
 		now.commitWait = s.term.commitWait(now.at)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
@@ -98,7 +90,7 @@ func (s *Shard) summarize() {
 	s.expire(now)
 	now.forgetErasures = s.spentErasures(now)
 	s.summary.Store(now)
-	s.budget.SetPart(max(s.state.Range().Of, env.firstShards()))
+	s.budget.SetPart(s.oneIn())
 	s.budget.SetRate(env.Process.Now(), rate)
 	totals := s.budget.Totals()
 	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
