@@ -42,3 +42,8 @@ and removes 900 meters. They are then in `tombstones/` and in the backup. The te
 `snapshots.zip` is what the leaders sent to a wiped node, recorded by a relay. The test plays it to another wiped node. A replica with an empty disk takes only an offer that names its
 present boot, so the test changes that number and the term, and works out the checksums again. The rest is sent as it was recorded.
 Only the receiver is held to old bytes. Two planted changes, to the archive's checksum and to the order of two numbers in its snapshot, each failed these tests.
+
+## A log with a gap
+
+`gap-cluster.zip` was written by the code of 94be405. Node 3 returned behind a relay that let no snapshot through, as node 2 was killed, so it skipped what it had missed and took the last readings.
+The test wipes node 1, which leaves those readings only after the gap. It failed when the record's version was changed in the writer and the reader alike.

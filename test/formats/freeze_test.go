@@ -52,7 +52,7 @@ func TestFreeze(t *testing.T) {
 	s.tail()
 	s.fillFiles()
 	await.Until(s, "round 0 is resolved", func() bool { return held(s.totals()) == 0 })
-	s.checkpointAll()
+	s.checkpoint(s.Nodes()...)
 	s.reweave("backup", s.path("backup"), "--credential", s.Dir.Admin())
 	s.live(1)
 	totals := s.totals()
@@ -75,6 +75,7 @@ func TestFreeze(t *testing.T) {
 	s.archive(filepath.Join(*freezeInto, "test-cluster.zip"))
 	s.recordSnapshots(filepath.Join(*freezeInto, "snapshots.zip"))
 	freezeSplit(t, filepath.Join(*freezeInto, "split-cluster.zip"))
+	freezeGap(t, filepath.Join(*freezeInto, "gap-cluster.zip"))
 }
 
 func held(totals []*api.ShardTotals) (copies uint64) {
@@ -190,12 +191,12 @@ func (s *site) leaveInDoubt(name string) {
 	}
 }
 
-// checkpointAll gives the nodes new storage keys, so that they write every checkpoint
+// checkpoint gives some nodes new storage keys, so that they write every checkpoint
 // again and drop their logs. An encrypted log would make the archive larger by all of its size.
-func (s *site) checkpointAll() {
+func (s *site) checkpoint(nodes ...*localcluster.Node) {
 	const kind = "REWEAVE STORAGE KEY"
 	begin, fresh := []byte("-----BEGIN "+kind), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: fmt.Appendf(nil, "%-32s", "TEST KEY of the storage")})
-	for _, n := range s.Nodes() {
+	for _, n := range nodes {
 		s.check(n.Stop(s.ctx))
 		path := s.Dir.NodeCredential(n.ID)
 		s.check(os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), begin, slices.Concat(fresh, begin), 1), 0o600))

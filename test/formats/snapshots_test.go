@@ -32,19 +32,17 @@ func (s *site) nodeCredential(id uint32) *pki.Credential {
 }
 
 // wipe leaves a stopped node only its topology.
-func (s *site) wipe(n *localcluster.Node) {
+func wipe(t testing.TB, data string) {
 	for _, dir := range []string{"replicas", "feeds", "tables", "tombstones"} {
-		s.check(os.RemoveAll(filepath.Join(n.Data, dir)))
+		if err := os.RemoveAll(filepath.Join(data, dir)); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 
-// recordSnapshots starts the stopped cluster, with node 3 wiped and behind a relay.
-func (s *site) recordSnapshots(path string) {
-	var (
-		mu      sync.Mutex
-		streams = map[uint32][]byte{} // by group
-	)
-	wiped, behind := s.Node(3), must(localcluster.FreeAddress())
+// relayTo puts a stopped node behind a relay, which gives record each snapshot that the node takes. If that is nil, it lets none through.
+func (s *site) relayTo(n *localcluster.Node, record func(stream []byte)) io.Closer {
+	behind := must(localcluster.FreeAddress())
 	relay := func(front *tls.Conn) {
 		defer front.Close()
 		if front.Handshake() != nil {
@@ -52,7 +50,7 @@ func (s *site) recordSnapshots(path string) {
 		}
 		state := front.ConnectionState()
 		caller, err := strconv.Atoi(state.PeerCertificates[0].Subject.CommonName)
-		if err != nil { // it is no node
+		if err != nil || record == nil && state.NegotiatedProtocol == snapshotProtocol {
 			return
 		}
 		config := s.nodeCredential(uint32(caller)).ClientTLS(state.NegotiatedProtocol)
@@ -70,20 +68,31 @@ func (s *site) recordSnapshots(path string) {
 		front.Close()
 		sending.Wait()
 		if state.NegotiatedProtocol == snapshotProtocol && answered == answerBytes {
-			mu.Lock()
-			defer mu.Unlock()
-			streams[le.Uint32(sent.Bytes()[8:])] = sent.Bytes()
+			record(sent.Bytes())
 		}
 	}
-	listener := must(tls.Listen("tcp", wiped.Address, s.nodeCredential(3).ServerTLS(snapshotProtocol, "reweave-peer/4", "h2")))
-	defer listener.Close()
+	listener := must(tls.Listen("tcp", n.Address, s.nodeCredential(n.ID).ServerTLS(snapshotProtocol, "reweave-peer/4", "h2")))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go relay(conn.(*tls.Conn))
 		}
 	}()
-	s.wipe(wiped)
-	wiped.Argv[slices.Index(wiped.Argv, "--listen")+1] = behind
+	n.Argv[slices.Index(n.Argv, "--listen")+1] = behind
+	return listener
+}
+
+// recordSnapshots starts the stopped cluster, with node 3 wiped and behind a relay.
+func (s *site) recordSnapshots(path string) {
+	var (
+		mu      sync.Mutex
+		streams = map[uint32][]byte{} // by group
+	)
+	wipe(s, s.Node(3).Data)
+	defer s.relayTo(s.Node(3), func(stream []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		streams[le.Uint32(stream[8:])] = stream
+	}).Close()
 	for _, n := range s.Nodes() {
 		s.check(n.Start())
 	}
@@ -136,7 +145,7 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 		for _, n := range s.Nodes() {
 			n.Kill()
 		}
-		s.wipe(s.Node(1))
+		wipe(t, s.Node(1).Data)
 		s.check(s.Node(1).Start())
 		await.Until(s, "node 1 to listen", func() bool {
 			conn, err := net.Dial("tcp", s.Node(1).Address)

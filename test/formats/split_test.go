@@ -71,7 +71,7 @@ func freezeSplit(t *testing.T, path string) {
 	s.allReadings(len(registered) * sentUnsplit)
 	s.reweave("meters", "erase", fmt.Sprintf("%016x", registered[erasedMeter].eui), "--credential", s.Dir.Admin())
 	s.reweave("cluster", "split", "--credential", s.Dir.Admin())
-	s.checkpointAll()
+	s.checkpoint(s.Nodes()...)
 	s.send(sentUnsplit, sentInAll, registered[erasedMeter+1:]...)
 	s.check(os.WriteFile(s.path("readings.jsonl"), []byte(strings.Join(s.allReadings((len(registered)-1)*sentInAll), "")), 0o600))
 	for _, n := range s.Nodes() {

@@ -1,0 +1,50 @@
+package formats
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"fernmoor.example/reweave/internal/lab/localcluster"
+)
+
+// freezeGap makes gap-cluster.zip, in which node 3's log has a gap. Only that log and node 1's have the last readings.
+func freezeGap(t *testing.T, path string) {
+	s := startOnSmallDisk(t, 1, 80)
+	registered, _ := splitFleet()
+	s.put(registered...)
+	s.Node(3).Kill()
+	s.send(0, sentUnsplit, registered...)
+	s.checkpoint(s.Node(1), s.Node(2))
+	defer s.relayTo(s.Node(3), nil).Close()
+	s.Node(2).Kill()
+	s.check(s.Node(3).Start())
+	s.send(sentUnsplit, sentInAll, registered...)
+	s.check(os.WriteFile(s.path("readings.jsonl"), []byte(strings.Join(s.allReadings(len(registered)*sentInAll), "")), 0o600))
+	if !bytes.Contains(must(os.ReadFile(s.Node(3).Log)), []byte("skipped entries")) {
+		t.Fatal("node 3 has no gap")
+	}
+	s.Node(1).Kill()
+	s.Node(3).Kill()
+	s.archive(path)
+}
+
+func TestAStoredLogWithAGapKeepsWhatFollowsIt(t *testing.T) {
+	inEachVersion(t, func(t *testing.T, golden string) {
+		if !atLevel3(golden) {
+			t.Skip("that release's logs had no gaps")
+		}
+		t.Parallel()
+		dir := unpack(t, filepath.Join(golden, "gap-cluster.zip"))
+		moveToFreePorts(t, dir)
+		wipe(t, filepath.Join(dir, "node1", "data"))
+		s := start(t, localcluster.Config{Dir: dir})
+		stored := slices.Collect(strings.Lines(string(must(os.ReadFile(s.path("readings.jsonl"))))))
+		if got := s.allReadings(len(stored)); !slices.Equal(got, stored) {
+			t.Errorf("the readings have changed:\n got %.2000s\nwant %.2000s", got, stored)
+		}
+	})
+}
