@@ -14,4 +14,4 @@
 
 - A table with rows and no cursor table was no longer refused under a default name in use, so two tables could share it and lose readings. See `TestACopyOfATableMayNotShareTheDefaultName`.
 - Under the default name the forwarder exited, where it should have waited. See `TestARunningForwarderMakesNoTablesInAnEmptiedDatabase`.
-- Kafka stores its cursors only with its first readings, so an outage before those looked like their loss, and the forwarder waited for good. The rule is now PostgreSQL's alone. Only the tester's script covers that.
+- Kafka stores its cursors only with its first readings, so an outage before those looked like their loss, and the forwarder waited for good. The rule is now PostgreSQL's alone. See `TestKafkaGoesOnAfterItsFirstCommitFails`.

@@ -144,3 +144,43 @@ func TestTypesKeepTheirLettersInADatabaseThatIsNotUTF8(t *testing.T) {
 		offset++
 	}
 }
+
+func TestARoleThatOwnsOneTableAddsThatOnesColumns(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	db.exec(secondTables + writerRole)
+	for _, table := range []string{"reweave_readings", "reweave_readings_cursors"} {
+		db.exec("ALTER TABLE %s OWNER TO writer", table)
+		connectTable(t, db.writerURL())
+		if db.count("SELECT count(inserted_at) FROM "+table) != 0 {
+			t.Errorf("%s lacks its new column", table)
+		}
+		db.exec("ALTER TABLE %[1]s OWNER TO test, DROP IF EXISTS inserted_at; GRANT SELECT, INSERT, UPDATE ON %[1]s TO writer", table)
+	}
+}
+
+// The planner calls the job's function once it has chosen the partitions, and the gate holds it there.
+func TestAJobThatIsBeingPlannedMissesNoRowOfANewPartition(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	check(commit(batchAt(0)))
+	db.exec(`CREATE TABLE gate AS SELECT max(inserted_at) AS seen FROM reweave_readings;
+		CREATE FUNCTION seen() RETURNS timestamptz STABLE LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT seen FROM gate); END$$`)
+	loaded, committed := make(chan int, 1), make(chan error, 1)
+	check(db.with(func(ctx context.Context, keeper *pgx.Conn) error {
+		must(must(keeper.Begin(ctx)).Exec(ctx, "LOCK gate"))
+		go func() { loaded <- db.count("SELECT count(*) FROM reweave_readings WHERE inserted_at > seen()") }()
+		db.awaitCount(t, 1, "pg_locks WHERE NOT granted")
+		late := readingAt(1)
+		late.TimeUnixMs -= 50 * 3600_000
+		go func() { committed <- commit(&api.ReadingBatch{Readings: []*api.Reading{late, readingAt(2)}}) }()
+		await.Until(t, "the forwarder to commit or wait", func() bool {
+			return len(committed) > 0 || db.count("SELECT count(*) FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND query LIKE '%pg_locks%'") > 0
+		})
+		return nil
+	}))
+	if check(<-committed); <-loaded != 0 {
+		t.Error("the job saw a part of the transaction's rows, and will never ask for the rest")
+	}
+}

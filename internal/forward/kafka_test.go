@@ -94,13 +94,7 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 			await.Until(t, "a commit", func() bool { return !first.Running() })
 			check(first.Start())
 		},
-		func() {
-			broker.ControlKey(int16(kmsg.EndTxn), func(r kmsg.Request) (kmsg.Response, error, bool) {
-				refusal := r.ResponseKind().(*kmsg.EndTxnResponse)
-				refusal.ErrorCode = kerr.InvalidTxnState.Code
-				return refusal, nil, true
-			})
-		},
+		func() { refuseNextCommit(broker) },
 		func() { // a second takes over from a frozen one, which then wakes
 			check(first.Pause())
 			second := c.forward(args...)
@@ -127,6 +121,26 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 
 	other := start(t, startCluster(t).forwardArgs(args...)...)
 	awaitLogged(t, other, "another cluster's readings")
+}
+
+// A topic has no cursors until then, which must not pass for their loss.
+func TestKafkaGoesOnAfterItsFirstCommitFails(t *testing.T) {
+	t.Parallel()
+	broker, c := startKafka(t), startCluster(t)
+	forwarder := c.forward("kafka", broker.ListenAddrs()[0], "--user", "ops")
+	refuseNextCommit(broker)
+	topic := follow(t, broker.ListenAddrs())
+	c.fiveMeters()(0)
+	awaitLogged(t, forwarder, "INVALID_TXN_STATE")
+	await.Until(t, "the readings", func() bool { return topic.count() == 5 })
+}
+
+func refuseNextCommit(broker *kfake.Cluster) {
+	broker.ControlKey(int16(kmsg.EndTxn), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		refusal := r.ResponseKind().(*kmsg.EndTxnResponse)
+		refusal.ErrorCode = kerr.InvalidTxnState.Code
+		return refusal, nil, true
+	})
 }
 
 func TestANewTableIsPartitionedByDayAndAnOldOneIsNot(t *testing.T) {

@@ -108,12 +108,6 @@ func (c *connection) migrate(ctx context.Context) error {
 		return err
 	}
 	var changes []string
-	var statements, advice string
-	alter := func(table pgx.Identifier, changes ...string) {
-		change := " " + strings.Join(changes, ", ") + "; "
-		statements += "ALTER TABLE " + table.Sanitize() + change
-		advice += "ALTER TABLE " + strings.Join(table, ".") + change
-	}
 	for _, col := range missing {
 		changes = append(changes, "ADD IF NOT EXISTS "+col.name+" "+col.sqlType)
 		if col.rule != "" { // apart, or earlier rows would take the default too
@@ -121,30 +115,37 @@ func (c *connection) migrate(ctx context.Context) error {
 		}
 	}
 	if len(changes) > 0 {
-		alter(c.readings, changes...)
+		err = c.alter(ctx, c.readings, changes...)
 	}
-	if !stamped {
-		statements = "LOCK " + c.cursors.Sanitize() + "; " + statements // first, as every forwarder does
-		alter(c.cursors, "ADD IF NOT EXISTS "+stampColumn)
+	if err == nil && !stamped {
+		err = c.alter(ctx, c.cursors, "ADD IF NOT EXISTS "+stampColumn)
 	}
-	err = pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, shortLockWait+statements)
-		return err
-	})
-	if _, refused := errors.AsType[*pgconn.PgError](err); refused {
-		c.migrateAt = time.Now().Add(migrateEvery)
-		c.complaint.Do(func() {
-			c.log.Warn("readings are stored without some new columns, which the forwarder will try again to add", "error", err,
-				"advice", "the table's owner can run: "+strings.TrimSpace(advice))
-		})
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if _, err = c.findColumns(ctx); err == nil {
 		_, err = c.findStampColumn(ctx)
 	}
 	return err
+}
+
+// alter changes one table in a transaction of its own, since the other may be busy or have another owner. A refusal is no error.
+func (c *connection) alter(ctx context.Context, table pgx.Identifier, changes ...string) error {
+	change := " " + strings.Join(changes, ", ") + ";"
+	err := pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, shortLockWait+"ALTER TABLE "+table.Sanitize()+change)
+		return err
+	})
+	if _, refused := errors.AsType[*pgconn.PgError](err); !refused {
+		return err
+	}
+	c.migrateAt = time.Now().Add(migrateEvery)
+	if name := strings.Join(table, "."); time.Since(c.complainedAt[name]) >= time.Hour {
+		c.complainedAt[name] = time.Now()
+		c.log.Warn("readings are stored without some new columns, which the forwarder will try again to add", "error", err,
+			"advice", "the table's owner can run: ALTER TABLE "+name+change)
+	}
+	return nil
 }
 
 // findColumns chooses the columns to fill, and returns those that the table lacks. A later

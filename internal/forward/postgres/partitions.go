@@ -15,7 +15,7 @@ import (
 )
 
 // The table's owner may add, drop and detach partitions at any time, so the forwarder remembers
-// nothing of them. It looks only when the database finds no place for a row.
+// none of their bounds. It looks only when the database finds no place for a row.
 
 const (
 	day          = 24 * time.Hour

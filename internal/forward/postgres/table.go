@@ -20,7 +20,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -96,11 +95,12 @@ type connection struct {
 	log       *slog.Logger
 	filled    []column
 	migrateAt time.Time // zero if the table lacks no column
-	complaint rate.Sometimes
 	reopened  bool
 
-	keepsStamps bool              // in the cursor table
-	spellings   map[string]string // of meters' types
+	keepsStamps  bool                 // in the cursor table
+	spellings    map[string]string    // of meters' types
+	complainedAt map[string]time.Time // of a table's missing columns
+	partitions   string               // those that all queries are taken to know, as partitionsQuery sums them up
 }
 
 // toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.
@@ -125,7 +125,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}, spellings: map[string]string{}}
+	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
 	cursors, err := c.prepare(ctx, from, initial)
 	if err == nil {
 		err = c.migrate(ctx)
@@ -348,6 +348,9 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 			return err
 		}
 		if err := c.copyRows(ctx, tx, rows, stamp); err != nil {
+			return err
+		}
+		if err := c.awaitEarlierQueries(ctx, tx); err != nil {
 			return err
 		}
 		return c.moveCursors(ctx, tx, moved, stamp)
