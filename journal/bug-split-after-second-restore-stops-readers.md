@@ -6,8 +6,8 @@
 
 **Cause.** The new split gave the undone children's numbers again. A child knew only its parent's last era, so it refused a stale cursor of any era between the first and that one.
 
-**Fix.** From level 4 a child begins with a fork for each of its parent's, so such a cursor means its start.
+**Fix.** Such a cursor means the child's start. The first fix gave a child its parent's forks, which [was not enough](bug-other-split-after-restore-stops-forwarders.md).
 
-**Left.** A split that is made before the upgrade is final still has the bug, since both releases must write the same children.
+**Left.** Until the upgrade is final, nodes of 94be405 still refuse such a cursor, and so does `Confirm` (L12).
 
 **Test.** `TestAChildTakesTheCursorOfOneThatAnEarlierRestoreHad`.

@@ -140,3 +140,28 @@ func TestTwoRestoresOfOneBackupAreToldApart(t *testing.T) {
 	c.sendRound(meters, 4)
 	forwardUpTo(4)
 }
+
+func TestARestoreClosesTheCountersOfAHistoryWithOtherSplits(t *testing.T) {
+	t.Parallel()
+	const meters = 100
+	c, db := startCluster(t), startPostgres(t)
+	monday, tuesday := filepath.Join(t.TempDir(), "monday"), filepath.Join(t.TempDir(), "tuesday")
+	c.register(meters)
+	c.reweave("backup", monday)
+	c.reweave("cluster", "split", "0")
+	c.reweave("backup", tuesday)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.restore(monday, "--accept-repeats")
+	await.Until(t, "a healthy cluster", func() bool {
+		return exec.CommandContext(t.Context(), binary, "status", "--nodes-only", "--credential", c.Dir.Admin()).Run() == nil
+	})
+	c.reweave("cluster", "split", "1") // so Tuesday's has sealed one shard with rows, and has the numbers of two others elsewhere
+	c.forward("postgres", db.url)
+	c.sendRound(meters, 1)
+	await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM reweave_readings") == meters })
+	if said := run(t, binary, "restore", tuesday, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url); !strings.Contains(said, "100 later readings") {
+		t.Errorf("restore said:\n%s", said)
+	}
+}

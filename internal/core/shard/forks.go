@@ -18,15 +18,6 @@ func (p *parts) fork(base uint64) {
 	}
 }
 
-// forkAs begins a child's feeds in its parent's era. A backup from before the split would give the same numbers to other children, whose
-// offsets must differ. From the fourth level on it knows the earlier eras too, so a cursor of such another child goes on at its start.
-func (p *parts) forkAs(parent numbering.Forks) {
-	for i := 0; p.fourth() && i < len(parent); i++ {
-		p.fork(parent[i].Base)
-	}
-	p.fork(parent.Last().Base)
-}
-
 func (p *parts) addFork(base, readings, verdicts uint64) {
 	p.readingForks = append(slices.Clip(p.readingForks), numbering.Fork{At: readings, Base: base})
 	p.verdictForks = append(slices.Clip(p.verdictForks), numbering.Fork{At: verdicts, Base: base})

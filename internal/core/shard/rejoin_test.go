@@ -57,8 +57,11 @@ func TestAChildTakesTheCursorOfOneThatAnEarlierRestoreHad(t *testing.T) {
 	s, stale := withReadings(t, 5).state, numbering.Base(1, 77)+40
 	s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{stale}, 5)+1, 1))
 	forks, _ := s.newChild(codec.Range{Part: 0, Of: 2}).Forks()
-	if position, known := forks.Position(stale - 3); position != 0 || !known {
-		t.Errorf("it goes on at %d; known: %v", position, known)
+	ofAnotherParent := numbering.Base(1, 900_000) + 40
+	for _, cursor := range []uint64{stale - 3, ofAnotherParent} {
+		if position, known := forks.Resume(cursor); position != 0 || !known {
+			t.Errorf("%d goes on at %d; known: %v", cursor, position, known)
+		}
 	}
 }
 

@@ -109,7 +109,8 @@ func (p *parts) newChild(hashes codec.Range) *State {
 	child.raiseTo(p.level)
 	child.hashes, child.clock, child.erased = hashes, p.clock, p.erased.ForChild()
 	p.consumers.CopyTo(child.consumers)
-	child.forkAs(p.readingForks)
+	// A backup from before the split would give the same numbers to other children, whose offsets must differ.
+	child.fork(p.readingForks.Last().Base)
 	return child
 }
 

@@ -117,9 +117,9 @@ type restorer struct {
 	shards    *shardmap.Map
 	listings  listings
 	samples   [][]*api.Reading // by witness
-	// later has, for each live shard, those that were split from it after the backup.
-	later map[uint32][]laterShard
-	// laterEra is the newest of theirs. A split may give their numbers again, in any shard, and must then begin in a newer one.
+	// strays are by the shard that must ask for them.
+	strays map[uint32][]stray
+	// laterEra is the newest of the shards that the backup lacks. A split may give their numbers again, in any shard, and must then begin in a newer one.
 	laterEra uint64
 }
 
@@ -138,7 +138,7 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 		r.nodes[n.Id] = restorer
 	}
 	r.shards = shardmap.Of(r.Topology)
-	if err := r.findLater(ctx); err != nil {
+	if err := r.findStrays(ctx); err != nil {
 		return err
 	}
 	for _, number := range r.shards.All() {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -35,45 +34,22 @@ type Witnesses struct {
 	AcceptRepeats bool
 }
 
-// laterShard is one that a witness knows of, and the backup does not.
-type laterShard struct {
-	witness int
-	number  uint32
-}
-
-// findLater needs no topology of the lost cluster, since all of such a shard's addresses are in one shard of the backup.
-// That holds for each era by itself: the number may have been given again after an earlier restore.
-func (r *restorer) findLater(ctx context.Context) error {
-	r.later = map[uint32][]laterShard{}
-	for i, w := range r.witnesses.All {
-		samples, err := w.Samples(ctx)
-		if err != nil {
-			return err
+// closeCounters closes those of a stretch's readings that belong to a shard, and returns the witness's cursor.
+// The witness may lack some if the operator allows it.
+func (r *restorer) closeCounters(ctx context.Context, state shard.Restoring, number uint32, s stretch, seen func(offset uint64)) (cursor uint64, err error) {
+	others := map[uint32]bool{}
+	cursor, err = r.witnesses.All[s.witness].Delivered(ctx, s.number, s.from, func(offset uint64, d shard.Delivery) {
+		if owner := r.shardOf(d.Addr); owner == number {
+			state.Close(d)
+			r.Witnessed++
+		} else {
+			others[owner] = true
 		}
-		slices.SortFunc(samples, func(a, b *api.Reading) int { return cmp.Compare(a.GetShard(), b.GetShard()) }) // parents first
-		r.samples = append(r.samples, samples)
-		for _, sample := range samples {
-			later, ancestor := laterShard{i, sample.GetShard()}, r.shardOf(sample.DevAddr)
-			if slices.Contains(r.shards.All(), int(later.number)) {
-				continue
-			}
-			if r.laterEra = max(r.laterEra, sample.Offset>>api.EraShift); !slices.Contains(r.later[ancestor], later) {
-				r.later[ancestor] = append(r.later[ancestor], later)
-			}
-		}
-	}
-	return nil
-}
-
-func (r *restorer) shardOf(addr uint32) uint32 {
-	return uint32(r.shards.OfAddr(frame.DevAddr(addr).NwkAddr()))
-}
-
-// ask is Delivered, for a witness that may lack readings if the operator allows it.
-func (r *restorer) ask(ctx context.Context, w Witness, number uint32, from uint64, visit func(uint64, shard.Delivery)) (cursor uint64, err error) {
-	cursor, err = w.Delivered(ctx, number, from, visit)
+		seen(offset)
+	})
+	err = cmp.Or(err, r.passOn(s, number, others))
 	switch {
-	case !errors.Is(err, forward.ErrIncomplete):
+	case !errors.Is(err, forward.ErrIncomplete) && !errors.Is(err, errNotClosed):
 		return cursor, err
 	case r.witnesses.AcceptRepeats:
 		return cursor, nil
@@ -86,12 +62,6 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 	state := shard.Restoring{State: replica.State()}
 	end, resume := state.Reopen(), replica.End()
 	r.endUnlisted(state, number)
-	closeCounter := func(_ uint64, d shard.Delivery) {
-		if r.shardOf(d.Addr) == number {
-			state.Close(d)
-			r.Witnessed++
-		}
-	}
 	forks, _ := state.Forks()
 	reached := map[uint64]uint64{} // the furthest cursor under each base
 	reach := func(cursor uint64) {
@@ -106,8 +76,7 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 				from = min(from, beforeEraOf(sample.Offset))
 			}
 		}
-		cursor, err := r.ask(ctx, w, number, from, func(offset uint64, d shard.Delivery) {
-			closeCounter(offset, d)
+		cursor, err := r.closeCounters(ctx, state, number, stretch{i, number, from}, func(offset uint64) {
 			reach(offset + 1)
 			passedEnd = passedEnd || numbering.Continues(end, offset)
 		})
@@ -123,11 +92,8 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 			resume = min(resume, owed)
 		}
 	}
-	// A descendant begins in its parent's era. One of an earlier era was undone by a restore before the backup.
-	for _, later := range r.later[number] {
-		if _, err := r.ask(ctx, r.witnesses.All[later.witness], later.number, beforeEraOf(end), closeCounter); err != nil {
-			return 0, fmt.Errorf("its descendant, shard %d: %w", later.number, err)
-		}
+	if err := r.closeStrays(ctx, state, number, end); err != nil {
+		return 0, err
 	}
 	return max(state.Rejoin(slices.Sorted(maps.Values(reached)), resume), r.laterEra) + 1, nil
 }

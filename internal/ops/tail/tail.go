@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // Options says what to print.
@@ -106,9 +107,13 @@ type place struct {
 	dirty bool
 }
 
+// advance keeps a cursor in its era until a later one has a record. It means the same there, and a second restore may not know the later era.
 func (p *place) advance(shard uint32, next uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if was, begun := p.mark.Cursors[shard]; begun && api.Jumps(was, next) && next == numbering.BaseNear(next) {
+		return
+	}
 	p.mark.Cursors[shard], p.dirty = next, true
 }
 

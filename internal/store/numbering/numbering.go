@@ -69,10 +69,10 @@ func (f Forks) Position(cursor uint64) (position uint64, known bool) {
 	return position, true
 }
 
-// Resume is Position, but also knows the cursors of all eras before the feed's first, as when a shard has lost
-// every replica. Their holders can have had none of its records.
+// Resume is Position, but also knows the cursors of all eras before that of the feed's first record, as when a shard has lost
+// every replica, or has the number of one that a restore undid. Their holders can have had none of its records.
 func (f Forks) Resume(cursor uint64) (position uint64, known bool) {
-	if api.Jumps(cursor, f[:min(len(f), 1)].Offset(0)) {
+	if api.Jumps(cursor, f.Offset(0)) {
 		return 0, true
 	}
 	return f.Position(cursor)
