@@ -1361,10 +1361,13 @@ func (x *Consumer) GetUnused() bool {
 }
 
 type ConfirmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Cursors       []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cursors []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Ticket  []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Where a subscription's holder began, in shards of `cursors`. If an accepted loss has
+	// undone its claim, unconfirmed readings before that become in doubt, and are not confirmed.
+	Began         []*Cursor `protobuf:"bytes,4,rep,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1419,13 @@ func (x *ConfirmRequest) GetCursors() []*Cursor {
 func (x *ConfirmRequest) GetTicket() []byte {
 	if x != nil {
 		return x.Ticket
+	}
+	return nil
+}
+
+func (x *ConfirmRequest) GetBegan() []*Cursor {
+	if x != nil {
+		return x.Began
 	}
 	return nil
 }
@@ -1909,11 +1919,12 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
-	"\x06unused\x18\x06 \x01(\bR\x06unused\"j\n" +
+	"\x06unused\x18\x06 \x01(\bR\x06unused\"\x94\x01\n" +
 	"\x0eConfirmRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x11\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12(\n" +
+	"\x05began\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x05began\"\x11\n" +
 	"\x0fConfirmResponse\"\xd7\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2033,39 +2044,40 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 10: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
 	5,  // 11: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
 	4,  // 12: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 13: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 14: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 15: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 16: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	3,  // 17: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 18: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 19: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 20: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	14, // 21: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	14, // 22: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	14, // 23: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	16, // 24: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	18, // 25: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	19, // 26: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	20, // 27: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	22, // 28: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	25, // 29: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 30: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 31: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 32: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	15, // 33: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	15, // 34: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	15, // 35: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	17, // 36: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 37: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 38: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	21, // 39: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	23, // 40: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 13: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 14: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 15: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 16: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 17: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	3,  // 18: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 19: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 20: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	12, // 21: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	14, // 22: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	14, // 23: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	14, // 24: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	16, // 25: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	18, // 26: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	19, // 27: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	20, // 28: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	22, // 29: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	25, // 30: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 31: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	10, // 32: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	13, // 33: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	15, // 34: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	15, // 35: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	15, // 36: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	17, // 37: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 38: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 39: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	21, // 40: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	23, // 41: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

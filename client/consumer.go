@@ -86,9 +86,12 @@ func (c *Client) ConsumerNames(ctx context.Context) ([]string, error) {
 // Confirm says that a registered consumer has handled every reading before the
 // cursors, so that they may be deleted.
 func (c *Client) Confirm(ctx context.Context, name string, cursors Cursors) error {
-	list := cursors.list()
+	return c.confirm(ctx, name, cursors, nil)
+}
+
+func (c *Client) confirm(ctx context.Context, name string, cursors, began Cursors) error {
 	_, err := callOnName[api.ConfirmResponse](ctx, c, api.Feed_Confirm_FullMethodName, func(ticket []byte) api.Message {
-		return &api.ConfirmRequest{Name: name, Cursors: list, Ticket: ticket}
+		return &api.ConfirmRequest{Name: name, Cursors: cursors.list(), Began: began.list(), Ticket: ticket}
 	})
 	return err
 }

@@ -317,7 +317,7 @@ func (s *Subscription) report(ctx context.Context, shard uint32, h *holding) err
 	was := *h
 	s.mu.Unlock()
 	if was.handled > was.confirmed {
-		if err := s.client.Confirm(ctx, s.name, Cursors{shard: was.handled}); err != nil {
+		if err := s.client.confirm(ctx, s.name, Cursors{shard: was.handled}, Cursors{shard: was.first}); err != nil {
 			return err
 		}
 		s.mu.Lock()

@@ -9,7 +9,13 @@
 **Fix.** The client drops the readings that it has had. From level 4 on, a shard that has forked takes back a resuming holder that is later than the one on record.
 It lists all that is unconfirmed before that holder's place, because the lost claim may have listed an earlier holder's readings. The holder then settles its own.
 
-**What is left.** A holder must still be restarted if its name was registered in the lost history, if its lost claim was on a sealed shard, which has no fork, or if an earlier holder has been sent newer readings.
-A confirmation that is in flight across the loss can come before the claim, and then passes over an earlier holder's readings whose listing was lost.
+A sealed shard has no fork, but it has no newer readings either, so it always takes such a holder back.
 
-**Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim` and `TestOnlyAHolderWhoseClaimWasLostIsReinstated`.
+A holder retries its confirmations through the outage, so one could come before its claim, and pass over an earlier holder's readings whose listing was lost. A confirmation now says where its holder began, and from level 4 on the shard lists what is unconfirmed before that.
+
+**What is left.** In two cases the holder ends with an error, and a restart mends it.
+
+- Its name was registered in the lost history. A shard keeps no trace of a removed name, so its state is the same as if the operator had removed this one. In that history the holder must end, and must not bring the name back.
+- The holder that it had replaced never heard of that, resumed first, and was sent newer readings. A resuming client takes all between its place and the stream's start for its own, so taking it back would hand those over twice.
+
+**Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim`, `TestOnlyAHolderWhoseClaimWasLostIsReinstated`, and those in `internal/core/shard/lostclaim_test.go`. The last of them is expected to fail, as `H7-holder-needs-restart`.

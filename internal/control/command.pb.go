@@ -1600,9 +1600,11 @@ func (x *Meters) GetDevEuis() []uint64 {
 }
 
 type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Where the confirming holder began. It counts from the fourth level on.
+	Began         *uint64 `protobuf:"varint,3,opt,name=began,proto3,oneof" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1649,13 @@ func (x *Position) GetName() string {
 func (x *Position) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *Position) GetBegan() uint64 {
+	if x != nil && x.Began != nil {
+		return *x.Began
 	}
 	return 0
 }
@@ -2252,10 +2261,12 @@ const file_command_proto_rawDesc = "" +
 	"tombstones\x18\x02 \x01(\fR\n" +
 	"tombstones\"#\n" +
 	"\x06Meters\x12\x19\n" +
-	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"6\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"[\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8c\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
+	"\x05began\x18\x03 \x01(\x04H\x00R\x05began\x88\x01\x01B\b\n" +
+	"\x06_began\"\x8c\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
@@ -2448,6 +2459,7 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
+	file_command_proto_msgTypes[16].OneofWrappers = []any{}
 	file_command_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

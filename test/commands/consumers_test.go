@@ -227,3 +227,26 @@ func TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne(t *testing.T) {
 		t.Errorf("the next holder got %d readings, and %d are listed", len(again), len(listed))
 	}
 }
+
+// Registering the name anew stands for an accepted loss of the second holder's claims.
+func TestAHolderConfirmsOnlyItsOwnReadings(t *testing.T) {
+	s := newSite(t)
+	admin, fleet, station := s.client(s.Admin), s.register(10), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	var holder *client.Subscription
+	var batches []*api.ReadingBatch
+	for round := range 2 {
+		s.transmit(station, uint32(round), fleet...)
+		s.delivered(10 * (round + 1))
+		holder, batches = admin.NewSubscription("billing", client.SubscribeOptions{ManualConfirm: true, ToEnd: true}), nil
+		s.check(holder.Run(s.ctx, func(b *api.ReadingBatch) error { batches = append(batches, b); return nil }))
+	}
+	s.run("consumers remove billing --yes")
+	s.run("consumers register billing")
+	for _, b := range batches {
+		holder.Confirm(b)
+	}
+	s.check(holder.Flush(s.ctx))
+	if listed := s.lines("consumers replay billing"); len(listed) != 10 || listed[0].FCnt != 0 {
+		t.Errorf("the first holder's 10 readings must be in doubt, and these are: %+v", listed)
+	}
+}

@@ -73,7 +73,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
 		op.Claim.Keeps = op.Claim.Keeps && l.fourth()
-		if op.Claim.Keeps && len(l.readingForks) > 0 {
+		if op.Claim.Keeps && l.sealed() { // which has no fork to show a loss, and no reading newer than one
+			l.consumers.Reinstate(op.Claim, l.totals.Readings())
+		} else if op.Claim.Keeps && len(l.readingForks) > 0 {
 			l.consumers.Reinstate(op.Claim, l.readingForks.Last().At)
 		}
 		return l.consumers.Claim(op.Claim)

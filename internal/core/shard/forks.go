@@ -27,6 +27,9 @@ func (p *parts) addFork(base, readings, verdicts uint64) {
 func offsetsIn(command *control.Command) (fields []*uint64) {
 	if confirm := command.GetConfirm(); confirm != nil {
 		fields = append(fields, &confirm.Offset)
+		if confirm.Began != nil {
+			fields = append(fields, confirm.Began)
+		}
 	}
 	if claim := command.GetClaim(); claim != nil && claim.Handled != nil {
 		fields = append(fields, claim.Handled)
@@ -46,6 +49,9 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 // executeInOffsets runs a command, and changes it. The offset of a lost reading
 // becomes the position of the fork, so it confirms and settles nothing newer.
 func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
+	if confirm := command.GetConfirm(); confirm != nil && !l.fourth() {
+		confirm.Began = nil
+	}
 	forks := l.readingForks
 	if len(forks) == 0 {
 		return l.executeAfterLoss(command)

@@ -106,8 +106,12 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 
 // Confirm implements api.FeedServer.
 func (s *Server) Confirm(ctx context.Context, r *api.ConfirmRequest) (*api.ConfirmResponse, error) {
+	began := map[uint32]*uint64{}
+	for _, c := range r.Began {
+		began[c.GetShard()] = new(c.GetOffset())
+	}
 	return &api.ConfirmResponse{}, inShards(ctx, s, r.Name, r.Ticket, r.Cursors, func(cursors []*api.Cursor) *control.Command {
-		position := &control.Position{Name: r.Name}
+		position := &control.Position{Name: r.Name, Began: began[cursors[0].GetShard()]}
 		for _, c := range cursors {
 			position.Offset = max(position.Offset, c.GetOffset())
 		}

@@ -168,11 +168,15 @@ func (s *Registry) Unregister(name string) *control.Result {
 	return &control.Result{}
 }
 
-// Confirm says that a consumer has handled all before a position.
+// Confirm says that a consumer has handled all before a position. A holder's word covers only its own readings.
+// Its claim listed those before, so any that are still unconfirmed have lost that listing, and get it again.
 func (s *Registry) Confirm(p *control.Position) *control.Result {
 	return s.withConsumer(p.GetName(), func(c *consumer) *control.Result {
 		if p.GetOffset() > s.end() {
 			return control.Failure(codes.InvalidArgument, fmt.Sprintf("offset %d is past the feed's end, %d", p.Offset, s.end()))
+		}
+		if began := min(p.GetBegan(), p.GetOffset()); c.confirmed < began {
+			c.doubt(span{c.confirmed, began})
 		}
 		c.confirmed = max(c.confirmed, p.GetOffset())
 		c.sent = max(c.sent, c.confirmed)
