@@ -6,6 +6,6 @@
 
 **Cause.** A transaction took 16,384 rows whatever the speed, and had 30 s.
 
-**Fix.** The limit begins at 2,048, doubles after a full transaction of under 3 s, and shrinks to about 3 s' worth after one of over 8 s. A transaction still takes at least one whole batch, of up to about 3,000 readings.
+**Fix.** The limit begins at 2,048, doubles after a full transaction of under 3 s, and shrinks to about 3 s' worth after one of over 8 s.
 
 **Test.** `TestTransactionsFitTheStoresSpeed`.

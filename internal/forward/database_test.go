@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // connectTable returns a new forwarder's way to commit a batch of shard 0.
@@ -183,4 +184,55 @@ func TestAJobThatIsBeingPlannedMissesNoRowOfANewPartition(t *testing.T) {
 	if check(<-committed); <-loaded != 0 {
 		t.Error("the job saw a part of the transaction's rows, and will never ask for the rest")
 	}
+}
+
+func TestARestoreReadsTheHostThatTheForwarderWritesTo(t *testing.T) {
+	t.Parallel()
+	standby, primary := startPostgres(t, "-c", "search_path=public,pg_catalog"), startPostgres(t)
+	connectTable(t, standby.url)
+	standby.exec(`CREATE FUNCTION public.pg_is_in_recovery() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+		ALTER DATABASE postgres SET default_transaction_read_only = on`)
+	check(connectTable(t, primary.url)(batchAt(0)))
+	const refused = -1
+	for url, want := range map[string]int{
+		fmt.Sprintf("postgres://test@127.0.0.1:%s,127.0.0.1:%s/postgres", standby.port, primary.port): 1,
+		standby.url: refused,
+		standby.url + "?target_session_attrs=standby": 0,
+	} {
+		got := refused
+		stored, err := must(postgres.New(url, "reweave_readings")).OpenStored(t.Context(), "c")
+		if err == nil {
+			got = len(must(stored.Samples(t.Context())))
+			stored.Close(t.Context())
+		}
+		if got != want {
+			t.Errorf("%s gave %d samples, want %d: %v", url, got, want, err)
+		}
+	}
+}
+
+func TestAJobLoadsNoRowAgainAfterAFailover(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	check(connectTable(t, db.url)(batchAt(0)))
+	db.exec("CREATE TABLE loaded AS TABLE reweave_readings; UPDATE reweave_readings_cursors SET next_offset = 0, inserted_at = NULL; DELETE FROM reweave_readings")
+	check(connectTable(t, db.url)(batchAt(0)))
+	knownbug.Expect(t, "job-loads-twice-after-failover", func() error {
+		if n := db.count("SELECT count(*) FROM reweave_readings WHERE inserted_at > (SELECT max(inserted_at) FROM loaded)"); n > 0 {
+			return fmt.Errorf("the job loads %d again", n)
+		}
+		return nil
+	})
+}
+
+func TestABacklogClearsUnderAStatementTimeout(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	check(c.forward("postgres", db.url).Stop(t.Context()))
+	db.exec(`CREATE FUNCTION time_out() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			IF count(*) > 600 FROM added THEN RAISE query_canceled; END IF; RETURN NULL; END$$;
+		CREATE TRIGGER slow AFTER INSERT ON reweave_readings REFERENCING NEW TABLE AS added EXECUTE FUNCTION time_out()`)
+	sent := c.backlog(10_000)
+	c.forward("postgres", db.url)
+	db.awaitCount(t, sent, "reweave_readings")
 }

@@ -45,19 +45,25 @@ func (f *storer) skipGap(ctx context.Context, conn StoreConn, cursors, confirmed
 }
 
 // firstOffset returns where a reader of a shard would begin.
-func (f *storer) firstOffset(ctx context.Context, shard uint32, from client.Cursors) (offset uint64, err error) {
+func (s Source) firstOffset(ctx context.Context, shard uint32, from client.Cursors) (uint64, error) {
+	b, err := s.FirstBatch(ctx, shard, from)
+	return b.GetNextOffset() - uint64(len(b.GetReadings())), err
+}
+
+// FirstBatch returns what a reader of a shard would get first.
+func (s Source) FirstBatch(ctx context.Context, shard uint32, from client.Cursors) (first *api.ReadingBatch, err error) {
 	found := errors.New("found")
-	err = f.Client.ReadReadings(ctx, client.ReadOptions{Shards: []uint32{shard}, Cursors: from}, func(b *api.ReadingBatch) error {
+	err = s.Client.ReadReadings(ctx, client.ReadOptions{Shards: []uint32{shard}, Cursors: from}, func(b *api.ReadingBatch) error {
 		if b.Shard != shard {
 			return nil
 		}
-		offset = b.NextOffset - uint64(len(b.Readings))
+		first = b
 		return found
 	})
 	if errors.Is(err, found) {
-		return offset, nil
+		return first, nil
 	}
-	return 0, err
+	return nil, err
 }
 
 // skip moves a store's cursor past readings that it will never get.

@@ -23,6 +23,8 @@ const (
 	leastCommit, mostCommit = 256, 16384
 	quickCommit, slowCommit = 3 * time.Second, 8 * time.Second
 	uncommittedBatches      = 256
+	// A large transaction that fails may have met a timeout of the store's own. The next ones are half as large, for smallerFor.
+	smallerFor = time.Minute
 	// commitEvery spares the store a transaction for each small batch.
 	commitEvery        = 20 * time.Millisecond
 	confirmStoredEvery = time.Second
@@ -131,6 +133,7 @@ type storer struct {
 	lost           *api.Span // or nil
 	gapAcceptedAt  time.Time
 	commitReadings int
+	smallerUntil   time.Time
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the store
@@ -284,12 +287,14 @@ func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cu
 func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
 	began := time.Now()
 	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share, WithTypes: true}, func(b *api.ReadingBatch) error {
-		select {
-		case into <- b:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
+		for _, piece := range piecesOf(b) {
+			select {
+			case into <- piece:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
+		return nil
 	})
 	switch {
 	case status.Code(err) != codes.OutOfRange:
@@ -299,6 +304,16 @@ func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *
 		return storeError{err}
 	}
 	return fmt.Errorf("the cursors of %s are from an old backup, of a history that the cluster gave up, or in need of --skip: %w", f.store, err)
+}
+
+// piecesOf divides a batch so that each piece fits the smallest transaction. The batch itself becomes the last.
+func piecesOf(b *api.ReadingBatch) (pieces []*api.ReadingBatch) {
+	for len(b.Readings) > leastCommit {
+		typed := min(len(b.Types), leastCommit)
+		pieces = append(pieces, &api.ReadingBatch{Shard: b.Shard, Readings: b.Readings[:leastCommit], Types: b.Types[:typed], NextOffset: b.Readings[leastCommit].Offset})
+		b.Readings, b.Types = b.Readings[leastCommit:], b.Types[typed:]
+	}
+	return append(pieces, b)
 }
 
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
@@ -315,7 +330,7 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		began := time.Now()
 		count, err := conn.Commit(storing, read, group)
 		cancel()
-		f.commitReadings = nextCommit(f.commitReadings, group, time.Since(began))
+		f.resize(group, time.Since(began), err != nil)
 		if err != nil {
 			return storeError{err}
 		}
@@ -331,13 +346,28 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 	}
 }
 
-// nextCommit returns the limit on a transaction's readings. With a fixed one, a slow store would time out on each transaction of a backlog.
-func nextCommit(limit int, last []*api.ReadingBatch, took time.Duration) int {
-	readings := 0
-	for _, b := range last {
+// resize sets the limit on the next transaction's readings.
+func (f *storer) resize(last []*api.ReadingBatch, took time.Duration, failed bool) {
+	next := nextCommit(f.commitReadings, last, took)
+	switch half := f.commitReadings / 2; {
+	case failed && sizeOf(last) > half:
+		next, f.smallerUntil = min(next, max(half, leastCommit)), time.Now().Add(smallerFor)
+	case failed, time.Now().Before(f.smallerUntil):
+		next = min(next, f.commitReadings)
+	}
+	f.commitReadings = next
+}
+
+func sizeOf(batches []*api.ReadingBatch) (readings int) {
+	for _, b := range batches {
 		readings += len(b.Readings)
 	}
-	switch {
+	return readings
+}
+
+// nextCommit returns the limit on a transaction's readings. With a fixed one, a slow store would time out on each transaction of a backlog.
+func nextCommit(limit int, last []*api.ReadingBatch, took time.Duration) int {
+	switch readings := sizeOf(last); {
 	case took > slowCommit:
 		return max(leastCommit, min(limit, int(time.Duration(readings)*quickCommit/took)))
 	case took < quickCommit && readings >= limit:

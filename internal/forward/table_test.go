@@ -111,3 +111,24 @@ func TestANewStoreMayJoinAClusterThatIsInUse(t *testing.T) {
 	db.awaitCount(t, 5, "reweave_readings")
 	await.Until(t, "the topic", func() bool { return topic.count() == 5 })
 }
+
+func TestDeletedCursorsBeginAfterRowsThatTheNameHasNotConfirmed(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	c.reweave("consumers", "register", consumerName+"/behind")
+	c.reweave("consumers", "register", consumerName+"/foreign")
+	forwarder, send := c.forward("postgres", db.url), c.fiveMeters()
+	send(0)
+	db.awaitCount(t, 5, "reweave_readings")
+	check(forwarder.Stop(t.Context()))
+	db.exec("DELETE FROM reweave_readings_cursors")
+	forwarder = c.forward("postgres", db.url, "--name", consumerName+"/behind")
+	send(0)
+	db.awaitCount(t, 10, "reweave_readings")
+	check(forwarder.Stop(t.Context()))
+
+	// Another cluster's rows have the same offsets, and stand for none of this one's readings.
+	db.exec("DELETE FROM reweave_readings_cursors; CREATE TABLE rest PARTITION OF reweave_readings DEFAULT; UPDATE reweave_readings SET time = time - interval '1 year'")
+	c.forward("postgres", db.url, "--name", consumerName+"/foreign")
+	db.awaitCount(t, 20, "reweave_readings")
+}

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,6 +66,25 @@ func TestTransactionsFitTheStoresSpeed(t *testing.T) {
 		}
 		if took > slowCommit+time.Second || limit < least {
 			t.Errorf("at %d a second, a transaction has %d readings and takes %v", perSecond, limit, took)
+		}
+	}
+}
+
+func TestTheLastPieceOfABatchNamesTheChildren(t *testing.T) {
+	whole := &api.ReadingBatch{Shard: 7, Children: []uint32{8, 9}}
+	for ; whole.NextOffset < 2*leastCommit+1; whole.NextOffset++ {
+		whole.Readings, whole.Types = append(whole.Readings, &api.Reading{Offset: whole.NextOffset}), append(whole.Types, fmt.Sprint(whole.NextOffset))
+	}
+	var next uint64
+	for n, b := range piecesOf(whole) {
+		for i, r := range b.Readings {
+			if r.Offset != next || b.TypeOf(i) != fmt.Sprint(next) {
+				t.Fatalf("in place of %d came %d, of type %s", next, r.Offset, b.TypeOf(i))
+			}
+			next++
+		}
+		if b.Shard != 7 || b.NextOffset != next || len(b.Readings) > leastCommit || (len(b.Children) > 0) != (n == 2) {
+			t.Errorf("piece %d has %d readings up to %d, and the children %v", n, len(b.Readings), b.NextOffset, b.Children)
 		}
 	}
 }

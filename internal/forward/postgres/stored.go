@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -25,7 +26,11 @@ type Stored struct {
 func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error) {
 	opening, cancel := context.WithTimeout(ctx, forward.StorePatience)
 	defer cancel()
-	conn, err := pgx.ConnectConfig(opening, t.config)
+	config := t.toPrimary()
+	if config.ValidateConnect == nil { // a standby may lack the latest readings, which would then be delivered again
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	}
+	conn, err := pgx.ConnectConfig(opening, config)
 	if err != nil {
 		return nil, err
 	}

@@ -211,11 +211,11 @@ func (c *connection) newCursors(ctx context.Context, tx pgx.Tx, from forward.Sou
 		return initial.Lacking(stored), err
 	}
 	for shard, confirmed := range own {
-		var next uint64
-		if err := tx.QueryRow(ctx, "SELECT coalesce(max(feed_offset) + 1, 0) FROM "+c.readings.Sanitize()+" WHERE shard = $1", shard).Scan(&next); err != nil {
+		next, err := c.afterRows(ctx, tx, from, shard, confirmed)
+		if err != nil {
 			return nil, err
 		}
-		own[shard] = min(confirmed, next)
+		own[shard] = next
 	}
 	return own, nil
 }

@@ -1,0 +1,42 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// afterRows returns the cursor that follows a shard's rows. Only the deleted cursors said whose those are,
+// so it passes what the name has confirmed only if the first or the last of those readings is found in the table.
+func (t *Table) afterRows(ctx context.Context, tx pgx.Tx, from forward.Source, shard uint32, confirmed uint64) (next uint64, _ error) {
+	if err := tx.QueryRow(ctx, "SELECT coalesce(max(feed_offset) + 1, 0) FROM "+t.readings.Sanitize()+" WHERE shard = $1", shard).Scan(&next); err != nil || next <= confirmed {
+		return next, err
+	}
+	for _, offset := range []uint64{next - 1, confirmed} {
+		b, err := from.FirstBatch(ctx, shard, client.Cursors{shard: offset})
+		if err != nil && status.Code(err) != codes.OutOfRange {
+			return 0, err
+		}
+		if readings := slices.DeleteFunc(b.GetReadings(), (*api.Reading).GetErased); len(readings) > 0 {
+			if ours, err := t.has(ctx, tx, shard, readings[0]); ours || err != nil {
+				return next, err
+			}
+		}
+	}
+	return confirmed, nil
+}
+
+func (t *Table) has(ctx context.Context, tx pgx.Tx, shard uint32, r *api.Reading) (found bool, err error) {
+	err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.readings.Sanitize()+" WHERE shard = $1 AND feed_offset = $2 AND time = $3 AND dev_eui = $4)",
+		shard, r.Offset, time.UnixMilli(r.TimeUnixMs), frame.EUI64(r.DevEui).String()).Scan(&found)
+	return found, err
+}
