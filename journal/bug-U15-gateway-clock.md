@@ -8,7 +8,10 @@
 
 **Fix.** In part. When the wall clock jumps, the agent takes its backlog back and dates it again. A clock that is wrong by years fails TLS, so nothing has been sent by then.
 
-**Tests.** `TestAClockThatIsSetAfterTheStartDatesTheBacklog` in `internal/station`. No real clock was stepped.
+The spool also has a small file with the boot's id, the time at which the boot began, and how far the clock has jumped since each segment was written. A restart within one boot is then exact, and so is a reboot if the clock was set at any time before it.
+The segments keep their format, and 94be405 ignores the file. It costs one synced write at each start and each jump.
 
-**What stays open.** If the clock was wrong when a report was spooled, nothing on the gateway says how long the power was off, so no fix exists across a reboot. The boot clock could serve a restart within one boot, but needs a new spool format, and was not tried.
-A clock that is still wrong when the report is sent misdates it too. `TestReportsOfARunWhoseClockWasWrongAreDatedRight` is the expected failure.
+**Tests.** `TestAClockThatIsSetAfterTheStartDatesTheBacklog` and `TestAJumpOfTheClockWithinOneBootMisdatesNoReport` in `internal/station`. No real clock was stepped.
+
+**What stays open.** A clock that is wrong until a reboot, or still wrong after one when the report is sent. No fix exists. Take a gateway whose clock was a day behind and whose power was off for an hour,
+and one whose clock was right and whose power was off for 25 hours. They start with the same disk and the same clock, but their reports differ in age by a day. `TestReportsOfARunWhoseClockWasWrongAreDatedRight` is the expected failure.

@@ -106,12 +106,20 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs an outbox until the inlet's queue is closed.
 func (in inlet) serve(dir string, limit int64, liveRoom int, connect Connect, log *slog.Logger) error {
-	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return spool.Open(dir, limit, now) }, liveRoom, in.counts, log)
+	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return openSpool(dir, limit, now, spool.ThisBoot()) }, liveRoom, in.counts, log)
 	var err error
 	if out.uplink, err = connect(out.answered); err != nil {
 		return err
 	}
 	return out.run(in.queue)
+}
+
+func openSpool(dir string, limit int64, now time.Time, boot spool.Boot) (*spool.Spool, error) {
+	s, err := spool.Open(dir, limit, now)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.ResumeClock(boot)
 }
 
 // listen never waits for the disk, the log or either uplink.

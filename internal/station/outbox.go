@@ -69,12 +69,12 @@ type outbox struct {
 	log                    *slog.Logger
 	diskTrouble, lost, bad *complaint
 
-	disk    sync.Mutex // guards the next five and handles, and is taken before mu
-	open    func(now time.Time) (*spool.Spool, error)
-	spool   *spool.Spool // nil until it has been opened
+	disk    sync.Mutex                                // guards the next five and handles, and is taken before mu
+	open    func(now time.Time) (*spool.Spool, error) // which may give a spool despite an error
+	spool   *spool.Spool                              // nil until it has been opened
 	openAt  time.Time
 	notOurs bool
-	clockAt time.Time     // when the wall clock was last compared with the monotonic one
+	clockAt time.Time     // since when the spool has been told of no jump of the wall clock
 	wake    chan struct{} // there is work for write
 	fatal   chan error
 
@@ -303,10 +303,10 @@ func (o *outbox) tidy(now time.Time) []string {
 	if o.spool == nil {
 		return nil
 	}
-	if jump := now.Round(0).Sub(o.clockAt.Round(0)) - now.Sub(o.clockAt); jump.Abs() > time.Second {
+	if jump := now.Round(0).Sub(o.clockAt.Round(0)) - now.Sub(o.clockAt); jump.Abs() > spool.LeastJump {
 		o.redate(jump)
+		o.clockAt = now
 	}
-	o.clockAt = now
 	toSync, err := o.spool.Tidy(now)
 	o.complainOfDisk(err)
 	o.counts.spoolBytes.Store(o.spool.Used())
@@ -330,7 +330,7 @@ func (o *outbox) tidy(now time.Time) []string {
 
 // redate returns the backlog to the spool after a jump of the wall clock, by which some of it was dated. It needs disk.
 func (o *outbox) redate(jump time.Duration) {
-	o.spool.ClockJumped(jump)
+	o.complainOfDisk(o.spool.ClockJumped(jump))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for id, p := range o.backlog {

@@ -2,6 +2,7 @@ package station
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -212,7 +213,11 @@ func (b *bench) restart(t *testing.T, pause, wrongBy time.Duration) {
 		t.Fatal(err)
 	}
 	b.now = b.now.Add(pause + wrongBy)
-	b.outbox = newOutbox(func(now time.Time) (*spool.Spool, error) { return spool.Open(b.dir, 1<<20, now) }, maxLive, new(outboxCounters), b.outbox.log)
+	b.begin(t, func(now time.Time) (*spool.Spool, error) { return spool.Open(b.dir, 1<<20, now) })
+}
+
+func (b *bench) begin(t *testing.T, open func(time.Time) (*spool.Spool, error)) {
+	b.outbox = newOutbox(open, maxLive, new(outboxCounters), b.outbox.log)
 	b.link = &fakeUplink{answered: b.answered, pending: map[uint64]offer{}}
 	b.uplink = b.link
 	b.tidy(b.now)
@@ -235,6 +240,48 @@ func TestAClockThatIsSetAfterTheStartDatesTheBacklog(t *testing.T) {
 	b.step(b.now)
 	if b.waited() != 3*time.Hour {
 		t.Errorf("the first report is said to have waited %v", b.waited())
+	}
+}
+
+func TestAJumpOfTheClockWithinOneBootMisdatesNoReport(t *testing.T) {
+	const day = 24 * time.Hour
+	type run struct {
+		boot          string
+		wrongBy, jump time.Duration // at its start, and then
+	}
+	for name, runs := range map[string][]run{
+		"set between two runs":      {{"a", -day, 0}, {"a", 0, 0}},
+		"spoiled between two runs":  {{"a", 0, 0}, {"a", day, 0}},
+		"set in the first run":      {{"a", -day, day}, {"a", 0, 0}},
+		"set in the second run":     {{"a", -day, 0}, {"a", -day, day}},
+		"set before a reboot":       {{"a", -day, day}, {"b", 0, 0}},
+		"set in each boot":          {{"a", -day, 0}, {"a", 0, 0}, {"b", -2 * day, 2 * day}, {"b", 0, 0}},
+		"set only after the reboot": {{"a", 0, 0}, {"b", -day, 0}, {"b", 0, 0}},
+	} {
+		b, dir := newBench(t, 1<<20), t.TempDir()
+		began, booted := b.now, map[string]time.Time{}
+		for hour, r := range runs {
+			now := began.Add(time.Duration(hour) * time.Hour)
+			booted[r.boot], b.now = cmp.Or(booted[r.boot], now), now.Add(r.wrongBy)
+			b.begin(t, func(now time.Time) (*spool.Spool, error) {
+				return openSpool(dir, 1<<20, now, spool.Boot{ID: r.boot, Began: booted[r.boot].Add(r.wrongBy)})
+			})
+			if hour == 0 {
+				b.pass(t, time.Second, 0)
+			}
+			b.redate(r.jump)
+			b.pass(t, time.Second, 0)
+			b.spool.Close(b.now)
+		}
+		for _, o := range b.link.offers() {
+			if waited := b.now.Sub(o.heard).Round(time.Minute); o.report.Tmst < 100 && waited != time.Duration(len(runs)-1)*time.Hour {
+				t.Errorf("with a clock that was %s, report %d is said to have waited %v", name, o.report.Tmst, waited)
+				break
+			}
+		}
+		if len(b.link.offers()) != len(b.heard) {
+			t.Errorf("with a clock that was %s, %d of %d reports are on offer", name, len(b.link.offers()), len(b.heard))
+		}
 	}
 }
 

@@ -6,6 +6,7 @@
 //  2. A segment is deleted only when each of its reports is settled or damaged.
 //     An error in reading it shows no damage. Settling writes nothing; after a
 //     restart, a surviving segment is offered again whole, which is harmless.
+//     Compacting one drops only what is settled or damaged.
 //  3. Only the run that made a segment appends to it, and never after a failed
 //     write, so nothing is ever written behind a torn record.
 //
@@ -66,8 +67,13 @@ type Handle struct {
 func (h Handle) WasDeferred() bool { return h.deferred }
 
 type segment struct {
-	path  string
-	bytes int64
+	number uint64
+	path   string
+	bytes  int64
+	shift  time.Duration // what its times lack, since the wall clock has jumped
+	// It is known to have so many records, and those at firstID plus each set bit are settled.
+	records, settledCount int
+	settled               big.Int
 	// held counts entries that the caller has, and heldBacklog those of them from Backlog. The other
 	// unsettled reports are parked: those at firstID plus each set bit, and if unread, all after the first `read`.
 	held, heldBacklog int
@@ -87,6 +93,11 @@ type segment struct {
 
 func (g *segment) hasParked() bool { return g.unread || g.parked.Sign() != 0 }
 
+// isIn reports whether a report's bit is set.
+func (g *segment) isIn(set *big.Int, id uint64) bool {
+	return id-g.firstID < segmentBytes && set.Bit(int(id-g.firstID)) == 1
+}
+
 // lingers reports whether a report in it has missed its prompt answer.
 func (g *segment) lingers() bool { return g.hasParked() || g.heldBacklog > 0 }
 
@@ -100,6 +111,8 @@ type Spool struct {
 	segments    []*segment    // oldest first
 	active      *os.File      // the last segment, or nil
 	nextSegment uint64
+	boot        Boot
+	firstOfBoot uint64 // the first segment that was made in it
 }
 
 // Open takes over dir, which is to hold at most limit bytes.
@@ -116,6 +129,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 	if err := s.inherit(); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
+	s.firstOfBoot = s.nextSegment
 	return s, nil
 }
 
@@ -134,7 +148,7 @@ func (s *Spool) inherit() error {
 			return fmt.Errorf("%w: %s is in the format of a later version of reweave", ErrNotOurs, path)
 		}
 		// A file that gives errors counts as a full one, and Backlog reports it.
-		g := &segment{path: path, bytes: segmentBytes + recordHeader + maxReportBytes, unread: true}
+		g := &segment{number: number, path: path, bytes: segmentBytes + recordHeader + maxReportBytes, unread: true}
 		if info, err := file.Info(); err == nil {
 			g.bytes = info.Size()
 			if s.opened.Sub(info.ModTime()).Abs() < time.Minute {
@@ -165,6 +179,7 @@ func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 		return Handle{}, err
 	}
 	g.held++
+	g.records++
 	if g.bytes >= segmentBytes {
 		s.seal()
 	}
@@ -172,13 +187,11 @@ func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 }
 
 func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
-	g := &segment{path: filepath.Join(s.dir, fmt.Sprintf("%016x%s", s.nextSegment, segmentSuffix)), firstID: report.Id, made: now}
+	g := &segment{number: s.nextSegment, path: filepath.Join(s.dir, fmt.Sprintf("%016x%s", s.nextSegment, segmentSuffix)), firstID: report.Id, made: now}
 	if s.active != nil {
 		g = s.segments[len(s.segments)-1]
 	}
-	// Only the segment's start comes from the wall clock, so Backlog can undo it.
-	heard := g.made.UnixMilli() + now.Sub(g.made).Milliseconds()
-	b := record{heard, report}.appendTo(nil)
+	b := record{s.unixMs(now.Add(-g.shift)), report}.appendTo(nil)
 	growth := onDisk(g.bytes+int64(len(b))) - onDisk(g.bytes)
 	if s.used+growth > s.limit {
 		return nil, ErrFull
@@ -216,9 +229,15 @@ func (h Handle) release() {
 
 // Settle says that a report needs no more sending.
 func (s *Spool) Settle(e Handle) {
-	if e.seg != nil {
-		e.release()
-		e.seg.progress = true
+	g := e.seg
+	if g == nil {
+		return
+	}
+	e.release()
+	g.progress = true
+	if index := e.id - g.firstID; index < segmentBytes {
+		g.settled.SetBit(&g.settled, int(index), 1)
+		g.settledCount++
 	}
 }
 
@@ -268,20 +287,20 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 	data, err := os.ReadFile(g.path)
 	records, damaged := scan(data)
 	if g.made.IsZero() && g.held == 0 && g.parked.Sign() == 0 && len(records) > 0 {
-		g.firstID = records[0].report.Id
+		g.firstID, g.settled = records[0].report.Id, big.Int{}
 	}
 	var entries []Entry
 	for i, r := range records {
-		index := r.report.Id - g.firstID
-		parked := index < segmentBytes && g.parked.Bit(int(index)) == 1
+		parked := g.isIn(&g.parked, r.report.Id)
 		if parked {
-			g.parked.SetBit(&g.parked, int(index), 0)
+			g.parked.SetBit(&g.parked, int(r.report.Id-g.firstID), 0)
 		}
 		if parked || g.unread && i >= g.read {
 			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Handle{r.report.Id, g, true, !g.deferredAt.IsZero()}})
 		}
 	}
 	g.held, g.heldBacklog, g.read = g.held+len(entries), g.heldBacklog+len(entries), max(g.read, len(records))
+	g.records = max(g.records, len(records))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		g.readAt, g.rest = now.Add(g.rest), min(2*g.rest+time.Second, longestRest)
 		return entries, err
@@ -293,21 +312,14 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 	return entries, err
 }
 
-// ClockJumped has Backlog date an earlier run's reports by the wall clock as it is now.
-// A gateway often starts its agent before it has set its clock.
-func (s *Spool) ClockJumped(by time.Duration) { s.jumped += by }
-
 // heardAt puts a stored time on the monotonic clock. Within one run that is
-// exact. Across a restart only the wall clock is left, and a gateway's may have
+// exact. Across a reboot only the wall clock is left, and a gateway's may have
 // been unset on either side. So it is believed only where it says that the
 // report is backlog, and no older than waited_ms can express: a wrong clock can
 // misdate a reading, but never pass an old report off as live.
 func (s *Spool) heardAt(g *segment, unixMs int64) time.Time {
-	if !g.made.IsZero() {
-		return g.made.Add(time.Duration(unixMs-g.made.UnixMilli()) * time.Millisecond)
-	}
-	ageMs := s.opened.Add(s.jumped).UnixMilli() - unixMs
-	if ageMs <= api.BacklogAfterMs || ageMs >= 1<<32 {
+	ageMs := s.unixMs(s.opened.Add(-g.shift)) - unixMs
+	if g.made.IsZero() && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32) {
 		ageMs = api.BacklogAfterMs + 1
 	}
 	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond)
@@ -340,7 +352,7 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 	if len(toSync) > 0 {
 		toSync = append(toSync, s.dir)
 	}
-	return toSync, err
+	return toSync, errors.Join(err, s.compact())
 }
 
 // Sync makes the paths from Tidy survive a power cut. It can take long on

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -307,5 +308,35 @@ func TestBacklogInTheCallersHandsIsSynced(t *testing.T) {
 	}
 	if paths, _ := s.Tidy(start.Add(lingering)); len(paths) == 0 || paths[0] != segmentFiles(dir)[0] {
 		t.Errorf("it syncs %v", paths)
+	}
+}
+
+func TestAcknowledgedReportsKeepNoRoomFromAFewThatWait(t *testing.T) {
+	const reports, oneIn = 20_000, 50 // of which the spool could hold a quarter
+	dir := t.TempDir()
+	s := open(t, dir, 1<<20, start)
+	for n := range uint32(reports) {
+		entries, err := appendAll(s, []*api.Report{numbered(n)}, start)
+		if err != nil {
+			t.Fatalf("with %d reports waiting: %v", n/oneIn, err)
+		}
+		if n%oneIn > 0 {
+			s.Settle(entries[0].Handle)
+		} else if n%(2*oneIn) == 0 { // the others stay in the caller's hands
+			s.Park(entries[0].Handle)
+		}
+		if _, err := s.Tidy(start); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if parked, err := drain(s); err != nil || len(parked) != reports/oneIn/2 {
+		t.Errorf("%d parked reports came back: %v", len(parked), err)
+	}
+	crash(s)
+	s = open(t, dir, 1<<20, start)
+	defer crash(s)
+	all, err := drain(s)
+	if waiting := slices.DeleteFunc(all, func(e Entry) bool { return e.Report.Tmst%oneIn > 0 }); err != nil || len(waiting) != reports/oneIn {
+		t.Errorf("%d waiting reports outlived a crash: %v", len(waiting), err)
 	}
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package spool
+
+// ThisBoot is known only on Linux.
+func ThisBoot() Boot { return Boot{} }
