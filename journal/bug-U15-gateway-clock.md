@@ -9,7 +9,7 @@
 **Fix.** In part. When the wall clock jumps, the agent takes its backlog back and dates it again. A clock that is wrong by years fails TLS, so nothing has been sent by then.
 
 The spool also has a small file with the boot's id, the time at which the boot began, and how far the clock has jumped since each segment was written. A restart within one boot is then exact, and so is a reboot if the clock was set at any time before it.
-The segments keep their format, and 94be405 ignores the file. It costs one synced write at each start and each jump.
+The segments keep their format, and 94be405 ignores the file. It costs one small write at each start and each jump.
 
 **Tests.** `TestAClockThatIsSetAfterTheStartDatesTheBacklog` and `TestAJumpOfTheClockWithinOneBootMisdatesNoReport` in `internal/station`. No real clock was stepped.
 

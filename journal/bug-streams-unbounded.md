@@ -10,6 +10,10 @@
 
 **Cost.** A consumer past the limit waits until some stream ends.
 
-**What is left.** The sound reader can still be hung up on. It resumes, and loses nothing. Sparing young batches would either break the bound on memory, or make live readers wait behind stalled ones, so it was not tried.
+The sound reader had another cause. Each stream checked that there was room for a large batch, then waited for a core, and counted the batch only once it was filled. So hundreds counted on the same room.
+A stream now holds the memory first. With stand-ins for consumers, over 200 of 340 streams were cut off before, and now none of 500.
 
-**Tests.** Those in `internal/server/feedserver/quota_test.go`. The last is expected to fail, as `H5-reader-cut-off`.
+**What is left.** With 700 streams blocked at one node, about 100 are still cut off. They resume, and lose nothing. Until a consumer reads again, one that is slow looks the same as one that has stopped for good, and each blocked stream holds a batch.
+So with bounded memory, some number of them must make the node cut one off or keep another waiting. Waiting would let consumers that have stopped hold up those that read.
+
+**Tests.** `TestHundredsOfStreamsThatCatchUpTogetherAreNotCutOff`, and those in `internal/server/feedserver/quota_test.go`. The last of those is expected to fail, as `H5-reader-cut-off`.

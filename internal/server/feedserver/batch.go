@@ -24,6 +24,7 @@ const batchBytes, batchRuns = 32 << 10, 32
 // while the node has ample memory for them.
 const (
 	largeBatchBytes  = 448 << 10 // with its last run, it fits a buffer of 512 KB
+	largeBatchMemory = 1 << 20   // that buffer, and its encoded copy
 	heldUp, largeFor = 10 * time.Millisecond, 5 * time.Second
 )
 
@@ -73,8 +74,12 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 		return false, err
 	}
 	batches, size := &smallBatches, batchBytes
-	if f.server.now() < f.largeUntil && f.server.sending.ample() {
-		batches, size = &largeBatches, largeBatchBytes
+	if f.server.now() < f.largeUntil {
+		// The memory is held before the batch is filled, or all who wait to fill one would count on the same room.
+		defer f.server.sending.release(&out.sending)
+		if f.server.sending.holdMore(&out.sending, out.queued, largeBatchMemory) {
+			batches, size = &largeBatches, largeBatchBytes
+		}
 	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)

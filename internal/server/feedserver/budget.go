@@ -33,6 +33,24 @@ type holding struct {
 func (b *budget) hold(h *holding, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.set(h, bytes)
+}
+
+// holdMore is hold, and holds more besides if half of the budget is then still free. It reports whether it did.
+func (b *budget) holdMore(h *holding, bytes, more int) (ample bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if ample = b.used+bytes+more <= b.limit/2; ample {
+		bytes += more
+	}
+	b.set(h, bytes)
+	return ample
+}
+
+func (b *budget) set(h *holding, bytes int) {
+	if h.place != nil {
+		b.remove(h)
+	}
 	h.bytes, h.place = bytes, b.holders.PushBack(h)
 	for b.used += bytes; b.used > b.limit; {
 		oldest := b.holders.Front().Value.(*holding)
@@ -53,11 +71,4 @@ func (b *budget) release(h *holding) {
 func (b *budget) remove(h *holding) {
 	b.holders.Remove(h.place)
 	b.used, h.place = b.used-h.bytes, nil
-}
-
-// ample reports whether half is free.
-func (b *budget) ample() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.used < b.limit/2
 }

@@ -128,3 +128,18 @@ func TestThoseWhoStoppedFirstMakeRoomForThoseWhoRead(t *testing.T) {
 		b.mu.Unlock()
 	}
 }
+
+// They all wait for the node's cores, so each chooses the size of its batch before any has filled one.
+func TestHundredsOfStreamsThatCatchUpTogetherAreNotCutOff(t *testing.T) {
+	const streams = 250
+	s := serverOfOldVerdicts(t)
+	var cutOff atomic.Int64
+	s.cfg.HangUp = func(context.Context) { cutOff.Add(1) }
+	var stopped sync.WaitGroup
+	for range streams {
+		consume(t, s, 1, 3, &stopped)
+	}
+	if stopped.Wait(); cutOff.Load() > 0 {
+		t.Errorf("%d were cut off", cutOff.Load())
+	}
+}

@@ -54,8 +54,8 @@ func TestNoCredentialTakesAllOfANodesFollowers(t *testing.T) {
 func TestAConsumerWhoseBatchesHaveOnlyJustBeenSentIsNotCutOff(t *testing.T) {
 	knownbug.Expect(t, "H5-reader-cut-off", func() (err error) {
 		sending := &New(Config{}).sending
-		for range 220 {
-			sending.hold(&holding{evict: func() { err = errors.New("a reader of 220 streams is cut off") }}, 2*largeBatchBytes)
+		for range 1000 {
+			sending.hold(&holding{evict: func() { err = errors.New("a reader of 1,000 streams is cut off") }}, 5*batchBytes)
 		}
 		return err
 	})

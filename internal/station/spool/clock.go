@@ -76,7 +76,7 @@ func (s *Spool) saveClock() error {
 	if err != nil {
 		return err
 	}
-	return replace(filepath.Join(s.dir, clockFile), text)
+	return replace(filepath.Join(s.dir, clockFile), text, len(now.Shifts) > 0) // the rest is of no use after a reboot
 }
 
 // unixMs is a time by the wall clock, less any jump that the spool has yet to be told of.

@@ -30,7 +30,7 @@ func (s *Spool) compact() error {
 	for _, r := range records {
 		rest = r.appendTo(rest)
 	}
-	if err := replace(g.path, rest); err != nil {
+	if err := replace(g.path, rest, true); err != nil {
 		return err
 	}
 	s.used += onDisk(int64(len(rest))) - onDisk(g.bytes)
@@ -42,11 +42,11 @@ func (g *segment) isSparse() bool {
 	return !g.unread && g.bytes > blockBytes && 2*g.settledCount > g.records
 }
 
-// replace leaves a file with its old content or its new, even after a power cut.
-func replace(path string, content []byte) error {
+// replace leaves a file with its old content or its new. If durable, that holds even after a power cut.
+func replace(path string, content []byte, durable bool) error {
 	draft := filepath.Join(filepath.Dir(path), "draft") // one name, so that crashes leave at most one behind
 	err := os.WriteFile(draft, content, 0o600)
-	if err == nil {
+	if err == nil && durable {
 		err = Sync([]string{draft})
 	}
 	if err != nil {
