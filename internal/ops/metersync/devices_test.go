@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -161,8 +162,16 @@ func TestARoundLeavesRoomForJoinsUnderARateLimit(t *testing.T) {
 		await.Until(t, "the join", func() bool { return s.sessionOf(m, 2) != nil })
 	}
 	log := logOf(p)
-	// The round tries the limit again now and then, and a join may come at that moment.
-	if more := stack.limited.Load() - limited; more > 100 || stack.limitedJoins.Load() > 1 || strings.Count(log, "limits the rate") != 1 || strings.Count(log, "connected") != 3 {
-		t.Errorf("%d more requests were refused, and %d for joins:\n%s", more, stack.limitedJoins.Load(), log)
+	// The round tries the limit again, and a join may come at that moment. On a slow machine this test lasts until the next try.
+	const betweenTries = 14 * time.Second
+	for one := range stack.limitedJoins.Range {
+		for other := range stack.limitedJoins.Range {
+			if apart := one.(time.Time).Sub(other.(time.Time)); apart > 0 && apart < betweenTries {
+				t.Errorf("two requests for joins were refused within %v", apart)
+			}
+		}
+	}
+	if more := stack.limited.Load() - limited; more > 100 || strings.Count(log, "limits the rate") != 1 || strings.Count(log, "connected") != 3 {
+		t.Errorf("%d more requests were refused:\n%s", more, log)
 	}
 }

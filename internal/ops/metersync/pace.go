@@ -16,6 +16,8 @@ const (
 	// Each limit that it meets before forgetAfter makes the hold longer.
 	firstHold, holdGrowth, longestHold = 4 * time.Second, 4, 2 * time.Minute
 	forgetAfter                        = 10 * time.Minute
+	// reachedOver is long, since in its last second a round spends the server's saved allowance, at far over the limit.
+	reachedOver = 3.0 // seconds
 	// leastPause lets a server's allowance fill again, for the joins.
 	leastPause = time.Second
 	// paceSlack is how far a round may catch up after it has fallen behind its pace.
@@ -33,7 +35,7 @@ type pacer struct {
 	hold      time.Duration
 	next      time.Time // no request goes before it
 	pausedTo  time.Time
-	reached   float64 // answers, each fading with its age in seconds: so, the recent pace
+	reached   float64 // answers a second, each fading with its age
 	reachedAt time.Time
 }
 
@@ -74,7 +76,7 @@ func (p *pacer) take(now time.Time) time.Duration {
 }
 
 func (p *pacer) fade(now time.Time) {
-	p.reached, p.reachedAt = p.reached*math.Exp(-now.Sub(p.reachedAt).Seconds()), now
+	p.reached, p.reachedAt = p.reached*math.Exp(-now.Sub(p.reachedAt).Seconds()/reachedOver), now
 }
 
 // answered notes that the server has served the round.
@@ -82,23 +84,28 @@ func (p *pacer) answered() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.fade(time.Now())
-	p.reached++
+	p.reached += 1 / reachedOver
 }
 
-// limited pauses the round. If its own request was refused, it also slows down: once, for all that were in flight.
+// limited pauses the round, and slows it down: once, for all the requests that were in flight.
 func (p *pacer) limited(by cause, retryAfter time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if by == byRound && now.After(p.pausedTo) {
+	least, pause := slowest, max(retryAfter, leastPause)
+	if by != byRound {
+		// The join must be the first to ask again. Joins may pass the limit by themselves, so they take back only what the round has gained.
+		least, pause = p.slowedTo, pause+leastPause
+	}
+	if now.After(p.pausedTo) && least < p.most {
 		p.fade(now)
-		p.slowedTo, p.hold = max(slowest, keptShare*min(p.paceAt(now), p.reached)), min(holdGrowth*p.hold, longestHold)
+		p.slowedTo, p.hold = max(least, keptShare*min(p.paceAt(now), p.reached)), min(holdGrowth*p.hold, longestHold)
 		if now.Sub(p.slowedAt) > forgetAfter {
 			p.hold = firstHold
 		}
 		p.slowedAt = now
 	}
-	if end := now.Add(max(retryAfter, leastPause)); end.After(p.pausedTo) {
+	if end := now.Add(pause); end.After(p.pausedTo) {
 		p.pausedTo, p.next = end, end
 	}
 }

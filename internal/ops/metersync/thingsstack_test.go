@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -22,11 +23,12 @@ import (
 // thingsStack is a mock, written from the protos and the registries of The Things Stack 3.32.1.
 type thingsStack struct {
 	*fleet
-	address, pem                 string
-	server                       *http.Server
-	streams                      sync.Map // of chan meter
-	calls, limited, limitedJoins atomic.Int64
-	allowance                    *rate.Limiter
+	address, pem   string
+	server         *http.Server
+	streams        sync.Map // of chan meter
+	calls, limited atomic.Int64
+	limitedJoins   sync.Map // of their times
+	allowance      *rate.Limiter
 }
 
 // limitTo fills the allowance steadily, as the real server does.
@@ -64,7 +66,7 @@ func (s *thingsStack) start() {
 		case s.calls.Add(1) == 50 || !s.allowance.Allow():
 			s.limited.Add(1)
 			if strings.Contains(r.URL.Path, "/m-00002") { // which no round reaches under a limit
-				s.limitedJoins.Add(1)
+				s.limitedJoins.Store(time.Now(), nil)
 			}
 			w.Header().Set("X-Rate-Limit-Retry", "1")
 			refuse(w, http.StatusTooManyRequests, "ratelimit:rate_limit_exceeded")

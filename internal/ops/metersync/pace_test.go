@@ -1,0 +1,68 @@
+package metersync
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A round speeds up until a request is refused, and that may be a join's.
+func TestARoundGivesWayToAJoinThatItHasCrowdedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, retryAfter = 25, time.Second
+		p := newPacer(1000)
+		goOnUntil := func(reached float64) {
+			for p.reached < reached {
+				p.wait(t.Context())
+				p.answered()
+			}
+		}
+		goOnUntil(limit)
+		p.limited(byRound, retryAfter)
+		goOnUntil(1.2 * limit)
+		p.limited(byEvent, retryAfter)
+		refusedAt := time.Now()
+		p.wait(t.Context())
+		if waited := time.Since(refusedAt); waited <= retryAfter || p.perSecond() >= limit {
+			t.Errorf("the join asks again after %v, and the round after %v, for %d devices a second", retryAfter, waited, p.perSecond())
+		}
+
+		pace := p.slowedTo
+		for range 20 { // joins may pass the limit by themselves
+			time.Sleep(3 * retryAfter)
+			p.limited(byEvent, retryAfter)
+		}
+		if p.slowedTo < pace {
+			t.Errorf("joins alone slowed the round from %.1f to %.1f devices a second", pace, p.slowedTo)
+		}
+	})
+}
+
+// Just before it is refused, a round lives on the server's saved allowance, at far over the limit.
+func TestARoundThatHasTriedTheLimitStaysUnderItForLong(t *testing.T) {
+	for first := 1; first <= 25; first++ {
+		synctest.Test(t, func(t *testing.T) {
+			const limit = 25
+			p, allowance := newPacer(1000), rate.NewLimiter(limit, limit)
+			for range first {
+				p.answered()
+			}
+			p.limited(byRound, time.Second)
+			untilRefused := func() time.Duration {
+				began := time.Now()
+				for p.wait(t.Context()); allowance.Allow(); p.wait(t.Context()) {
+					p.answered()
+				}
+				p.limited(byRound, time.Second)
+				return time.Since(began)
+			}
+			untilRefused()
+			pace := p.slowedTo
+			if lasted := untilRefused(); pace > 0.75*limit || lasted < 15*time.Second {
+				t.Errorf("after %d answers at first, it goes on at %.1f of %d devices a second, and is refused after %v", first, pace, limit, lasted)
+			}
+		})
+	}
+}
