@@ -133,6 +133,23 @@ func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64)
 	t.Log(t.Name(), "pilot / truth"+line)
 }
 
+// averageOverDraws makes a report's savings the mean of three draws of damage. The pilot lends damage
+// in the order in which readings arrived, so on a real cluster no seed gives the same draw twice.
+func averageOverDraws(t *testing.T, sample *pilot.Sample, r *pilot.Report) {
+	for n := 2.0; n <= 3; n++ {
+		include := func(mean *pilot.Estimate, e pilot.Estimate) {
+			if math.Abs(e.Value-mean.Value) > 0.04 {
+				t.Errorf("one draw gives %+v, and those before it %+v", e, *mean)
+			}
+			mean.Value, mean.Low, mean.High = mean.Value+(e.Value-mean.Value)/n, mean.Low+(e.Low-mean.Low)/n, mean.High+(e.High-mean.High)/n
+		}
+		for i, saving := range must(sample.WithSeed(uint64(n)).Report(t.Context())).Fleet.Savings {
+			include(&r.Fleet.Savings[i].Recovered, saving.Recovered)
+			include(&r.Fleet.Savings[i].Airtime, saving.Airtime)
+		}
+	}
+}
+
 func TestAPilotForetellsTheGain(t *testing.T) {
 	t.Parallel()
 	tr := trial{model: "bytes", weather: "storm", payloads: []string{"water", "random"}, readings: 12_000}
@@ -149,6 +166,7 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 		if len(progress) == 0 || !slices.IsSorted(progress) || progress[0] > 10 || slices.Max(progress) < 90 {
 			t.Errorf("it told of this progress: %.0f", slices.Compact(progress))
 		}
+		averageOverDraws(t, sample, report)
 		check(t, report, truths, 0.04) // 3,500 lost readings leave each side a point of chance
 
 		recovered := map[string]float64{}

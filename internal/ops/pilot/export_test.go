@@ -6,3 +6,10 @@ func (s *Sample) TellingAtOnce(logf func(format string, args ...any)) *Sample {
 	telling.logf, telling.tellEvery = logf, 0
 	return &telling
 }
+
+// WithSeed returns a copy that draws other damage.
+func (s *Sample) WithSeed(seed uint64) *Sample {
+	other := *s
+	other.seed = seed
+	return &other
+}
