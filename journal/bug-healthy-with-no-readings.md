@@ -8,4 +8,4 @@
 
 **The fix.** Both are now problems. `too_damaged` shows as `readings_lost`, once a meter's next reading has come. `counter_used` is left out, since a station's backlog of readings that others delivered gets it too.
 
-**The test.** `health.TestTrafficProblems`, "counters too high".
+**The test.** `health.TestTrafficProblems`, "counters too high" and "counters too low".

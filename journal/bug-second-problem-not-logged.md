@@ -8,4 +8,4 @@
 
 **The fix.** A problem also has a subject: its node, consumer or type, and for a node's alert its words without their figures. Two alerts of one node that differ only in figures still count as one.
 
-**The test.** `health.TestProblemsOfOneKindAreToldApartForAsLongAsTheyLast`.
+**The test.** `health.TestProblemsOfOneKindAreToldApartForAsLongAsTheyLast` and `server.TestASecondProblemOfOneKindIsLoggedToo`.

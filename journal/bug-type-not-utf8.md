@@ -8,4 +8,4 @@
 
 **The fix.** The registry refuses such a type, and `ChangeTopology` any such text. A type that is already stored stays until its meter is put with another.
 
-**The test.** `registry.TestACallThatWouldHoldOthersUpIsRefusedAndChangesNothing`.
+**The test.** `registry.TestACallThatWouldHoldOthersUpIsRefusedAndChangesNothing` and `admin.TestAChangeOfTopologyMustBeUTF8`.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,19 +34,22 @@ func (s *server) watchCluster(ctx context.Context) {
 		s.roster.NoteReports(health.ClusterReports(cluster, now))
 		report := health.Assess(cluster, now)
 		n.Metrics().SetHealth(report)
-
-		// A problem is logged from its second sighting on, which leaves out an election.
-		next := map[string]time.Time{}
-		for _, p := range report.Problems {
-			due, seen := logAt[p.Identity()]
-			if seen && !now.Before(due) {
-				due = now.Add(remindEvery)
-				s.Logger.Warn("the cluster has a problem", "kind", p.Kind, "what", p.What, "do", p.Do)
-			}
-			next[p.Identity()] = due
-		}
-		logAt = next
+		logAt = logProblems(s.Logger, report.Problems, logAt, now)
 	}
+}
+
+// logProblems logs each from its second sighting on, which leaves out an election. It returns when each is due next.
+func logProblems(log *slog.Logger, problems []health.Problem, logAt map[string]time.Time, now time.Time) map[string]time.Time {
+	next := map[string]time.Time{}
+	for _, p := range problems {
+		due, seen := logAt[p.Identity()]
+		if seen && !now.Before(due) {
+			due = now.Add(remindEvery)
+			log.Warn("the cluster has a problem", "kind", p.Kind, "what", p.What, "do", p.Do)
+		}
+		next[p.Identity()] = due
+	}
+	return next
 }
 
 // keepRoster stores whom the node has heard from, for its next run.

@@ -36,6 +36,8 @@ func TestTrafficProblems(t *testing.T) {
 	wrongKey.Unrecoverable[api.Reason_REASON_BAD_TAG] = 20 * 600
 	tooOld := &api.Trend{Verdicts: 800, Unrecoverable: make([]uint64, api.Reason_REASON_COUNTER_TOO_OLD+1)}
 	tooOld.Unrecoverable[api.Reason_REASON_COUNTER_TOO_OLD] = 800
+	unconfirmed := &api.Trend{Verdicts: 800, Unrecoverable: make([]uint64, api.Reason_REASON_UNCONFIRMED+1)}
+	unconfirmed.Unrecoverable[api.Reason_REASON_UNCONFIRMED] = 800
 	silent := func(reports uint64) func(*api.ClusterStatus) {
 		return func(s *api.ClusterStatus) {
 			s.Nodes[0].UptimeS = 1060
@@ -82,6 +84,7 @@ func TestTrafficProblems(t *testing.T) {
 		"they left long ago":  {stations(5, 48*time.Hour), ""},
 		"one of two retired":  {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-time.Hour).Unix()}), ""},
 		"one was reissued":    {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-2 * time.Hour).Unix()}), "2 of the last day's 10 stations"},
+		"counters too low":    {trend(unconfirmed), "gave no reading: unconfirmed"},
 		"counters too high":   {trend(tooOld), "Those meters' readings are being lost"},
 	} {
 		status := sound()
