@@ -26,6 +26,9 @@ func (s *Shard) Exportable() bool {
 // Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
 // It calls progress for each block that it reads. The snapshot is whole unless some block is damaged or missing on every replica.
 func (s *Shard) Export(ctx context.Context, w *bufio.Writer, progress func()) (whole bool, err error) {
+	// What the image needs may be delivered or confirmed before its turn comes to be sent.
+	defer s.kept.HoldTrim()()
+	defer s.Readings.HoldTrim()()
 	capture := func() replica.Image { return s.imageWith(s.state.CaptureForBackup()) }
 	if err := s.Replica.Copy(ctx, capture, func(im replica.Image) (err error) {
 		whole, err = im.(*shardImage).export(ctx, w, progress)

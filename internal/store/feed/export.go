@@ -28,7 +28,7 @@ func (im Image) Export(w io.Writer, e Excerpt) (whole bool, err error) {
 	if err := f.awaitWritten(im.sealed); err != nil {
 		return false, err
 	}
-	defer f.holdTrim()()
+	defer f.HoldTrim()()
 	// The count of blocks is sent before them, so they are cut twice.
 	var cut Image
 	cut.open, _, err = im.recut(e, func(block) error { cut.sealed++; return nil })

@@ -174,7 +174,7 @@ func (im Image) Send(w io.Writer, have uint64) error {
 		return err
 	}
 	f := im.feed
-	defer f.holdTrim()()
+	defer f.HoldTrim()()
 	f.mu.Lock()
 	from := min(max(have, f.first), im.sealed)
 	f.mu.Unlock()
@@ -197,8 +197,8 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	return nil
 }
 
-// holdTrim keeps every segment until release is called.
-func (f *Feed) holdTrim() (release func()) {
+// HoldTrim keeps every segment until release is called.
+func (f *Feed) HoldTrim() (release func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sending++
