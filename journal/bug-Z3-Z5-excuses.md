@@ -10,6 +10,7 @@
 The rule of identity failed 3% of runs at first. Those runs had ended while verdicts were still due, since the count had covered them. Now they wait, and 800 new runs pass.
 Two scenarios had leaned on the restart. One suspends every machine each second, and a node serves no reader just after a pause, so that time is excused too. The other pauses all nodes as they start: the pause is excused, and its own limit of 10 s from the start is now asserted directly.
 
-**What remains.** Once any counter has lost its place, every frame far behind its meter's latest is still excused. To name those frames, the model would need a copy of the gap table.
+Three excuses went by class, and now go by the frame. A lost place is excused only at the entry that closes that frame's counter, if the shard counts a loss there and the run has made its table small.
+Three days excuse only a frame that had some reason to be kept. A removal at level 2 excuses only what was sent before the meter was put again.
 
 **The test.** The case "a verdict late around a short excuse" in package `audit`, and the random runs themselves.

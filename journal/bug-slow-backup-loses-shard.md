@@ -15,4 +15,4 @@ Putting the topology's version in each claim was weighed. It needs a new field, 
 
 **Cost.** A moved replica stays for as long as one of its successors is down. A node of 94be405 keeps its own rule until it is upgraded.
 
-**Test.** `TestSlowDeletesDropNoVoter` in the simulation, which fails on 94be405 in both of its seeds. The simulation has no backups, so that trigger is shown only on real processes.
+**Test.** `TestSlowDeletesDropNoVoter` in the simulation, which fails on 94be405 in both of its seeds. `TestASlowBackupDropsNoVoter` has the other trigger.

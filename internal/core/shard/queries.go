@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -43,8 +44,13 @@ func (s *State) SurveyOverdue(o *stats.Overdue) bool { return s.accounts.Schedul
 func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
 
 // ForgottenCounters returns how many open counters have been closed for want of room. Before the third
-// level that is not stored, and it counts only since this replica was loaded.
-func (s *State) ForgottenCounters() uint64 { return s.counters.Forgotten() }
+// level that is not stored, and it counts only since this replica was loaded. It also returns a test of whether a session's counter is forgotten, for any cause.
+func (s *State) ForgottenCounters() (uint64, func(session *control.SessionRef, fcnt uint32) bool) {
+	return s.counters.Forgotten(), func(session *control.SessionRef, fcnt uint32) bool {
+		r, known := s.sessions.LookUp(session)
+		return known && s.counters.State(r, fcnt) == counters.Forgotten
+	}
+}
 
 // HasKept reports whether the feed of kept frames has ever had a record.
 func (s *State) HasKept() bool { return s.kept.End() > 0 }

@@ -110,8 +110,16 @@ var bugs = []bug{
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
 	{"a load that the system refuses counts as damage", "TestTheSameRefusalAtEveryNodesStartLosesNothing", []edit{{"replica/load.go", "case vfs.Refused(why):", "case false:"}}},
+	{"a read that fails counts as the end of the log", "TestTheSameRefusalAtEveryNodesStartLosesNothing", []edit{{"replica/wal/segment.go", "return errors.Is(err, io.EOF) ||", "return err != nil ||"}}},
 	{"a replica is dropped though its successors are damaged", "TestAFormerMemberKeepsTheLastGoodCopy", []edit{{"server/steering/drop.go", "damaged || r.GetDamaged()", "false"}}},
 	{"a snapshot deletes what its sender has lost", "TestASnapshotTakesAwayNoUnconfirmedReading", []edit{{"store/feed/image.go", "f.open.first() > needed", "needed == 1<<63"}}},
+	{"a slow backup lacks the frames that were delivered meanwhile", "TestASlowBackupHasTheFramesWhoseKeysComeMeanwhile", []edit{{"server/hosted/export.go", "defer s.kept.HoldTrim()()", ""}}},
+	{"equal FOpts pass for evidence", "TestEqualFOptsShareNoVerdictAndStopNoRepair", []edit{{"core/repair/original.go", "return evidence(heard, o.Frame, &fieldsOf(o.layout()).tag)", "var all bitMask\nall.fill(3, len(heard))\nreturn evidence(heard, o.Frame, &all)"}}},
+	{"equal damage joins any copies", "TestEqualDamageSharesNoVerdictAndStopsNoRepair", []edit{
+		{"core/search/mixed.go", "mostAddresses = 3", "mostAddresses = 300"},
+		{"core/search/mixed.go", "togetherFor = 3 * patience", "togetherFor = 300 * patience"},
+	}},
+	{"a backlog's counters compete with radio loss for room", "TestABacklogOfDaysIsDeliveredInAFleetWithRadioLoss", []edit{{"core/shard/counters/holes.go", "if !s.fourthLevel {", "if true {"}}},
 	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "mustSync(s.file)\n\tl.written.end", "l.written.end"}}},
 }
 

@@ -52,6 +52,10 @@ type shape struct {
 	rate, damaged, noise float64
 	// predictable says that each of its readings follows from the last, so that history helps to repair them.
 	predictable bool
+	// answers, if any, are MAC commands that half of its full and plain frames carry.
+	answers []byte
+	// scar, if any, is what a receiver that has lost its lock leaves at the end of half the damaged copies.
+	scar []byte
 	// cohortFrames has the number of frames that each cohort may send.
 	cohortFrames []int
 	// otherLen is the reading length of some cohorts, which may be the fleet's.
@@ -399,7 +403,6 @@ func (c *cluster) drain() {
 			return false
 		}
 		c.excuseAtTheEnd()
-		c.excuseForgottenCounters()
 		return c.history.Pending().Readings == 0
 	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)

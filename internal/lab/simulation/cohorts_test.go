@@ -47,6 +47,7 @@ type step struct {
 var steps = []step{
 	{"send", 4, func(k *cohort, some []*resident) { k.send(some, 0) }},
 	{"send through a station that is offline", 1, func(k *cohort, some []*resident) { k.send(some, pick(k.cluster, 0.3, 1)) }},
+	{"send for days, with radio loss and a station offline", 0.7, (*cohort).sendForDays},
 	{"are unheard for long", 1, (*cohort).jump},
 	{"have their backlog sent", 1, func(k *cohort, _ []*resident) { k.emptySpool(k.IntN(len(k.spool) + 1)) }},
 	{"are heard again", 1.5, (*cohort).repeat},
@@ -153,6 +154,19 @@ func (k *cohort) jump(some []*resident) {
 			r.top = max(r.top, r.next)
 			k.sendOne(r.session, parts > 1, time.Second)
 			k.sendOne(r.session, parts > 1, time.Second)
+		}
+	}
+}
+
+// sendForDays leaves a few holes in each stretch of counters. Nothing tells those that a backlog will fill from those that are lost.
+func (k *cohort) sendForDays(some []*resident) {
+	for _, r := range some[:min(len(some), 2)] {
+		for left := k.about(150, 800); left > 0 && k.frames > 0 && r.next < lastCounter; left-- {
+			if k.chance(0.03) {
+				r.next++
+				r.top = max(r.top, r.next)
+			}
+			k.sendOne(r.session, k.chance(0.03), time.Second)
 		}
 	}
 }

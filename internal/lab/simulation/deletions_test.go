@@ -76,27 +76,29 @@ func TestTheSameRefusalAtEveryNodesStartLosesNothing(t *testing.T) {
 	})
 }
 
-func TestSlowDeletesDropNoVoter(t *testing.T) {
-	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 3, 8 }, func(c *cluster) {
-		c.machine(2).deleteTime = 2 * time.Second
-		watch := func(d time.Duration) {
-			for end := c.Now() + d; c.Now() < end; c.wait(200 * ms) {
-				for _, m := range c.active() {
-					for _, r := range c.statusOf(m).GetReplicas() {
-						for _, voter := range r.Voters {
-							if r.Leader == m.id && r.Ready && c.replicaOn(c.machine(voter), r.Group) == nil && slices.Contains(c.replicaOn(m, r.Group).GetVoters(), voter) {
-								c.fail("node %d votes in group %d, and has no replica of it", voter, r.Group)
-							}
-						}
+// watchVoters requires every voter to have its replica for a while.
+func (c *cluster) watchVoters(d time.Duration) {
+	for end := c.Now() + d; c.Now() < end; c.wait(200 * ms) {
+		for _, m := range c.active() {
+			for _, r := range c.statusOf(m).GetReplicas() {
+				for _, voter := range r.Voters {
+					if r.Leader == m.id && r.Ready && c.replicaOn(c.machine(voter), r.Group) == nil && slices.Contains(c.replicaOn(m, r.Group).GetVoters(), voter) {
+						c.fail("node %d votes in group %d, and has no replica of it", voter, r.Group)
 					}
 				}
 			}
 		}
+	}
+}
+
+func TestSlowDeletesDropNoVoter(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 3, 8 }, func(c *cluster) {
+		c.machine(2).deleteTime = 2 * time.Second
 		c.addNode()
 		c.await("a drop", patience, func() bool { return len(c.statusOf(c.machine(2)).GetReplicas()) < 9 })
 		c.addNode()
 		c.drainNode(c.machine(1))
-		watch(10 * time.Second)
+		c.watchVoters(10 * time.Second)
 		if !c.settled() {
 			c.fail("the moves wait for a node's deletes")
 		}

@@ -83,6 +83,8 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	sometimes(c, 0.4, &c.otherLen, pick(c, 4, 11, 31, 39, 49, 96, 160)) // at 31 and 49 bytes, a frame has the size of another profile's at 40
 	c.echoes = pick(c, 0, 0.1, 0.4)
 	c.predictable, c.compareEvery = c.chance(0.1), 16
+	sometimes(c, 0.2, &c.answers, c.randomBytes(pick(c, 3, 12, 15)))
+	sometimes(c, 0.1, &c.scar, pick(c, make([]byte, 12), c.randomBytes(12)))
 	c.nextFault = drawFrom(c, faults, func(fault) float64 { return 1 })
 
 	// A cluster may start at either level that the last release leaves it at.

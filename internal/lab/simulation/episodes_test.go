@@ -178,6 +178,9 @@ func (c *cluster) stir(within time.Duration) {
 	if c.chance(c.leaps) {
 		c.leap(pick(c, c.upTo(9*time.Hour), earlyGraceFor+c.upTo(time.Hour), graceFor+c.upTo(time.Hour), keptFor+c.upTo(time.Hour), 8*earlyGraceFor))
 	}
+	if c.chance(0.25) {
+		c.backUp(c.upTo(2 * within))
+	}
 	if c.chance(0.1) {
 		c.note("new storage keys")
 		c.rotations++

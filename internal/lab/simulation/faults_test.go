@@ -58,6 +58,13 @@ var faults = []fault{
 		m.refuseAtStart(dataDir+pick(c, "", "/tables", "/replicas/checkpoints", "/replicas/log", "/feeds", "/tombstones"), c.about(1, 64)-1)
 	}},
 	{name: "slow to delete", begin: func(c *cluster, m *machine) { m.deleteTime = c.spell(500 * ms) }},
+	{name: "unable to delete", begin: func(c *cluster, m *machine) {
+		m.undeletable = dataDir + pick(c, "", "", "/tables", "/replicas", "/feeds")
+	}},
+	{name: "slow to read", begin: func(c *cluster, m *machine) { m.readTime = c.spell(200 * ms) }},
+	{name: "refused reads and opens as it runs", begin: func(c *cluster, m *machine) {
+		m.unreadable = dataDir + pick(c, "/feeds", "/feeds", "/tables", "/replicas/checkpoints", "/tombstones")
+	}},
 	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.restore(fake.Image{}) }},
 	{name: "restored from a backup", spoils: true, begin: func(c *cluster, m *machine) {
 		backup := m.disk.Copy()
@@ -129,7 +136,7 @@ func (c *cluster) heal() {
 	clear(c.delay)
 	for _, m := range c.active() {
 		m.syncTime, m.readOnly, m.disk.Taken = c.usualSync, "", 0
-		m.deleteTime, m.refusing = 0, ""
+		m.deleteTime, m.readTime, m.refusing, m.undeletable, m.unreadable = 0, 0, "", "", ""
 		m.start()
 		m.life.StepCost = 0
 	}

@@ -52,8 +52,10 @@ type machine struct {
 	busyUntil time.Duration
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
-	// deleteTime is how long it takes to delete a file.
-	deleteTime time.Duration
+	// deleteTime is how long it takes to delete a file, and readTime to read from one.
+	deleteTime, readTime time.Duration
+	// undeletable is a folder in which every delete fails, and unreadable one in which many reads and opens of a running node do.
+	undeletable, unreadable string
 	// refusing is a folder in which the next start finds a read or an open refused, after so many have passed.
 	refusing string
 	passing  int
@@ -76,6 +78,9 @@ type life struct {
 	handlers  map[string]func(*call) error
 	// shards are the replicas that have applied an entry in it.
 	shards []*hosted.Shard
+	// numbers has their shards, and forgotten how many counters each had last closed for want of room.
+	numbers   map[*hosted.Shard]int
+	forgotten map[*hosted.Shard]uint64
 }
 
 func nodeName(id uint32) string { return fmt.Sprint("node ", id) }
@@ -98,8 +103,10 @@ func (m *machine) delay(op fake.Op, _ int) (wait time.Duration) {
 	case fake.Sync:
 		m.syncs++
 		wait = hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
-	case fake.Read, fake.Write:
+	case fake.Write:
 		wait = hung
+	case fake.Read:
+		wait = hung + m.readTime
 	case fake.Delete:
 		wait = m.deleteTime
 	}
@@ -112,6 +119,14 @@ func (m *machine) delay(op fake.Op, _ int) (wait time.Duration) {
 func (m *machine) fault(op fake.Op, path string) error {
 	if op == fake.Write && m.readOnly != "" && strings.HasPrefix(path, m.readOnly) {
 		return &fs.PathError{Op: "write", Path: path, Err: syscall.EDQUOT}
+	}
+	if under := func(dir string) bool { return dir != "" && strings.HasPrefix(path, dir) }; m.life != nil && m.life.node != nil {
+		switch {
+		case op == fake.Delete && under(m.undeletable), op == fake.Read && under(m.unreadable) && m.c.chance(0.5):
+			return syscall.EIO
+		case op == fake.Look && under(m.unreadable) && m.c.chance(0.5):
+			return syscall.EMFILE
+		}
 	}
 	if m.refusing == "" || op != fake.Read && op != fake.Look || !strings.HasPrefix(path, m.refusing) {
 		return nil
@@ -146,7 +161,7 @@ func (m *machine) start() {
 	c.note("start node %d", m.id)
 	ctx, stop := context.WithCancel(context.Background())
 	l := &life{host: &host{Process: c.NewProcess(), c: c, id: m.id}, stop: stop, opened: make(chan struct{}), handlers: map[string]func(*call) error{}}
-	l.Skew = c.leapt + m.skew
+	l.Skew, l.numbers, l.forgotten = c.leapt+m.skew, map[*hosted.Shard]int{}, map[*hosted.Shard]uint64{}
 	m.life, m.off = l, false
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptRoom(), DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
@@ -161,7 +176,8 @@ func (m *machine) start() {
 		if l.gone {
 			return
 		}
-		if vfs.Refused(err) && m.refusing == "" && m.passing < 0 {
+		if vfs.Refused(err) && (m.refusing == "" && m.passing < 0 || m.undeletable+m.unreadable != "") {
+			m.undeletable, m.unreadable = "", ""
 			c.note("node %d exits: %v", m.id, err)
 			c.see("node: exits, since its disk refuses it")
 			l.hangUp()

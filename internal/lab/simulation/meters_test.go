@@ -53,6 +53,8 @@ type transmission struct {
 	heardAt time.Duration
 	// stored says that a clean copy has been acknowledged, and forgone that its reading is not owed.
 	stored, forgone, delivered bool
+	// closed says that a shard has been seen to have forgotten its counter.
+	closed bool
 }
 
 func (tx *transmission) owed() bool { return tx.stored && !tx.forgone && !tx.delivered }
@@ -207,7 +209,11 @@ func (c *cluster) play(ctx context.Context) {
 }
 
 func (c *cluster) transmit(m *meter) {
-	tx, damaged := c.encode(m.eui, &m.session, m.fcnt, c.nextReading(m), m.unknown), c.damaged
+	uplink := frame.Uplink{FCnt: m.fcnt, Payload: c.nextReading(m)}
+	if p := m.session.Profile; c.answers != nil && (p == frame.Full || p == frame.Plain) && c.chance(0.5) {
+		uplink.FOpts = c.answers
+	}
+	tx, damaged := c.encodeUplink(m.eui, &m.session, uplink, m.unknown), c.damaged
 	m.fcnt, c.fleetFrames = m.fcnt+1, c.fleetFrames+1
 	if m.sent = append(m.sent, tx); m.unknown {
 		m.early, c.aroundRejoins, damaged = append(m.early, tx), append(c.aroundRejoins, tx), 0
@@ -229,8 +235,12 @@ func (c *cluster) randomReading() []byte { return c.randomBytes(frame.DefaultRea
 
 // encode makes a frame, and tells the audit. One that may be kept has no deadline.
 func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []byte, mayBeKept bool) *transmission {
-	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: reading, SF: spreadingFactor}
-	format := frame.FormatOf(len(reading))
+	return c.encodeUplink(eui, s, frame.Uplink{FCnt: fcnt, Payload: reading}, mayBeKept)
+}
+
+func (c *cluster) encodeUplink(eui uint64, s *frame.Session, uplink frame.Uplink, mayBeKept bool) *transmission {
+	uplink.Header, uplink.SF = s.Usual, spreadingFactor
+	fcnt, format := uplink.FCnt, frame.FormatOf(len(uplink.Payload))
 	sent, profile, err := format.Encode(nil, s, uplink)
 	c.check(err)
 	layout := frame.LayoutOf(frame.Lean, len(sent))
@@ -256,6 +266,9 @@ func (c *cluster) broadcast(tx *transmission, damagedShare float64, within time.
 		if damaged {
 			report.Frame = slices.Clone(tx.frame)
 			report.Frame[c.IntN(len(tx.frame))] ^= byte(1 + c.IntN(255))
+			if c.scar != nil && c.chance(0.5) {
+				copy(report.Frame[len(tx.frame)-len(c.scar):], c.scar)
+			}
 		}
 		report.Marks = uint32(tx.layout.Marks(report.Frame))
 		if tx.profile == frame.Plain {

@@ -69,11 +69,14 @@ func (l *life) inspect(in hosted.Inspection) {
 		return
 	}
 	if !slices.Contains(l.shards, in.Replica) {
-		l.shards = append(l.shards, in.Replica)
+		l.shards, l.numbers[in.Replica] = append(l.shards, in.Replica), in.Shard
 	}
 	now, at := &applied{node: l.id, index: in.Index, entry: maphash.Bytes(entrySeed, in.Entry)}, position{in.Shard, in.Index}
-	c.replicas.forgotten = max(c.replicas.forgotten, in.State.ForgottenCounters())
+	forgotten, _ := in.State.ForgottenCounters()
+	forgetsMore := forgotten > l.forgotten[in.Replica]
+	l.forgotten[in.Replica], c.replicas.forgotten = forgotten, max(c.replicas.forgotten, forgotten)
 	if c.replicas.at[at] == nil || c.replicas.forked {
+		c.excuseLostPlaces(in, forgetsMore)
 		c.noteAges(in)
 		c.replicas.needs[in.Shard] = needs{in.State.Needed(), in.State.Kept().First}
 		if in.State.Children() != nil { // they have its kept frames

@@ -77,7 +77,7 @@ type session struct {
 	otherRowEndedAt time.Duration
 	// topAtRemoval is where a tombstone would have it, after so many removals.
 	topAtRemoval, removals uint64
-	// removedEarly says that it was removed before the upgrade was final, for which the mends of that wait.
+	// removedEarly says that it was removed at level 2, which lacks the mends of that, and has not been put since.
 	removedEarly bool
 	// suspended says that it may be, since it was last put with another AppSKey. From suspendedAt, if that is not 0, it surely is.
 	suspended   bool
@@ -135,6 +135,11 @@ func (s *session) listedRightly() bool {
 
 // wide reports whether some frame of it may have to wait for a second.
 func (s *session) wide() bool { return s.top-s.first >= plainStep-2 || s.reflashed }
+
+// mayHaveKept reports whether a frame that has been heard can have had any reason to wait.
+func (s *session) mayHaveKept(tx *transmission) bool {
+	return s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.wide()
+}
 
 // nearEnough is how close a second frame must be. One in an unexpected profile is tried only with counters that are very near.
 func (s *session) nearEnough() uint32 {
@@ -231,6 +236,10 @@ func (c *cluster) afterPut(s *session) {
 	if s.removedAt > 0 && (c.sweeping.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
 		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
 	}
+	if s.removedEarly {
+		c.forgoWhere("it was sent before the end of a removal at level 2", s, everyFrame)
+		s.removedEarly = false
+	}
 	if frame.Key(s.row.AppSKey) == s.AppSKey {
 		s.keyRightAt = cmp.Or(s.keyRightAt, c.calendar())
 	}
@@ -295,16 +304,18 @@ func (c *cluster) abandon(why string, s *session) {
 
 // noteLeap excuses what may have expired, now that the calendar has leapt.
 func (c *cluster) noteLeap() {
-	now := c.calendar()
+	now, seen := c.calendar(), c.slowestClock()
 	for _, s := range c.sessions {
-		if s.renewedBy < s.graceOverBy() {
+		if min(s.renewedBy, seen) < s.graceOverBy() {
 			s.renewedBy = now
 		}
 		if s.replacedAt > 0 && now-s.replacedAt > s.grace-clockSlack {
 			s.disturbed = true
 			c.abandon("its session was replaced long ago", s)
 		}
-		c.forgoWhere("it was kept for three days", s, func(tx *transmission) bool { return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack })
+		c.forgoWhere("it was kept for three days", s, func(tx *transmission) bool {
+			return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack && s.mayHaveKept(tx)
+		})
 	}
 	for _, tx := range c.aroundRejoins {
 		if now-tx.heardAt > earlyGraceFor-clockSlack {
@@ -438,9 +449,6 @@ func (c *cluster) excuseAtTheEnd() {
 				return other.owed() && other.fcnt != tx.fcnt && max(other.fcnt, tx.fcnt)-min(other.fcnt, tx.fcnt) <= s.nearEnough()
 			})
 		})
-		if s.removedEarly {
-			c.forgoWhere("it met a removal at level 2", s, everyFrame)
-		}
 	}
 }
 
@@ -452,19 +460,6 @@ func (c *cluster) sendSecondFrames() {
 			s.next = s.top
 			c.broadcast(c.newFrame(s), 0, 0)
 			c.broadcast(c.newFrame(s), 0, 0)
-		}
-	}
-}
-
-// excuseForgottenCounters forgoes the readings far behind their meters', if the shards admit to having closed any counter for want of room.
-func (c *cluster) excuseForgottenCounters() {
-	sure := uint64(ringCounters)
-	if c.level != 0 {
-		sure = windowCounters
-	}
-	for _, s := range c.sessions {
-		if c.replicas.forgotten > 0 {
-			c.forgoWhere("its counter lost its place", s, func(tx *transmission) bool { return uint64(tx.fcnt)+sure < s.top })
 		}
 	}
 }

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"log/slog"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+const backupRestored = "operator: restores a shard's backup"
+
+// backUp has each leader export its shards, over a link that stalls once. Every export that succeeds must restore.
+// It goes round the gRPC service, since a whole simulated shard would fit in that one's buffer, and so never wait for the link.
+func (c *cluster) backUp(stall time.Duration) {
+	c.note("a backup begins")
+	for _, m := range c.machines {
+		l := m.life
+		if l == nil {
+			continue
+		}
+		for _, s := range l.shards {
+			l.Go(func() {
+				link := &slowLink{life: l, stall: stall}
+				if !s.Exportable() {
+					return
+				}
+				whole, err := s.Export(c.ctx, bufio.NewWriterSize(link, 256), func() {})
+				if err != nil || l.gone {
+					return
+				}
+				if !whole && !c.replicas.harmed {
+					c.fail("lost: a backup of shard %d has holes, and no disk has", l.numbers[s])
+				}
+				c.restoreShard(l, l.numbers[s], &link.sent)
+			})
+		}
+	}
+}
+
+type slowLink struct {
+	*life
+	stall time.Duration
+	sent  bytes.Buffer
+}
+
+func (k *slowLink) Write(p []byte) (int, error) {
+	if stall := k.stall; stall > 0 {
+		k.stall = 0
+		loop.Sleep(k.c.ctx, k.life, stall)
+	}
+	return k.sent.Write(p)
+}
+
+// restoreShard does what the command does for a shard's first replica, on a disk of its own.
+func (c *cluster) restoreShard(l *life, number int, export io.Reader) {
+	config := hosted.Config{ID: l.id, Dir: dataDir, FS: fake.New(0).Mount(l), Process: l, Limits: c.limits, Logger: slog.New(slog.DiscardHandler)}
+	restorer, err := hosted.NewRestorer(config, c.topology(), c.machine(l.id).storageKeys()...)
+	c.check(err)
+	restored, err := restorer.Receive(number, export)
+	if err != nil {
+		c.fail("lost: a backup of shard %d does not restore: %v", number, err)
+	}
+	c.check(restored.State().Check())
+	c.check(restored.Send(io.Discard))
+	restored.Close()
+	c.check(restorer.Close())
+	c.see(backupRestored)
+}
+
+// The frames are delivered after the backup's moment, so it has them only as frames that wait.
+func TestASlowBackupHasTheFramesWhoseKeysComeMeanwhile(t *testing.T) {
+	scenario(t, 50, func(s *shape) {
+		threeNodes(s)
+		s.fleetSize, s.damaged, s.limits.StretchFrames, s.logSizedFor = 300, 0, 16, 128<<10
+	}, func(c *cluster) {
+		k := c.newCohort(6)
+		s := c.beginSession(k.residents[0].eui, c.newSession(), k.readingLen, 0)
+		k.residents[0].session = s
+		for k.frames = 1500; k.frames > 0; {
+			k.sendOne(s, false, time.Second)
+		}
+		c.wait(6 * time.Second)
+		c.backUp(20 * time.Second)
+		c.do("their keys", func() { k.importRightly(k.residents) })
+		c.await("the backup", patience, func() bool { return c.seen[backupRestored] > 0 })
+	})
+}
+
+func TestASlowBackupDropsNoVoter(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 3, 8 }, func(c *cluster) {
+		c.backUp(20 * time.Second)
+		c.addNode()
+		c.watchVoters(5 * time.Second)
+		c.addNode()
+		c.drainNode(c.machine(1))
+		c.watchVoters(20 * time.Second)
+	})
+}

@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/server/hosted"
+)
+
+// excuseLostPlaces follows each entry. It forgoes a frame only if this very entry has closed its counter, the shard has
+// counted some as closed for want of room, and it is so far behind that it needs a place in a table which the run has made small.
+func (c *cluster) excuseLostPlaces(in hosted.Inspection, admitted bool) {
+	if c.limits.UsualGaps+c.limits.GapsOfOneSession == 0 {
+		return
+	}
+	sure := uint64(ringCounters)
+	if c.level != 0 {
+		sure = windowCounters
+	}
+	_, isForgotten := in.State.ForgottenCounters()
+	for _, s := range c.sessions {
+		if s.lastEUI == 0 || s.first+sure >= s.top {
+			continue
+		}
+		right, wrong := record.RefOf(listing(s.eui, s.Session)), record.RefOf(listing(s.eui|mistyped, s.Session))
+		for _, tx := range s.inOrder {
+			if tx.closed || tx.forgone || tx.delivered || uint64(tx.fcnt)+sure >= s.top {
+				continue
+			}
+			if tx.closed = isForgotten(right, tx.fcnt) || isForgotten(wrong, tx.fcnt); tx.closed && admitted {
+				c.forgo("its counter lost its place", tx)
+			}
+		}
+	}
+}
