@@ -6,6 +6,8 @@
 
 **The cause.** Striking a listing drops its `Pending` flag, so `pairBefore` compares with the pending session.
 
-**The fix.** None yet, for lack of time. It should compare with every remembered session.
+**The fix.** A pair is compared with whichever of the meter's sessions has either of its keys, the current one first. That also covers a live meter whose pending session was taken up, and half changed, between two rounds of `sync`.
 
-**The test.** None yet.
+**The cost.** Using one key of an earlier session again needs `--confirm-keys`.
+
+**The test.** `registry.TestAPairIsComparedWithEverySessionOfItsMeter`.

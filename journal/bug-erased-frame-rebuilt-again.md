@@ -6,8 +6,8 @@
 
 **Cause.** The new leader searched the held copies again, and kept the frame a second time, past the end of what the erasure covers.
 
-**Fix.** A frame that is kept from a copy which was held at an erasure is covered by it, as a moved frame is. For the 4 s after an erasure, each such frame costs a pass over the held copies.
+**Fix.** A frame that is kept from a copy which was held at an erasure is covered by it, as a moved frame is. For the 7 s after an erasure, each such frame costs a pass over the held copies.
 
-**What remains.** That does not cover a frame whose copies are all held by other shards, or the first frame that a shard ever keeps, unless the erased meter had a session at its address.
+At first that went by offsets alone. It missed the first frame that a shard ever kept, and an older erasure of another meter covered the frame too if none had been kept between the two. Erasures are now ordered by the shard's clock as well.
 
-**Test.** `TestAFrameThatIsRebuiltAgainStaysErased`.
+**Test.** `TestAFrameThatIsRebuiltAgainStaysErased` and `TestARebuiltFrameIsCoveredByJustTheErasuresAfterItsCopies`.

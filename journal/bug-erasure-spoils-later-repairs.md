@@ -1,4 +1,4 @@
-# An erasure spoiled its meter's repairs for ten minutes (partly open)
+# An erasure spoiled its meter's repairs for ten minutes
 
 **Found** by a model that tested erasure on 03410128, as real processes.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The search's groups know nothing of erasures, so a leader ignored all that they said of a meter for ten minutes after one.
 
-**Fix.** Rebuilt frames are ignored for only 4 s now, since [the shard covers those from held copies](bug-erased-frame-rebuilt-again.md).
+**Fix.** Rebuilt frames are kept, and [the shard covers those from earlier copies](bug-erased-frame-rebuilt-again.md).
+A finding does not say when it was made, and its age would be wrong by its time in transit. So a leader that distrusts one refers the copy to the meter's own leader, which has forgotten all from before the erasure, and takes that one's word. That needs level 4.
 
-**What remains.** The wrong verdict, which loses no reading. A finding does not say when it was made, and that was not added for want of time.
+**Cost.** For ten minutes after an erasure, each such copy of that meter takes two more messages.
 
-**Test.** `TestAFindingFromAfterAnErasureCounts` is expected to fail.
+**Test.** `TestAFindingFromAfterAnErasureCounts` and `TestNoLeaderVouchesForAMeterThatIsBeingErased`.

@@ -8,6 +8,6 @@
 
 **Fix.** At level 4, a frame over 704 counters below a session's first reading is examined too, by [the same rule](bug-U1-false-counter-reset.md). If it shows a restart, those counters close. Opening only a week's counters would have lost the backlog of a meter that sends often.
 
-**What remains.** A backlog that a station's clock dates after its meter's last reading can pass for a restart, and then loses those counters. A restart whose first 16 frames all go unheard is taken for a backlog, and still swells the losses.
+**What came next.** That rule missed young sessions, and [a later fix](bug-young-synced-restart-unnoticed.md) replaced it.
 
 **Test.** `TestASyncedMetersRestartIsToldFromItsBacklog`.

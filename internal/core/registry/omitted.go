@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -28,8 +29,13 @@ func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters,
 	if err != nil {
 		return nil, err
 	}
-	known := knownMeters{}
-	_, err = g.describe(ctx, listed, func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) })
+	return g.byMeter(ctx, listed)
+}
+
+// byMeter describes those of some sessions that have a row, in their order.
+func (g Registry) byMeter(ctx context.Context, refs []*control.SessionRef) (knownMeters, error) {
+	known := make(knownMeters, len(refs))
+	_, err := g.describe(ctx, refs, func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) })
 	return known, err
 }
 

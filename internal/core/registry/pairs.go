@@ -29,7 +29,13 @@ func (g Registry) leaveOutMixed(ctx context.Context, meters []*api.Meter) (rest 
 	if len(euis) == 0 {
 		return meters, nil, nil
 	}
-	known, err := g.confirmedSessions(ctx, euis)
+	listed, err := g.listings(ctx, slices.Compact(euis))
+	if err != nil {
+		return nil, nil, err
+	}
+	// The pending ones go first, so that a meter's last live session is its current one, if it has any.
+	pending := slices.DeleteFunc(slices.Clone(listed), func(ref *control.SessionRef) bool { return !ref.Pending })
+	known, err := g.byMeter(ctx, append(pending, slices.DeleteFunc(listed, (*control.SessionRef).GetPending)...))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -37,12 +43,11 @@ func (g Registry) leaveOutMixed(ctx context.Context, meters []*api.Meter) (rest 
 	named := map[uint64]bool{}
 	for _, m := range meters {
 		was := known.pairBefore(m)
-		if !isPaired(m) || len(was.GetAppSKeyFingerprint()) == 0 { // as for a new meter
+		if !isPaired(m) || was == nil {
 			rest = append(rest, m)
 			continue
 		}
-		newAppKey := !hasAppKey(was, m)
-		newNetworkKey := was.Session != record.SessionID(&api.Meter{DevEui: m.DevEui, DevAddr: was.DevAddr, NwkSKey: m.NwkSKey})
+		newAppKey, newNetworkKey := !hasAppKey(was, m), !hasNetworkKey(was, m)
 		if newAppKey == newNetworkKey {
 			rest = append(rest, m)
 		} else if !named[m.DevEui] {
@@ -105,6 +110,10 @@ func hasAppKey(s *api.SessionInfo, m *api.Meter) bool {
 	return bytes.Equal(s.AppSKeyFingerprint, fingerprintOf(m))
 }
 
+func hasNetworkKey(s *api.SessionInfo, m *api.Meter) bool {
+	return s.Session == record.SessionID(&api.Meter{DevEui: m.DevEui, DevAddr: s.DevAddr, NwkSKey: m.NwkSKey})
+}
+
 func isPaired(m *api.Meter) bool { return m.KeysChangeTogether && !m.Pending }
 
 // confirmedSessions returns those of some meters that have a row and are not pending.
@@ -113,9 +122,7 @@ func (g Registry) confirmedSessions(ctx context.Context, euis []uint64) (knownMe
 	if err != nil {
 		return nil, err
 	}
-	known := make(knownMeters, len(euis))
-	_, err = g.describe(ctx, slices.DeleteFunc(listed, (*control.SessionRef).GetPending), func(eui uint64, s *api.SessionInfo) { known[eui] = append(known[eui], s) })
-	return known, err
+	return g.byMeter(ctx, slices.DeleteFunc(listed, (*control.SessionRef).GetPending))
 }
 
 // current returns a meter's last live session, or nil. One that is listed after it and has no row is of a call that failed halfway.
@@ -128,15 +135,25 @@ func (known knownMeters) current(eui uint64) *api.SessionInfo {
 	return nil
 }
 
-// pairBefore returns the session whose keys a meter's are compared with, or nil.
-// For a meter that was removed, that is the one which it would bring back, or else its last.
+// pairBefore returns the session that has either of a meter's keys, or nil. The server may have gone on from any of them: from a
+// pending one that the meter took up, or from one that a stale export displaced. Of several, the current one counts, then
+// the one that the meter would bring back, then one with both keys, and then the last.
 func (known knownMeters) pairBefore(m *api.Meter) (was *api.SessionInfo) {
-	if was = known.current(m.DevEui); was != nil {
-		return was
-	}
-	for _, was = range known[m.DevEui] {
-		if was.Session == record.SessionID(m) {
-			break
+	current, best := known.current(m.DevEui), 0
+	for _, s := range known[m.DevEui] {
+		rank := 0
+		switch network, application := hasNetworkKey(s, m), hasAppKey(s, m); {
+		case len(s.AppSKeyFingerprint) == 0 || !network && !application:
+			continue
+		case s == current:
+			return s
+		case network && s.DevAddr == m.DevAddr:
+			rank = 2
+		case network && application:
+			rank = 1
+		}
+		if rank >= best {
+			was, best = s, rank
 		}
 	}
 	return was

@@ -139,3 +139,30 @@ func TestTheSecondKeyOfAChangeEndsTheSuspension(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairIsComparedWithEverySessionOfItsMeter(t *testing.T) {
+	for _, test := range []struct {
+		again *api.Meter
+		mixed bool
+	}{
+		{paired(1, 2, 1), true}, {paired(1, 1, 2), true}, {paired(5, 6, 5), true}, {paired(5, 5, 6), true},
+		{paired(1, 1, 1), false}, {paired(5, 5, 5), false}, {paired(3, 1, 1), false}, {paired(1, 2, 2), false},
+	} {
+		for _, state := range []string{"live", "removed", "disabled", "offered again"} {
+			_, g := newCluster(3)
+			pending := func() *api.Meter { return with(paired(5, 5, 5), &api.Meter{Pending: true}) }
+			mustPut(t, g, paired(1, 1, 1), pending())
+			if state != "live" {
+				if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: state != "removed"}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if state == "offered again" {
+				mustPut(t, g, pending())
+			}
+			if r := mustPut(t, g, test.again); (len(r.MixedKeys) == 1) != test.mixed {
+				t.Errorf("%s: the keys %d and %d gave %v", state, test.again.NwkSKey[0], test.again.AppSKey[0], r)
+			}
+		}
+	}
+}

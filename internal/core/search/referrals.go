@@ -42,6 +42,11 @@ func (p *Pool) referTo(finding []byte, c *Copy) {
 	}
 }
 
+// ReferTo is referTo for a copy that is not in the pool.
+func (p *Pool) ReferTo(finding []byte, shard int, number uint64, r record.Report) {
+	p.referTo(finding, &Copy{Shard: shard, Number: number, Report: r})
+}
+
 // refer asks the leader of an address about a copy, unless that has been asked already.
 func (p *Pool) refer(c *Copy, addr frame.NwkAddr) bool {
 	if c.referred && addr == c.referredTo {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
@@ -60,10 +62,15 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	}
 	if d.third() && !d.sessions.At(o.Session).Usable() {
 		addr := o.layout.Addr(o.data)
-		d.kept.Add(addr, r, d.clock)
+		if d.kept.Add(addr, r, d.clock); h != nil {
+			d.backdateKept(func() time.Duration { return h.Since })
+		}
 		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
 	}
-	f, _ := d.deliver(&o)
+	f := ofErasedMeter
+	if h == nil || !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return h.Since }) {
+		f, _ = d.deliver(&o)
+	}
 	f.Frame = nil
 	d.judge(r, &f)
 	if h != nil {
@@ -79,10 +86,16 @@ func (d *delivery) recovered(op *entry.Op) error {
 		return err
 	}
 	o.Rebuilt, o.expected = true, op.Expected
-	f, _ := d.deliver(&o)
+	f := ofErasedMeter
+	if !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return d.sourcesCame(op.Reports) }) {
+		f, _ = d.deliver(&o)
+	}
 	d.events.Recovered(&f)
 	return nil
 }
+
+// ofErasedMeter is the finding for copies from before an erasure, though a session has verified their frame since.
+var ofErasedMeter = record.Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
 
 // deliver takes a frame's counter and appends its reading. Every reading comes this way, and
 // being one step of the log is what makes it happen at most once. The finding is valid until the next call.
@@ -137,9 +150,8 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 		return legacy{d.parts}.take(o)
 	}
 	if o.Frame.FCnt < m.Next()-min(m.Next(), counters.BacklogReach) && d.fourth() {
-		first, _ := d.accounts.FirstDelivered(o.Session)
 		o.Day = stats.DayOf(o.reports)
-		d.counters.CloseAfterRestart(o.Session, &o.Frame, first, d.clock)
+		d.counters.CloseAfterRestart(o.Session, &o.Frame, d.accounts.Ledgers.PassedBefore(o.Session, o.reports), d.clock)
 	}
 	if d.counters.State(o.Session, o.Frame.FCnt) == counters.Open {
 		if o.Frame.FCnt > m.Next() { // a kept frame may have a counter that this one passes

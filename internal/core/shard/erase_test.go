@@ -188,7 +188,8 @@ func TestALateCopyBringsNoErasedFrameBack(t *testing.T) {
 	r.offer(late[2])
 	r.offer(late[3])
 	for h := range r.state.held.From(0) { // as a group of the search would
-		r.leader.Resolve(h.Number, &record.Finding{EUI: gone.DevEui, Session: record.SessionID(gone.Meter), Frame: sent.Frame}, h.Report.Frame())
+		r.leader.Resolve(h.Number, &record.Finding{EUI: gone.DevEui, Session: record.SessionID(gone.Meter), Frame: sent.Frame}, nil)
+		r.refer(h.Number, gone, h.Report)
 	}
 	r.run(time.Minute)
 	for _, report := range late {
@@ -207,4 +208,27 @@ func TestARepeatedErasureStillCoversTheFirstOnesAddresses(t *testing.T) {
 	r.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{gone.DevEui}}}})
 	r.wantWithheld(nil, []int{0})
 	r.checkFollower()
+}
+
+// refer asks a meter's leader about a held copy.
+func (r *rig) refer(number uint64, m meter, report record.Report) {
+	if f, _ := r.leader.Consider(m.session.Addr.NwkAddr(), report); f != nil {
+		r.leader.Resolve(number, f, report.Frame())
+	}
+}
+
+func TestNoLeaderVouchesForAMeterThatIsBeingErased(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	vouches := func() bool {
+		f, _ := r.leader.Consider(m.session.Addr.NwkAddr(), record.AppendReport(nil, damaged(r.heard(m, 0, 0)), 2, 0))
+		return f != nil
+	}
+	if r.remove(m); !vouches() {
+		t.Error("a removed meter's copy is not explained")
+	}
+	if r.listErasure(m, false); vouches() {
+		t.Error("an erased meter's frame is given to another shard")
+	}
 }

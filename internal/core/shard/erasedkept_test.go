@@ -1,13 +1,21 @@
 package shard
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 func (r *rig) listErasure(m meter, onlyCheck bool) {
@@ -62,10 +70,174 @@ func TestErasingAFormerEUISparesTheMetersLaterFrames(t *testing.T) {
 	r.listErasure(former, false)
 	r.put(m)
 	r.run(15 * time.Second)
-	knownbug.Expect(t, "erasing-old-eui-loses-frames", func() error {
-		if len(r.readings) != 2 {
-			return fmt.Errorf("%d of 2 were delivered", len(r.readings))
+	r.wantCounters(m, 10, 11)
+}
+
+// moveAllKept moves the frames that wait, which must have no sources.
+func (r *rig) moveAllKept() {
+	r.inject(func(w *entry.Writer) {
+		for offset, stored := range r.kept {
+			_, report := kept.Parse(stored)
+			w.Step(&entry.Step{Code: entry.MoveFrame, Number: uint64(offset), Report: report})
 		}
-		return nil
 	})
+}
+
+// Two EUIs take turns with one address and key, or share them.
+func TestAnErasureCoversJustTheKeptFramesThatMayBeItsMeters(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := (&rig{t: t, ample: true}).start()
+		var (
+			live, claims [2]bool
+			mayBeOf      = map[uint32][2]bool{} // by the counter of each frame
+			erasedFor    = map[uint32][2]bool{} // the meters that were erased after it came
+		)
+		// No frame verifies until the end, since the port is wrong.
+		meterOf := func(i int, port uint32) meter {
+			m := newMeter(1, frame.Lean, 0)
+			m.DevEui, m.InUse, m.Fport = uint64(1+i), true, port
+			return m
+		}
+		handOver := func() {
+			for i := range live {
+				claims[i] = live[i] || claims[i] && !live[1-i]
+			}
+		}
+		put := func(i int, port uint32) {
+			r.put(meterOf(i, port))
+			live[i] = true
+			for fcnt, of := range mayBeOf {
+				of[i] = true
+				mayBeOf[fcnt] = of
+			}
+		}
+		for range 16 {
+			switch i := rapid.IntRange(0, 1).Draw(t, "meter"); rapid.SampledFrom([]string{"send", "put", "remove", "erase", "move"}).Draw(t, "step") {
+			case "send":
+				fcnt := uint32(len(mayBeOf))
+				r.offer(r.heard(meterOf(0, 7), fcnt, 0))
+				mayBeOf[fcnt] = claims
+			case "put":
+				put(i, 9)
+			case "move":
+				if r.state.Kept().Waiting > 0 {
+					r.moveAllKept()
+				}
+			case "erase":
+				r.listErasure(meterOf(i, 9), false)
+				r.erase(meterOf(i, 9))
+				live[i] = false
+				for fcnt := range mayBeOf {
+					by := erasedFor[fcnt]
+					by[i] = true
+					erasedFor[fcnt] = by
+				}
+			default:
+				r.remove(meterOf(i, 9))
+				live[i] = false
+			}
+			handOver()
+			r.wait(timing.HoldAtMost)
+		}
+		r.remove(meterOf(1, 9))
+		r.elect()
+		put(0, 7)
+		r.run(2 * time.Second)
+		want := slices.DeleteFunc(count(0, uint32(len(mayBeOf))), func(fcnt uint32) bool { return erasedFor[fcnt][0] || erasedFor[fcnt][1] && mayBeOf[fcnt][1] })
+		r.wantCounters(meterOf(0, 7), want...)
+		r.checkFollower()
+	})
+}
+
+func (r *rig) try(request *control.Candidates) {
+	r.leader.Try(r.now, leader.Nobody, request)
+	r.commit()
+}
+
+// wantOnly takes all of the shard's readings.
+func (r *rig) wantOnly(m meter, fcnts ...uint32) {
+	r.t.Helper()
+	if !slices.EqualFunc(r.delivered(), fcnts, func(got *api.Reading, fcnt uint32) bool { return got.DevEui == m.DevEui && got.Fcnt == fcnt }) {
+		r.t.Errorf("want the counters %v of meter %d, got %v", fcnts, m.DevEui, r.delivered())
+	}
+}
+
+// heldCopies is searched, for a copy with an id of its own, which the shard then holds.
+func (r *rig) heldCopies(m meter, fcnt uint32) *control.Candidates {
+	request := &control.Candidates{Candidates: []*control.Candidate{{Frame: r.heard(m, fcnt, 0).Frame, Likely: true, Sure: true}}}
+	report := damaged(r.heard(m, fcnt, 0))
+	r.offer(report)
+	request.Reports = record.AppendReport(nil, report, 1, 0)
+	return request
+}
+
+func TestCopiesFromBeforeAnErasureAreRepairedForNobody(t *testing.T) {
+	for _, twin := range []bool{true, false} {
+		r := newRig(t)
+		gone, heir := twins()
+		gone.InUse = true
+		if r.put(heir); twin {
+			r.put(gone)
+		} else {
+			gone = heir
+		}
+		held, heldElsewhere := r.heldCopies(heir, 10), r.searched(heir, 11, true)
+		r.wait(time.Millisecond)
+		r.listErasure(gone, false)
+		r.erase(gone)
+		r.put(heir)
+		r.elect()
+		r.wait(time.Millisecond)
+		r.try(held)
+		r.try(heldElsewhere)
+		r.try(r.heldCopies(heir, 12))
+		r.run(erased.CopiesLast)
+		r.try(r.searched(heir, 13, true))
+		r.wantOnly(heir, 12, 13)
+		r.checkFollower()
+	}
+}
+
+func TestAnIntactCopyFromBeforeAnErasureIsNotDeliveredByANewLeader(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.offer(r.heard(m, 0, 0))
+	r.listErasure(m, false)
+	r.elect()
+	r.put(m)
+	r.run(15 * time.Second)
+	r.wantCounters(m)
+}
+
+func TestErasingAFormerEUISparesTheMetersRepairs(t *testing.T) {
+	r := newRig(t)
+	former, m := twins()
+	r.put(former)
+	r.remove(former)
+	r.put(m)
+	r.wait(time.Millisecond)
+	held := r.heldCopies(m, 10)
+	r.erase(former)
+	r.try(held)
+	r.wantOnly(m, 10)
+}
+
+func TestARebuiltFrameIsCoveredByJustTheErasuresAfterItsCopies(t *testing.T) {
+	for _, anyKept := range []bool{false, true} {
+		r, earlier, later := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+		if anyKept {
+			r.offer(r.heard(newMeter(3, frame.Lean, 0), 0, 0))
+		}
+		r.listErasure(earlier, false)
+		r.wait(time.Minute)
+		spared, covered := r.heldCopies(earlier, 0), r.heldCopies(later, 0)
+		r.listErasure(later, false)
+		r.tryInVain(spared)
+		r.tryInVain(covered)
+		r.elect()
+		r.put(earlier)
+		r.put(later)
+		r.run(15 * time.Second)
+		r.wantOnly(earlier, 0)
+		r.checkFollower()
+	}
 }

@@ -141,6 +141,7 @@ func (p *parts) fourthLevelParts(v variant) []headPart {
 		{p.consumers.AppendMarks, p.consumers.ReadMarks},
 		{p.kept.Rebuilt().AppendHead, p.kept.Rebuilt().ReadHead},
 		{p.accounts.AppendTimes, p.accounts.ReadTimes},
+		{p.erased.AppendTimes, p.erased.ReadTimes},
 	}
 }
 

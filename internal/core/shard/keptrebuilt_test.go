@@ -88,15 +88,19 @@ func TestARebuiltFrameAndItsCleanCopyGiveOneReading(t *testing.T) {
 	}
 }
 
-func TestARebuiltFrameIsNotKeptBelowTheFourthLevelOrAfterAnErasure(t *testing.T) {
+func TestARebuiltFrameIsNotKeptBelowTheFourthLevelOrDeliveredAfterAnErasure(t *testing.T) {
 	third, erased, m := (&rig{t: t, thirdLevel: true}).start(), newRig(t), newMeter(1, frame.Lean, 0)
 	erased.put(m)
 	erased.remove(m)
 	erased.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: m.refs().Refs}}})
-	for _, r := range []*rig{third, erased} {
-		if r.tryInVain(r.searched(m, 0, true)); r.state.Kept().Added != 0 {
-			t.Errorf("%+v", r.state.Kept())
-		}
+	if third.tryInVain(third.searched(m, 0, true)); third.state.Kept().Added != 0 {
+		t.Errorf("%+v", third.state.Kept())
+	}
+	erased.tryInVain(erased.searched(m, 0, true))
+	erased.wait(time.Minute)
+	erased.put(m)
+	if erased.run(time.Second); len(erased.readings) > 0 || erased.state.Kept().Waiting > 0 {
+		t.Errorf("%+v", erased.state.Kept())
 	}
 }
 
@@ -155,21 +159,30 @@ func TestARebuiltFrameOfANewRangeIsKept(t *testing.T) {
 func TestAFindingFromAfterAnErasureCounts(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	reasonOf := func(fcnt uint32) api.Reason {
-		report, number := damaged(r.heard(m, fcnt, 0)), r.state.held.End()
+		r.put(m)
+		report, number := r.heard(m, fcnt, 0), r.state.held.End()
+		report.Frame[1] ^= 1
 		r.offer(report)
-		r.leader.Resolve(number, &record.Finding{EUI: m.DevEui, Session: record.SessionID(m.Meter), FCnt: fcnt, Frame: r.heard(m, fcnt, 0).Frame}, nil)
+		r.offer(r.heard(m, fcnt, 0))
+		if r.verdictOf(report) != nil {
+			t.Fatal("the copy shows its meter's address")
+		}
+		f := &record.Finding{EUI: m.DevEui, Session: record.SessionID(m.Meter), FCnt: fcnt, Frame: r.heard(m, fcnt, 0).Frame}
+		if held := r.leader.Resolve(number, f, nil); held != nil {
+			if r.leader.Resolve(number, f, nil) != nil {
+				t.Error("the copy is referred twice")
+			}
+			r.refer(number, m, held)
+		}
 		r.run(time.Minute)
 		return r.verdictOf(report).Reason
 	}
 	if reason := reasonOf(0); reason != api.Reason_REASON_UNSPECIFIED {
 		t.Fatalf("with no erasure, the copy got %v", reason)
 	}
-	r.listErasure(m, false)
+	r.erase(m)
 	r.wait(time.Minute)
-	knownbug.Expect(t, "erasure-spoils-later-repairs", func() error {
-		if reason := reasonOf(1); reason != api.Reason_REASON_UNSPECIFIED {
-			return errors.New("the copy got " + reason.String())
-		}
-		return nil
-	})
+	if reason := reasonOf(1); reason != api.Reason_REASON_UNSPECIFIED {
+		t.Errorf("the copy got %v", reason)
+	}
 }

@@ -20,6 +20,8 @@ type lifecycle struct {
 	nowMs int64
 	// restarted has the superseded sessions that the running put has made current.
 	restarted map[table.Row]bool
+	// lastNew is the id of the last new session that it has added.
+	lastNew uint64
 }
 
 // supersede ends a suspension only for a reference that has the fingerprint of the doubted key.
@@ -60,6 +62,7 @@ const keepDisabled = 100 * 365 * 24 * time.Hour
 
 func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 	early := map[table.Row]bool{}
+	var parted []twinRows
 	for _, ref := range refs.GetRefs() {
 		if r, ok := l.sessions.LookUp(ref); ok {
 			if l.sessions.At(r).Is(record.Superseded) {
@@ -77,12 +80,17 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 				l.sessions.KeepAtMost(r, l.clock+counters.OpenFor) // in case it was disabled
 			}
 			fingerprint := sessions.FingerprintOf(l.sessions.At(r))
-			if l.endSession(r, keepRow); l.fourth() {
+			if parted = append(parted, l.endSession(r, keepRow)...); l.fourth() {
 				l.sessions.Doubts().Remember(r, fingerprint)
 			}
 		}
 	}
 	l.sessions.DropExpiries(early)
+	for _, pair := range parted {
+		if l.sessions.At(pair.other).Live() {
+			l.handOver(pair.ended)
+		}
+	}
 	return &control.Result{}
 }
 
@@ -92,21 +100,37 @@ func (l *lifecycle) endExpired() {
 	}
 }
 
-func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) {
+// twinRows are a session that has just ended, and one that had a key conflict with it.
+type twinRows struct{ ended, other table.Row }
+
+// handOver ends a session's claim to further frames under its keys, which another meter now has.
+func (l *lifecycle) handOver(ended table.Row) {
+	if until, _ := sessions.ClaimOf(l.sessions.At(ended)); until == sessions.StillClaimed {
+		sessions.SetClaim(l.sessions, ended, l.clock)
+		l.erased = l.erased.HandedOver(l.clock, l.kept.Floor(), l.kept.End())
+	}
+}
+
+func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twinRows) {
 	l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	switch {
 	case l.sessions.At(r).Is(record.Ended):
-		return
+		return nil
 	case l.level == entry.First:
 		legacy{l.parts}.end(r)
 	default:
 		for _, other := range l.sessions.EndSession(r, l.clock+keepRow) { // which may now deliver
 			l.join(other, r)
 			l.sessionChanged(other)
+			parted = append(parted, twinRows{r, other})
 		}
+	}
+	if l.fourth() {
+		sessions.SetClaim(l.sessions, r, sessions.StillClaimed)
 	}
 	l.traces.Forget(r)
 	l.garbled.Forget(l.sessions.At(r).ID())
+	return parted
 }
 
 // freeRows frees those of some rows that are due, and may give their memory back.

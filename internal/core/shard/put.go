@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -47,7 +48,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		return sessions.ErrFull
 	}
 	result := &control.Result{}
-	l.restarted = map[table.Row]bool{}
+	l.restarted, l.lastNew = map[table.Row]bool{}, 0
 	defer l.sessions.DropExpiries(l.restarted)
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
@@ -58,6 +59,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		if twin {
 			result.Conflicts = append(result.Conflicts, sessions.Conflict(m.DevEui, l.sessions.At(p.liveOthers[0])))
 		}
+		l.noteAge(m, &p, flagged(put.Replaces, i))
 		switch {
 		case l.level == entry.First:
 			legacy{l.parts}.put(m, &p, keep)
@@ -78,6 +80,17 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		}
 	}
 	return result
+}
+
+// noteAge gives a horizon to a session that was put from 0 just now, for its backlog, and proves to be old.
+// A restart is told from a backlog by the time of day, which may be wrong. So it closes counters
+// only for a meter's first session from a network server, which a first import would have closed anyway.
+func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
+	if p.isNew() {
+		l.lastNew = p.Session
+	} else if l.fourth() && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > counters.BacklogReach {
+		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-counters.BacklogReach, m.InUse && !replaces)
+	}
 }
 
 // putOne reports false if there is no room for the meter's settings.
@@ -135,6 +148,7 @@ func (p *parts) addRow(o record.Origin, next uint32, repairable bool) table.Row 
 func (l *lifecycle) joinPast(r table.Row, p *past) {
 	for _, other := range p.endedOthers {
 		l.join(r, other)
+		l.handOver(other)
 	}
 	if !l.third() {
 		legacy{l.parts}.closeBelow(r, p)

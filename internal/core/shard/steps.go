@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
@@ -66,12 +67,11 @@ func (d *delivery) step(data []byte) error {
 
 func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
-	if d.fourth() && d.erased.Unresolved() && (len(s.Data) > 0 || s.Follows == entry.FollowsRetry) { // it may be from held copies
-		for h := range d.held.From(0) {
-			if isFrom(s, h.Report) {
-				d.erased = d.erased.KeptFromHeld(h.Number, d.kept.Floor(), d.kept.End())
-				break
-			}
+	if len(s.Data) > 0 {
+		d.backdateKept(func() time.Duration { return d.sourcesCame(s.Data) })
+	} else if s.Follows == entry.FollowsRetry && d.erasureMeetsCopies() {
+		if h := d.held.OldestOf(s.Report); h != nil {
+			d.backdateKept(func() time.Duration { return h.Since })
 		}
 	}
 	switch due := kept.Due(addr); {
@@ -82,30 +82,6 @@ func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 	case s.Follows == entry.FollowsSearch:
 		d.kept.TryAgain(due | kept.InHand)
 	}
-}
-
-// isFrom reports whether a step keeps a report, or a frame that was rebuilt from it.
-func isFrom(s *entry.Step, r record.Report) bool {
-	same := func(other record.Report) bool { return other.ID() == r.ID() && other.Station() == r.Station() }
-	for source := range record.Reports(s.Data) {
-		if same(source) {
-			return true
-		}
-	}
-	return same(s.Report)
-}
-
-// isErased reports whether a kept frame that a session verifies may be an erased meter's: its own, or one that had its address and key.
-func (d *delivery) isErased(m record.Session, offset uint64) bool {
-	if d.fourth() && d.erased.Len() > 0 {
-		_, ended := d.sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
-		for _, twin := range ended {
-			if d.erased.HasKept(d.sessions.At(twin).EUI(), offset) {
-				return true
-			}
-		}
-	}
-	return d.erased.HasKept(m.EUI(), offset)
 }
 
 // deliverKept offers a kept frame, which goes on waiting unless its counter then has a reading.
@@ -120,7 +96,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 		return err
 	case !d.third():
 		legacy{d.parts}.deliverKept(d, &o, s.Number)
-	case d.kept.Waits(s.Number) && d.isErased(d.sessions.At(o.Session), s.Number):
+	case d.kept.Waits(s.Number) && d.isKeptErased(d.sessions.At(o.Session), s.Number):
 		d.kept.Erase(s.Number)
 	case d.kept.Waits(s.Number):
 		o.Kept, o.Offset = true, s.Number

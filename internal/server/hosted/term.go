@@ -190,7 +190,9 @@ func (t *term) resolve(body []byte) {
 	if heard.UnmarshalVT(body) == nil {
 		if finding, err := record.ParseFinding(heard.Finding); err == nil {
 			for _, number := range heard.Held {
-				t.leader.Resolve(number, &finding, heard.Vouched)
+				if r := t.leader.Resolve(number, &finding, heard.Vouched); r != nil {
+					t.env.Pool.ReferTo(heard.Finding, t.number, number, r)
+				}
 			}
 		}
 	}

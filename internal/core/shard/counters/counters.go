@@ -115,7 +115,7 @@ type Frame struct {
 	FCnt    uint32
 	PHY     []byte // its standard form
 	Rebuilt bool
-	Day     uint16 // on which a station heard it. Only WhyNot reads it.
+	Day     uint16 // on which a station heard it. Take does not read it.
 	// Kept says that it waits in the store of kept frames, at Offset.
 	Kept   bool
 	Offset uint64

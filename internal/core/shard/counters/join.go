@@ -60,11 +60,14 @@ func (s *Sets) CloseBelow(r table.Row, next uint32, lastUsed bool, clock time.Du
 // BacklogReach is a week's counters, at one reading every 15 minutes.
 const BacklogReach = 704
 
-// CloseAfterRestart closes the counters that lie far below a session's first reading, if a frame with one of them shows that the
-// meter has begun counting again. A put leaves them open for a backlog, but the meter used them before the cluster knew it.
-func (s *Sets) CloseAfterRestart(r table.Row, f *Frame, first uint32, clock time.Duration) {
-	if below := first - min(first, BacklogReach); f.FCnt < below && s.State(r, f.FCnt) == Open && s.at(r).showsReset(f, true) {
-		s.CloseBelow(r, below, false, clock)
+// CloseAfterRestart takes a counter that the meter had long passed when a frame was heard. If the frame's own is among the
+// session's first, the meter has begun counting again, and all below that one close. A put left them open only for a backlog.
+// Higher counters show nothing, since a station with a wrong clock may give a backlog too late a time.
+func (s *Sets) CloseAfterRestart(r table.Row, f *Frame, passed uint32, clock time.Duration) {
+	const firstPart = 16
+	if f.FCnt < min(passed, max(small, passed/firstPart)) && f.Day >= s.at(r).LastDay() && s.State(r, f.FCnt) == Open {
+		s.CloseBelow(r, passed, false, clock)
+		s.edit(r).Set(record.Reset, true)
 	}
 }
 

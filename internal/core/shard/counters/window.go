@@ -103,11 +103,13 @@ func (f *Frame) micEnd() byte { return f.PHY[len(f.PHY)-1] }
 // mark is the same for a retransmission, whatever its header.
 func (f *Frame) mark() byte { return max(1, byte(digestOf(f.PHY))) }
 
+// A meter that restarts is nearly always heard before its counter reaches small.
+const small = 16
+
 // showsReset reports whether a frame with a closed counter, and no digest to
 // compare it with, comes from a meter that began counting again.
 func (w window) showsReset(f *Frame, mayHaveNoReading bool) bool {
 	const (
-		small     = 16
 		farBack   = 512
 		mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
 	)

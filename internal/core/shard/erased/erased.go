@@ -5,7 +5,7 @@
 // These must stay true:
 //
 //  1. An erasure covers all that the shard had taken in when it was applied, and nothing that a
-//     meter sends later. It goes by places in the feeds, so no clock can make it cover more or less.
+//     meter sends later. It goes by places in the feeds and by the shard's own clock, so no time of day can make it cover more or less.
 //  2. It is forgotten only when the floors have passed all that it covers, and nothing below the floors is served.
 //  3. A List is never changed, so any goroutine may read one. Each change makes another.
 //
@@ -46,8 +46,9 @@ type erasure struct {
 
 // List is a shard's erasures. The zero value is empty.
 type List struct {
-	erasures []erasure // oldest first
-	moves    []move    // in order
+	erasures  []erasure // oldest first
+	moves     []move    // in order
+	handovers []mark    // in order, and at most Most
 	// Floors has the Readings and Verdicts before which an erasure has been forgotten.
 	Floors Ends
 	// Purges counts the times at which the shard's tables must be written afresh, since old copies of them may have an erased meter's keys.
@@ -86,7 +87,14 @@ func (l *List) indexed() *index {
 
 // clone returns a list that may be changed until it is shown to anyone.
 func (l *List) clone() *List {
-	return &List{erasures: slices.Clone(l.erasures), moves: l.moves, Floors: l.Floors, Purges: l.Purges}
+	next := l.sharing()
+	next.erasures = slices.Clone(l.erasures)
+	return next
+}
+
+// sharing returns a list whose slices may be replaced, but not changed.
+func (l *List) sharing() *List {
+	return &List{erasures: l.erasures, moves: l.moves, handovers: l.handovers, Floors: l.Floors, Purges: l.Purges}
 }
 
 // Len returns how many erasures there are.
@@ -151,9 +159,9 @@ func (l *List) Resolved(heldBefore, verdicts uint64) *List {
 
 // Spent returns how many of the oldest erasures are old enough to forget, and cover nothing from some ends on.
 func (l *List) Spent(gone Ends, clock time.Duration) int {
-	gone.Kept = l.oldestOrigin(gone.Kept)
+	oldest := l.oldestOrigin(gone.Kept)
 	n := slices.IndexFunc(l.erasures, func(e erasure) bool {
-		return e.at+RememberFor > clock || e.Readings > gone.Readings || e.Verdicts > gone.Verdicts || e.Kept > gone.Kept
+		return e.at+RememberFor > clock || e.Readings > gone.Readings || e.Verdicts > gone.Verdicts || e.mark().reaches(oldest)
 	})
 	if n < 0 {
 		return len(l.erasures)
@@ -167,7 +175,7 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 	if n == 0 {
 		return l
 	}
-	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), Floors: l.Floors, Purges: l.Purges + 1}
+	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges + 1}
 	for _, e := range l.erasures[:n] {
 		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
 	}
@@ -202,7 +210,11 @@ func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format)
 
 // HasKept reports whether a kept frame, which has proved to be a meter's, must never be delivered.
 func (l *List) HasKept(eui, offset uint64) bool {
-	return len(l.erasures) > 0 && l.origin(offset) < l.indexed().byEUI[eui].Kept
+	if len(l.erasures) == 0 {
+		return false
+	}
+	at, has := l.indexed().lastAt[eui]
+	return has && mark{l.indexed().byEUI[eui].Kept, at}.reaches(l.origin(offset))
 }
 
 // HasSince reports whether a meter has been erased at or after some time.
@@ -228,7 +240,7 @@ func (l *List) AppendHead(head []byte) []byte {
 	}
 	head = codec.AppendWords(head, uint64(len(l.moves)))
 	for _, m := range l.moves {
-		head = codec.AppendWords(head, m.first, m.end, m.before)
+		head = codec.AppendWords(head, m.first, m.end, m.before.kept)
 	}
 	return head
 }
@@ -241,7 +253,7 @@ func ReadHead(c *codec.Cursor) *List {
 		c.Counted(func() { e.addrs = append(e.addrs, frame.DevAddr(c.U64())) })
 		l.erasures = append(l.erasures, e)
 	})
-	c.Counted(func() { l.moves = append(l.moves, move{c.U64(), c.U64(), c.U64()}) })
+	c.Counted(func() { l.moves = append(l.moves, move{c.U64(), c.U64(), mark{kept: c.U64()}}) })
 	return l
 }
 

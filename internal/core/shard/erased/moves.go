@@ -1,47 +1,86 @@
 package erased
 
 import (
+	"cmp"
 	"slices"
 	"sort"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
-// move says that the kept frames from offset first, and before end, have been moved there from just
-// below offset before. Nobody knows whose they are until they verify, so an erasure must go on covering
-// all of them, and none of the later frames that now lie ahead of them.
-type move struct{ first, end, before uint64 }
+// A mark is a point in what a shard has taken in: the end of its kept frames, and its clock. Both only
+// rise, so marks have one order. The clock tells apart those between which no frame was kept.
+type mark struct {
+	kept uint64
+	at   time.Duration
+}
 
-// origin returns an offset at which a kept frame would be covered by just the erasures that cover it.
-func (l *List) origin(offset uint64) uint64 {
+func (m mark) compare(other mark) int {
+	return cmp.Or(cmp.Compare(m.kept, other.kept), cmp.Compare(m.at, other.at))
+}
+
+// reaches reports whether it is at or after another.
+func (m mark) reaches(other mark) bool { return m.compare(other) >= 0 }
+
+func (e *erasure) mark() mark { return mark{e.Kept, e.at} }
+
+// move says that the kept frames from offset first, and before end, came before some mark. They have been moved there, or
+// rebuilt from earlier copies. Nobody knows whose they are until they verify, so an erasure must go on covering
+// all of them, and none of the later frames that now lie ahead of them.
+type move struct {
+	first, end uint64
+	before     mark
+}
+
+// origin returns a mark that is reached by just those erasures and handovers which came after a kept frame.
+func (l *List) origin(offset uint64) mark {
 	if i := sort.Search(len(l.moves), func(i int) bool { return l.moves[i].end > offset }); i < len(l.moves) && l.moves[i].first <= offset {
-		return l.moves[i].before - 1
+		return l.moves[i].before
 	}
-	return offset
+	return mark{kept: offset + 1}
+}
+
+// firstMark returns the earliest of an erasure or a handover that passes a test, as all later ones must.
+func (l *List) firstMark(passes func(mark) bool) (first mark, found bool) {
+	if i := sort.Search(len(l.erasures), func(i int) bool { return passes(l.erasures[i].mark()) }); i < len(l.erasures) {
+		first, found = l.erasures[i].mark(), true
+	}
+	if i := sort.Search(len(l.handovers), func(i int) bool { return passes(l.handovers[i]) }); i < len(l.handovers) && (!found || first.reaches(l.handovers[i])) {
+		first, found = l.handovers[i], true
+	}
+	return first, found
 }
 
 // Moved returns the list after a kept frame has been moved to just before the end of its feed. None waits before floor.
 func (l *List) Moved(from, floor, end uint64) *List {
 	origin := l.origin(from)
-	oldest := sort.Search(len(l.erasures), func(i int) bool { return l.erasures[i].Kept > origin })
-	return l.coveredFrom(oldest, floor, end)
-}
-
-// coveredFrom returns the list in which the erasures from some index on cover the last kept frame.
-func (l *List) coveredFrom(oldest int, floor, end uint64) *List {
-	if oldest == len(l.erasures) {
+	next, found := l.firstMark(func(m mark) bool { return m.reaches(origin) })
+	if !found {
 		return l
 	}
-	moves, one := l.movesFrom(floor), move{end - 1, end, l.erasures[oldest].Kept}
+	if next.kept > origin.kept { // so that neighbours share one move
+		origin = mark{kept: next.kept}
+	}
+	return l.withLastBefore(origin, floor, end)
+}
+
+// KeptFromCopies returns the list after a frame has been kept from copies that the shard took in at some earlier time.
+func (l *List) KeptFromCopies(came time.Duration, floor, end uint64) *List {
+	if next, found := l.firstMark(func(m mark) bool { return m.at >= came }); found {
+		return l.withLastBefore(next, floor, end)
+	}
+	return l
+}
+
+func (l *List) withLastBefore(before mark, floor, end uint64) *List {
+	moves, one := l.movesFrom(floor), move{end - 1, end, before}
 	if last := len(moves) - 1; last >= 0 && moves[last].end == one.first && moves[last].before == one.before { // as most are, since they go in order
 		one.first, moves = moves[last].first, moves[:last]
 	}
-	return &List{erasures: l.erasures, moves: append(slices.Clip(moves), one), Floors: l.Floors, Purges: l.Purges}
-}
-
-// KeptFromHeld returns the list after a frame has been kept from the held copy with some number. The erasures that cover
-// the copy cover the frame too, as if it had been moved from just before them. That takes a feed which was not empty then.
-func (l *List) KeptFromHeld(number, floor, end uint64) *List {
-	oldest := sort.Search(len(l.erasures), func(i int) bool { return l.erasures[i].Held > number && l.erasures[i].Kept > 0 })
-	return l.coveredFrom(oldest, floor, end)
+	next := l.sharing()
+	next.moves = append(slices.Clip(moves), one)
+	return next
 }
 
 func (l *List) movesFrom(floor uint64) []move {
@@ -49,10 +88,33 @@ func (l *List) movesFrom(floor uint64) []move {
 }
 
 // oldestOrigin returns the least of any frame from an offset on.
-func (l *List) oldestOrigin(floor uint64) uint64 {
-	oldest := floor
+func (l *List) oldestOrigin(floor uint64) mark {
+	oldest := mark{kept: floor + 1}
 	for _, m := range l.movesFrom(floor) {
-		oldest = min(oldest, m.before-1)
+		if oldest.reaches(m.before) {
+			oldest = m.before
+		}
 	}
 	return oldest
+}
+
+// AppendTimes appends what the fourth level has beyond AppendHead, in words (8): the clock
+// of each move's mark, and a counted list of the handovers, each | kept | clock |.
+func (l *List) AppendTimes(head []byte) []byte {
+	for _, m := range l.moves {
+		head = codec.AppendWords(head, uint64(m.before.at))
+	}
+	head = codec.AppendWords(head, uint64(len(l.handovers)))
+	for _, m := range l.handovers {
+		head = codec.AppendWords(head, m.kept, uint64(m.at))
+	}
+	return head
+}
+
+// ReadTimes reads what AppendTimes wrote, into a list that ReadHead has just returned.
+func (l *List) ReadTimes(c *codec.Cursor) {
+	for i := range l.moves {
+		l.moves[i].before.at = time.Duration(c.U64())
+	}
+	c.Counted(func() { l.handovers = append(l.handovers, mark{c.U64(), time.Duration(c.U64())}) })
 }

@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -161,7 +160,7 @@ func (k *retries) keepRebuilt(now time.Duration, rebuilt, sources []byte) {
 	}
 	layout := record.RebuiltLayout(k.shard.Format, rebuilt, sources)
 	r, next := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), entry.FollowsNothing
-	if copy(r.Frame(), rebuilt); !k.inFleet(r) || k.erasedLately(now, k.addrOf(r)) {
+	if copy(r.Frame(), rebuilt); !k.inFleet(r) {
 		return
 	}
 	if len(k.metersAt(layout, k.addrOf(r), anyMeter)) > 0 {
@@ -170,16 +169,6 @@ func (k *retries) keepRebuilt(now time.Duration, rebuilt, sources []byte) {
 	if k.copies.Add(rebuilt, key, uint64(now/time.Minute)); !k.keepWithin(k.KeptRoom/2, r, sources, next) {
 		k.countDropped(r)
 	}
-}
-
-// erasedLately reports whether any shard may still hold copies from before the erasure of a meter at an address.
-func (t *term) erasedLately(now time.Duration, addr frame.DevAddr) bool {
-	for r := range t.shard.Sessions.Find(addr) {
-		if t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), now+t.skew-timing.Hold) {
-			return true
-		}
-	}
-	return false
 }
 
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.

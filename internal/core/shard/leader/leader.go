@@ -115,6 +115,8 @@ type Leader struct {
 	inFlight   [][]Answer // on each entry that Flush returned
 	recoveries []RequestID
 	given      Output
+
+	referred verify.Seen // the held copies that Resolve has returned
 }
 
 // New takes over a shard that has applied every earlier entry, the last of them at appliedAt,
@@ -198,10 +200,30 @@ const groupsLast = 10 * time.Minute
 
 // Resolve gives a held copy the verdict of the transmission that it is of, and ends its search. Unless
 // the copy is the frame that the meter's leader has vouched for in Consider, its own bytes must show that.
-func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) {
-	if !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
+//
+// A finding of a meter that was lately erased may be from before that, so it counts only if it is vouched for. Resolve then
+// returns the copy's report, once, and the caller should refer it to the meter's leader.
+func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) (refer record.Report) {
+	final := l.shard.Level() >= entry.Fourth // below it, a leader may vouch for an erased meter
+	if final && len(vouched) > 0 || !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
 		l.searches.found(number, f, vouched)
+	} else if h := l.shard.Held.Get(number); final && h != nil && l.referred.Add(h.Report.Frame(), number, 0) {
+		return h.Report
 	}
+	return nil
+}
+
+// isErased reports whether a finding's session has ended by an erasure. Other shards may have applied the end of that before this one.
+func (l *Leader) isErased(addr frame.NwkAddr, f *record.Finding) bool {
+	if !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
+		return false
+	}
+	for r := range l.shard.Sessions.FindNwkAddr(addr) {
+		if m := l.shard.Sessions.At(r); m.ID() == f.Session {
+			return !m.Live()
+		}
+	}
+	return true
 }
 
 // Consider is for a copy that another shard holds, and that may be from a meter
@@ -212,7 +234,7 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 	if layout == nil || layout.Profile() == frame.Plain {
 		return nil, nil
 	}
-	if f, ok := l.sibling(addr, r); ok {
+	if f, ok := l.sibling(addr, r); ok && !l.isErased(addr, &f) {
 		return &f, nil
 	}
 	return nil, l.searches.sendersAt(addr, len(r.Frame()))

@@ -81,10 +81,11 @@ func FingerprintOf(m record.Session) []byte {
 	return slices.Clone(m[record.AppSKeyAt:rememberedAt])
 }
 
-// hasKeyLeft reports whether an ended session's row has anything but a remembered fingerprint where its AppSKey was.
+// hasKeyLeft reports whether an ended session's row has anything but a remembered fingerprint and a claim where its AppSKey was.
 func hasKeyLeft(m record.Session) bool {
 	var allowed frame.Key
 	le.PutUint32(allowed[:], uint32(doubtOf(FingerprintOf(m))))
+	copy(allowed[claimAt-record.AppSKeyAt:], m[claimAt:claimEnd])
 	return m.AppSKey() != allowed
 }
 

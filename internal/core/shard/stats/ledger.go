@@ -1,6 +1,7 @@
 package stats
 
 import (
+	"math"
 	"math/bits"
 
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -10,20 +11,32 @@ import (
 // ledger is what the accounts must know of a session to take back its figures, however many other sessions
 // have had any since. From the fourth level on, the table has one for each session's row, up to the last that needs one.
 //
-//	| first (4) | early (2) | top (4) | rescued (16) |
+//	| first (4) | early (2) | top (4) | rescued (16) | horizon (4) | met (4) |
 //
 // first is the lowest delivered counter, once that has left the window, or 0 if none below it is open. early
 // counts the unheard readings that were counted at the first reading, and that lower counters may yet turn out to be.
 // rescued has a bit for each of the counters in a window below top, at the counter's place in a ring.
+//
+// A session that was old when it was added, with all its counters open, has a horizon. The counters
+// below that were used long before the cluster knew the meter, so they never count as lost.
+// met is when its first reading near its next counter was heard, in Unix seconds, or 0 until then, or untimed.
 type ledger []byte
 
-const ledgerBytes = 10 + record.WindowBits/8
+const (
+	horizonAt   = 10 + record.WindowBits/8
+	metAt       = horizonAt + 4
+	ledgerBytes = metAt + 4
+
+	untimed = math.MaxUint32
+)
 
 var emptyLedger = make(ledger, ledgerBytes)
 
 func (l ledger) first() uint32        { return le.Uint32(l) }
 func (l ledger) early() uint16        { return le.Uint16(l[4:]) }
 func (l ledger) top() uint32          { return le.Uint32(l[6:]) }
+func (l ledger) horizon() uint32      { return le.Uint32(l[horizonAt:]) }
+func (l ledger) met() uint32          { return le.Uint32(l[metAt:]) }
 func (l ledger) setFirst(fcnt uint32) { le.PutUint32(l, fcnt) }
 func (l ledger) setEarly(n uint16)    { le.PutUint16(l[4:], n) }
 
@@ -81,6 +94,28 @@ func (ls Ledgers) of(r table.Row) ledger {
 func (ls Ledgers) edit(r table.Row) ledger {
 	ls.Extend(int(r) + 1)
 	return ls.Edit(r)
+}
+
+// SetHorizon is for a session that has no reading yet. Unless it is to be timed, PassedBefore never gives the horizon.
+func (ls Ledgers) SetHorizon(r table.Row, fcnt uint32, timed bool) {
+	if le.PutUint32(ls.edit(r)[horizonAt:], fcnt); !timed {
+		le.PutUint32(ls.edit(r)[metAt:], untimed)
+	}
+}
+
+// meet takes a reading in a session's window.
+func (ls Ledgers) meet(r table.Row, first record.Report) {
+	if l := ls.of(r); l.horizon() > 0 && l.met() == 0 {
+		le.PutUint32(ls.edit(r)[metAt:], uint32(first.UnixMs()/1000))
+	}
+}
+
+// PassedBefore returns a session's horizon if its meter is known to have been far past that when a report was heard, and otherwise 0.
+func (ls Ledgers) PassedBefore(r table.Row, heard record.Report) uint32 {
+	if l := ls.of(r); l.met() > 0 && l.met() != untimed && heard.UnixMs()/1000 >= int64(l.met()) {
+		return l.horizon()
+	}
+	return 0
 }
 
 // Free must come before a session's row is freed.

@@ -33,6 +33,9 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 	if others, ok := as.FirstDelivered(other); ok && (!found || others < first) {
 		first, found = others, true
 	}
+	if theirs := as.Ledgers.of(other); theirs.horizon() > 0 && as.Ledgers.of(r).met() == 0 {
+		copy(as.Ledgers.edit(r)[horizonAt:], theirs[horizonAt:])
+	}
 	join()
 	if lowest, inWindow := lowestDelivered(as.sessions.Rows.At(r)); as.fourthLevel && found && (!inWindow || first < lowest) {
 		as.noteHeardEarlier(r, first)
@@ -59,6 +62,13 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 	m := record.Session(as.sessions.Rows.At(r))
+	if fcnt < m.Next() && m.Next()-fcnt > record.WindowBits {
+		if fcnt < as.Ledgers.of(r).horizon() {
+			return
+		}
+	} else if lo, hi := m.Window(); lo|hi == 0 {
+		as.Ledgers.meet(r, first)
+	}
 	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
 		as.Schedule.beforeScheduled(r, m, fcnt, first, intervalMs)
 	} else if fcnt != m.Next() {

@@ -8,6 +8,9 @@ import (
 // CountWitnessed must come before a restore closes an open counter that has had a reading since the backup.
 // It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
+	if fcnt < as.Ledgers.of(r).horizon() {
+		return
+	}
 	m := record.Session(as.sessions.Rows.At(r))
 	if _, inWindow := lowestDelivered(m); fcnt >= m.Next() || !inWindow {
 		as.CountPassed(r, fcnt, 0)

@@ -1,0 +1,40 @@
+package erased
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// A frame shows only its address and network key, so it may be from any meter that has had those. At a
+// handover they pass from an ended session to another meter's. What comes after that is not the former meter's, and its erasure spares it.
+
+// CopiesLast is how long after a copy has come it may still be searched.
+const CopiesLast = timing.SearchLate
+
+// HandedOver returns the list after a handover, at which the kept frames that wait lie from floor and before end.
+func (l *List) HandedOver(clock time.Duration, floor, end uint64) *List {
+	now := mark{end, clock}
+	if n := len(l.handovers); n > 0 && l.handovers[n-1] == now {
+		return l
+	}
+	oldest := l.oldestOrigin(floor)
+	spent := sort.Search(len(l.handovers), func(i int) bool { return l.handovers[i].reaches(oldest) || l.handovers[i].at >= clock-CopiesLast })
+	next := l.sharing()
+	next.handovers = append(slices.Clip(l.handovers[max(spent, len(l.handovers)+1-Most):]), now)
+	return next
+}
+
+// KeptBefore reports whether a kept frame came before the handover at some time.
+func (l *List) KeptBefore(handover time.Duration, offset uint64) bool {
+	after := sort.Search(len(l.handovers), func(i int) bool { return l.handovers[i].at > handover })
+	return after > 0 && l.handovers[after-1].reaches(l.origin(offset))
+}
+
+// AnySince reports whether there has been an erasure or a handover at or after some time.
+func (l *List) AnySince(clock time.Duration) bool {
+	erasures, handovers := len(l.erasures), len(l.handovers)
+	return erasures > 0 && l.erasures[erasures-1].at >= clock || handovers > 0 && l.handovers[handovers-1].at >= clock
+}
