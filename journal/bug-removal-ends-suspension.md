@@ -12,6 +12,6 @@ That also covers a change of either key while a device is disabled.
 **The cost.** The fingerprint lies where the key was, so a row is no larger. A removed meter that comes back with one new key now needs `--confirm-keys`.
 
 **What is left.** A meter that was removed before the upgrade was final, or whose row has been freed, is unchecked, like a new one.
-The old keys are still erased, so the frames that were kept under them are not delivered when the other key follows. They come only if the old pair is put again.
+The manual says so. A disabled device's old keys [now come back](bug-rekeyed-while-disabled.md), and a removed meter's are erased on purpose.
 
 **The test.** `registry.TestARemovedMetersKeysAreStillCompared`.

@@ -92,6 +92,7 @@ type Command struct {
 	//	*Command_Suspend
 	//	*Command_SupersedeSuspended
 	//	*Command_Configure
+	//	*Command_Wake
 	//	*Command_End
 	//	*Command_Describe
 	//	*Command_Bury
@@ -247,6 +248,15 @@ func (x *Command) GetConfigure() *Configure {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Configure); ok {
 			return x.Configure
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetWake() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Wake); ok {
+			return x.Wake
 		}
 	}
 	return nil
@@ -511,6 +521,11 @@ type Command_Configure struct {
 	Configure *Configure `protobuf:"bytes,82,opt,name=configure,proto3,oneof"`
 }
 
+type Command_Wake struct {
+	// Fourth level only. It brings back, as replaced, those that ended when their meters were disabled.
+	Wake *SessionRefs `protobuf:"bytes,83,opt,name=wake,proto3,oneof"`
+}
+
 type Command_End struct {
 	End *SessionRefs `protobuf:"bytes,6,opt,name=end,proto3,oneof"`
 }
@@ -622,6 +637,8 @@ func (*Command_Suspend) isCommand_Op() {}
 func (*Command_SupersedeSuspended) isCommand_Op() {}
 
 func (*Command_Configure) isCommand_Op() {}
+
+func (*Command_Wake) isCommand_Op() {}
 
 func (*Command_End) isCommand_Op() {}
 
@@ -2152,7 +2169,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xd6\r\n" +
+	"feed.proto\x1a\x0etopology.proto\"\x8d\x0e\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2163,7 +2180,8 @@ const file_command_proto_rawDesc = "" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x12;\n" +
 	"\asuspend\x18P \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\asuspend\x12R\n" +
 	"\x13supersede_suspended\x18Q \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x12supersedeSuspended\x12=\n" +
-	"\tconfigure\x18R \x01(\v2\x1d.reweave.control.v1.ConfigureH\x00R\tconfigure\x123\n" +
+	"\tconfigure\x18R \x01(\v2\x1d.reweave.control.v1.ConfigureH\x00R\tconfigure\x125\n" +
+	"\x04wake\x18S \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x04wake\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
 	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
@@ -2378,48 +2396,49 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
 	7,  // 8: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
 	9,  // 9: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	7,  // 10: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	7,  // 11: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	14, // 12: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	17, // 13: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	18, // 14: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	20, // 15: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	21, // 16: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	19, // 17: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	12, // 18: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 19: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	13, // 20: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	24, // 21: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	25, // 22: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 23: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 24: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 25: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	15, // 26: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	26, // 27: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	23, // 28: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	6,  // 29: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	27, // 30: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	28, // 31: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	10, // 32: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 33: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	27, // 34: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 35: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 36: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	29, // 37: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 38: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 39: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	30, // 40: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	29, // 41: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	31, // 42: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	32, // 43: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 44: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 45: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	11, // 46: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	7,  // 10: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	7,  // 11: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	7,  // 12: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	14, // 13: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	17, // 14: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	18, // 15: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	20, // 16: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	21, // 17: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	19, // 18: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	12, // 19: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 20: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	13, // 21: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	24, // 22: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	25, // 23: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 24: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 25: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 26: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	15, // 27: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	26, // 28: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	23, // 29: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	6,  // 30: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	27, // 31: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	28, // 32: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	10, // 33: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 34: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	27, // 35: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 36: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 37: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	29, // 38: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 39: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 40: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	30, // 41: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	29, // 42: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	31, // 43: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	32, // 44: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 45: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 46: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	11, // 47: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2438,6 +2457,7 @@ func file_command_proto_init() {
 		(*Command_Suspend)(nil),
 		(*Command_SupersedeSuspended)(nil),
 		(*Command_Configure)(nil),
+		(*Command_Wake)(nil),
 		(*Command_End)(nil),
 		(*Command_Describe)(nil),
 		(*Command_Bury)(nil),

@@ -149,3 +149,18 @@ func TestAnErasureNamesEveryAddressThatIsStillKnown(t *testing.T) {
 		t.Errorf("it names %v: %v", named, err)
 	}
 }
+
+func TestAMeterWithOnlyAPendingSessionIsKnownToACallThatRepeatsIt(t *testing.T) {
+	for commands := range 14 { // before a first try fails
+		c, g := newCluster(3)
+		mustPut(t, g, offered(2))
+		first := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4})
+		c.left = commands
+		_, _ = put(t, g, first, offered(2))
+		c.left = -1
+		mustPut(t, g, first, offered(2))
+		if got := c.hear(t, g, first, 1, 2, 3, 4); got != 3 {
+			t.Errorf("after a try of %d commands it gave %d readings", commands, got)
+		}
+	}
+}

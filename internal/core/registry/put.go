@@ -141,11 +141,14 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	if err != nil {
 		return err
 	}
-	late, err := g.overtakenSince(ctx, listed)
+	rolls, err := g.listings(ctx, euisOf(listed.refs))
+	if err == nil {
+		err = g.wake(ctx, meters, listed, rolls)
+	}
 	if err != nil {
 		return err
 	}
-	replaced := slices.Concat(listed.earlier, listed.overtaken, late)
+	replaced := slices.Concat(listed.earlier, listed.overtaken, overtakenSince(listed, rolls))
 	for _, ref := range replaced {
 		ref.ExpectedUntilUnixMs = stored.expectedUntil[nameOf(ref)]
 	}
@@ -168,11 +171,7 @@ func (g Registry) unlist(ctx context.Context, refs []*control.SessionRef) error 
 
 // overtakenSince returns those of a call's stored sessions that another call has replaced since they were listed.
 // That call may have marked them before they were stored, which did nothing. One that lists its own later finds them stored.
-func (g Registry) overtakenSince(ctx context.Context, listed enrolment) (late []*control.SessionRef, _ error) {
-	rolls, err := g.listings(ctx, euisOf(listed.refs))
-	if err != nil {
-		return nil, err
-	}
+func overtakenSince(listed enrolment, rolls []*control.SessionRef) (late []*control.SessionRef) {
 	type place struct {
 		eui     uint64
 		pending bool
@@ -186,7 +185,7 @@ func (g Registry) overtakenSince(ctx context.Context, listed enrolment) (late []
 			late = append(late, ref)
 		}
 	}
-	return late, nil
+	return late
 }
 
 func conflictError(response *api.PutMetersResponse) error {

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // storing is what the shards of their addresses say of some sessions.
@@ -73,6 +74,11 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 			k.settings[eui], confirmed[eui] = s, !pending[own]
 		}
 	})
+	for _, ref := range listed.refs {
+		if offered := k.offered[ref.DevEui]; offered != nil && k.rows[nameOf(offered)] != nil {
+			k.later[nameOf(ref)] = true
+		}
+	}
 	return k, err
 }
 
@@ -107,6 +113,9 @@ func isLive(s *api.SessionInfo) bool {
 	return s != nil && s.State != api.SessionState_SESSION_STATE_ENDED
 }
 
+// wasRemoved is false for a session that ended with its grace, since only a removal remembers the fingerprint.
+func wasRemoved(s *api.SessionInfo) bool { return !isLive(s) && len(s.AppSKeyFingerprint) > 0 }
+
 // store puts sessions in their shards.
 func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
 	k, err := g.kinOf(ctx, meters, listed)
@@ -128,11 +137,35 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	if unlessUnimplemented(err) != nil {
 		return storing{}, err
 	}
-	results, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
-	for _, result := range results {
-		s.note(result)
+	for _, some := range k.firstImportsAhead(sessions) {
+		results, err := control.Scatter(ctx, g.Shards, some, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
+		for _, result := range results {
+			s.note(result)
+		}
+		if err != nil {
+			return s, err
+		}
 	}
-	return s, err
+	return s, nil
+}
+
+// firstImportsAhead holds back the other sessions of each meter whose first one closes counters, until that is stored.
+// So a meter that has a row for its pending session, and none for its oldest, was known before, and is not left from a call that failed halfway.
+func (k kin) firstImportsAhead(sessions []completed) [][]completed {
+	var rest []completed
+	closes := map[uint64]bool{}
+	ahead := slices.DeleteFunc(sessions, func(c completed) bool {
+		if closes[c.DevEui] {
+			rest = append(rest, c)
+			return true
+		}
+		if c.NextFcnt > 0 && k.has(c.DevEui) {
+			own := nameOf(record.RefOf(c.Meter))
+			closes[c.DevEui] = !k.later[own] && k.rows[own] == nil
+		}
+		return false
+	})
+	return [][]completed{ahead, rest}
 }
 
 // plan returns the sessions to put, and the changes of their meters' settings that pending sessions must follow.
@@ -147,8 +180,8 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 		c := complete(m, was)
 		c.replaces = k.has(m.DevEui)
 		switch offered := k.offered[m.DevEui]; {
-		case listed.standings[i] == control.Standing_STANDING_SUPERSEDED && row != nil:
-			// One with no row was listed by a call that then failed, and is still owed its grace.
+		case listed.standings[i] == control.Standing_STANDING_SUPERSEDED && row != nil && !wasRemoved(row):
+			// One with no row, or a removal's, was listed by a call that then failed, and is still owed its grace.
 			if !mends(m, row) {
 				continue
 			}

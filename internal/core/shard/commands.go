@@ -41,6 +41,10 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.fourth() {
 			return l.configure(op.Configure.GetChanges())
 		}
+	case *control.Command_Wake:
+		if l.fourth() {
+			return l.wake(op.Wake.GetRefs())
+		}
 	case *control.Command_Suspend:
 		if l.third() {
 			return l.suspend(op.Suspend.GetRefs())

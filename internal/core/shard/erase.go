@@ -40,6 +40,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 		if r, ok := l.sessions.LookUp(ref); ok && l.fourth() {
 			l.sessions.KeepAtMost(r, l.clock+sessions.KeepEnded) // its row has the EUI
 			l.sessions.Doubts().Remember(r, nil)
+			l.dormant.Drop(r)
 		}
 	}
 	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock)

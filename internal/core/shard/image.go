@@ -65,6 +65,9 @@ func (p *parts) tables() table.Tables {
 	if p.third() {
 		first = append(first, p.accounts.Schedule.Beats())
 	}
+	if p.fourth() {
+		first = append(first, p.dormant.Table())
+	}
 	return slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
 }
 

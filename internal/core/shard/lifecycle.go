@@ -50,6 +50,7 @@ func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 		switch r, ok := l.sessions.LookUp(ref); {
 		case ok && l.fourth():
 			l.sessions.Doubts().Suspend(r, ref.AppSKeyFingerprint)
+			l.dormant.Suspend(r, ref.AppSKeyFingerprint)
 		case ok:
 			legacy{l.parts}.suspend(r)
 		}
@@ -73,11 +74,16 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 			case !l.fourth():
 			case refs.KeepSettings && sessions.IsCurrent(l.sessions.At(r)):
 				keepRow = keepDisabled
+			case refs.KeepSettings:
+				keepRow = sessions.Grace
 			case l.counters.HasPassedUnused(r): // a tombstone would close those, and the meter may be added again
 				keepRow = counters.OpenFor
 			}
 			if l.fourth() && !refs.KeepSettings {
 				l.sessions.KeepAtMost(r, l.clock+counters.OpenFor) // in case it was disabled
+				l.dormant.Drop(r)
+			} else if l.fourth() && l.sessions.At(r).Live() {
+				l.dormant.Add(l.sessions, r)
 			}
 			fingerprint := sessions.FingerprintOf(l.sessions.At(r))
 			if parted = append(parted, l.endSession(r, keepRow)...); l.fourth() {
@@ -105,7 +111,8 @@ type twinRows struct{ ended, other table.Row }
 
 // handOver ends a session's claim to further frames under its keys, which another meter now has.
 func (l *lifecycle) handOver(ended table.Row) {
-	if until, _ := sessions.ClaimOf(l.sessions.At(ended)); until == sessions.StillClaimed {
+	if l.stillClaims(ended) {
+		l.dormant.Drop(ended)
 		sessions.SetClaim(l.sessions, ended, l.clock)
 		l.erased = l.erased.HandedOver(l.clock, l.kept.Floor(), l.kept.End())
 	}
@@ -142,6 +149,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		}
 		if !l.third() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
 			l.counters.Free(r)
+			l.dormant.Drop(r)
 			l.accounts.Ledgers.Free(r)
 			l.sessions.Free(r, l.tombstones)
 		}

@@ -177,6 +177,7 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
 		l.restarted[r] = true
 	}
+	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)
 	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
 	l.accounts.CountPassed(r, m.NextFcnt, l.nowMs)

@@ -123,6 +123,7 @@ func (p *parts) divide(whole codec.Range, lower, upper *parts) {
 				func() { p.sessions.Split(rows, lower.sessions, upper.sessions) },
 				func() { p.counters.Split(rows, lower.counters, upper.counters) })
 		}, func() {
+			p.dormant.Split(rows, lower.dormant, upper.dormant)
 			p.traces.Split(rows, &lower.traces, &upper.traces)
 			p.kept.Split(rows, p.clock, func(risk []byte) []byte { return verify.HalfOfPlain(risk, lower.hashes.Of) }, lower.kept, upper.kept)
 		})

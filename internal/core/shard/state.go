@@ -52,6 +52,7 @@ type parts struct {
 	sessions   *sessions.Store
 	directory  *sessions.Directory
 	tombstones *sessions.Tombstones
+	dormant    *sessions.Dormant
 	counters   *counters.Sets
 	kept       *kept.Store
 	held       held.Queue
@@ -83,7 +84,8 @@ type State struct {
 func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
 		format: format, level: entry.First, log: entry.NewReader(),
-		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), kept: kept.New(), erased: new(erased.List),
+		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
+		kept: kept.New(), erased: new(erased.List),
 	}}
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)

@@ -1,0 +1,42 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// wake gives their grace to the sessions that a call's meters had when they were disabled. Only their
+// shards know which those are, so it names all that the homes list and the call has not met.
+func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolment, rolls []*control.SessionRef) error {
+	if len(rolls) == len(euisOf(rolls)) { // no meter has a second session
+		return nil
+	}
+	met := make(map[name]bool, len(listed.refs))
+	for _, ref := range slices.Concat(listed.refs, listed.earlier, listed.beside) {
+		met[nameOf(ref)] = true
+	}
+	former := map[uint64][]*control.SessionRef{}
+	for _, ref := range rolls {
+		if !met[nameOf(ref)] {
+			former[ref.DevEui] = append(former[ref.DevEui], ref)
+		}
+	}
+	var refs []*control.SessionRef
+	for _, m := range meters {
+		if len(former[m.DevEui]) == 0 || m.Pending || !met[nameOf(record.RefOf(m))] {
+			continue
+		}
+		for _, ref := range former[m.DevEui] {
+			ref.AppSKeyFingerprint, refs = fingerprintOf(m), append(refs, ref)
+		}
+		delete(former, m.DevEui)
+	}
+	_, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Wake{Wake: refs}}
+	})
+	return unlessUnimplemented(err)
+}

@@ -1,0 +1,101 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+)
+
+func mustRemove(t *testing.T, g Registry, disable bool, euis ...uint64) {
+	t.Helper()
+	if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: euis, KeepSettings: disable}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func lean(addr uint32, network, application byte) *api.Meter {
+	return onPort(paired(addr, network, application), 1)
+}
+
+func TestTheOldKeysOfADeviceThatWasDisabledGetTheirGrace(t *testing.T) {
+	for i := range 30 {
+		rejoinedFirst, commands := i%2 == 0, i/2 // before a first try fails
+		c, g := newCluster(3)
+		if mustPut(t, g, lean(1, 1, 1)); rejoinedFirst {
+			mustPut(t, g, lean(2, 2, 2))
+		}
+		mustRemove(t, g, true, 1)
+		mustRemove(t, g, true, 1)
+		c.now += time.Minute
+		c.left = commands
+		_, _ = put(t, g, lean(2, 2, 2))
+		c.left = -1
+		mustPut(t, g, lean(2, 2, 2))
+		if c.hear(t, g, lean(1, 1, 1), 1, 0) != 1 {
+			t.Errorf("case %d: a frame under the old keys gives no reading", i)
+		}
+		for range 2 {
+			c.now += sessions.Grace
+			sessionsOf(t, g, 1)
+		}
+		mustPut(t, g, lean(2, 2, 2))
+		if c.hear(t, g, lean(1, 1, 1), 1, 1) != 0 || c.hear(t, g, lean(2, 2, 2), 1, 0) != 1 {
+			t.Errorf("case %d: after the grace, the sessions are %v", i, sessionsOf(t, g, 1))
+		}
+	}
+}
+
+func TestWhatBecomesOfADisabledDevicesKeys(t *testing.T) {
+	twin := func() *api.Meter { return with(lean(1, 1, 9), &api.Meter{DevEui: 2, InUse: true}) }
+	disable := func(g Registry) { mustRemove(t, g, true, 1, 2) }
+	remove := func(g Registry) { mustRemove(t, g, false, 1) }
+	erase := func(g Registry) {
+		if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	putTwin := func(g Registry) { _, _ = put(t, g, twin()) } // which names the conflict
+	appKey := func(key byte) func(Registry) { return func(g Registry) { mustPut(t, g, lean(1, 1, key)) } }
+	for name, test := range map[string]struct {
+		steps    []func(Registry)
+		readings uint64
+	}{
+		"removed":                          {[]func(Registry){disable, remove, disable}, 0},
+		"erased":                           {[]func(Registry){disable, erase}, 0},
+		"given to another meter":           {[]func(Registry){disable, putTwin, disable}, 0},
+		"shared with a twin":               {[]func(Registry){putTwin, disable}, 0},
+		"doubted before":                   {[]func(Registry){appKey(3), disable}, 0},
+		"doubted meanwhile":                {[]func(Registry){disable, appKey(3)}, 0},
+		"doubted twice":                    {[]func(Registry){appKey(3), disable, appKey(2)}, 0},
+		"doubted before, and explained":    {[]func(Registry){appKey(2), disable}, 1},
+		"doubted meanwhile, and explained": {[]func(Registry){disable, appKey(2)}, 1},
+		"enabled once, and disabled again": {[]func(Registry){disable, appKey(1), disable}, 1},
+	} {
+		c, g := newCluster(1)
+		mustPut(t, g, lean(1, 1, 1))
+		for _, step := range test.steps {
+			step(g)
+		}
+		mustPut(t, g, lean(1, 2, 2))
+		if got, err := c.hear(t, g, lean(1, 1, 1), 1, 0), c.states[0].Check(); got != test.readings || err != nil {
+			t.Errorf("%s: the old keys gave %d readings: %v", name, got, err)
+		}
+	}
+}
+
+func TestEveryOldSessionOfARemovedMeterCanBePutAgain(t *testing.T) {
+	for commands := range 20 { // before a first try fails
+		c, g := newCluster(3)
+		mustPut(t, g, lean(1, 1, 1), lean(2, 2, 2))
+		mustRemove(t, g, false, 1)
+		c.left = commands
+		_, _ = put(t, g, lean(1, 1, 1), lean(2, 2, 2))
+		c.left = -1
+		mustPut(t, g, lean(1, 1, 1), lean(2, 2, 2))
+		if c.hear(t, g, lean(1, 1, 1), 1, 0)+c.hear(t, g, lean(2, 2, 2), 1, 0) != 2 {
+			t.Errorf("after a try of %d commands: %v", commands, sessionsOf(t, g, 1))
+		}
+	}
+}

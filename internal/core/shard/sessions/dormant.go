@@ -1,0 +1,118 @@
+package sessions
+
+import (
+	"fmt"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// Dormant has the keys of the sessions that ended because their meters were disabled, from the fourth level on. They verify nothing.
+// A meter may return with other keys, and nobody else then has those that its waiting frames need.
+type Dormant struct{ rows *table.Table }
+
+// sleeper is a row of that table.
+//
+//	| session's row, plus 1 (4) | NwkSKey (16) | AppSKey (16) | doubt (4) | suspended (1) | counter unknown (1) |
+type sleeper []byte
+
+const (
+	sleeperAppSKeyAt   = 4 + len(frame.Key{})
+	sleeperDoubtAt     = sleeperAppSKeyAt + len(frame.Key{})
+	sleeperSuspendedAt = sleeperDoubtAt + 4
+	sleeperUnknownAt   = sleeperSuspendedAt + 1
+	sleeperBytes       = sleeperUnknownAt + 1
+)
+
+func (s sleeper) doubt() doubt    { return doubt(le.Uint32(s[sleeperDoubtAt:])) }
+func (s sleeper) suspended() bool { return s[sleeperSuspendedAt] != 0 }
+
+func (s sleeper) suspend(d doubt) {
+	if s.suspended() && s.doubt() != d {
+		d = unexplainable
+	}
+	le.PutUint32(s[sleeperDoubtAt:], uint32(d))
+	s[sleeperSuspendedAt] = 1
+}
+
+// NewDormant returns an empty one.
+func NewDormant() *Dormant { return &Dormant{table.New(sleeperBytes, table.First4Bytes)} }
+
+// Table returns the one that an image holds.
+func (d *Dormant) Table() *table.Table { return d.rows }
+
+func (d *Dormant) find(session table.Row) (table.Row, bool) {
+	for at := range d.rows.Find(uint64(session) + 1) {
+		return at, true
+	}
+	return 0, false
+}
+
+// Add takes the keys of a live session that is about to end.
+func (d *Dormant) Add(s *Store, r table.Row) {
+	m, fresh := s.At(r), make(sleeper, sleeperBytes)
+	le.PutUint32(fresh, uint32(r)+1)
+	copy(fresh[4:], m[record.NwkSKeyAt:record.ProfileAt])
+	if m.Suspended() {
+		fresh.suspend(s.doubts[r])
+	}
+	if m.Is(record.CounterUnknown) {
+		fresh[sleeperUnknownAt] = 1
+	}
+	d.rows.Add(fresh)
+}
+
+// Drop erases a session's keys, if it has them.
+func (d *Dormant) Drop(r table.Row) {
+	if at, has := d.find(r); has {
+		d.rows.Remove(at)
+	}
+}
+
+// Suspend is Doubts.Suspend for a session that may be dormant.
+func (d *Dormant) Suspend(r table.Row, other []byte) {
+	if at, has := d.find(r); has {
+		sleeper(d.rows.Edit(at)).suspend(doubtOf(other))
+	}
+}
+
+// Wake gives a dormant session's meter and keys to start, which reports whether it has made the session current. It is then suspended if it was before.
+func (d *Dormant) Wake(s *Store, r table.Row, start func(*api.Meter) bool) (woken bool) {
+	at, has := d.find(r)
+	if !has {
+		return false
+	}
+	was := sleeper(slices.Clone(d.rows.At(at)))
+	d.rows.Remove(at)
+	woken = start(&api.Meter{
+		DevEui: s.At(r).EUI(), DevAddr: uint32(s.At(r).Addr()), CounterUnknown: was[sleeperUnknownAt] != 0,
+		NwkSKey: was[4:sleeperAppSKeyAt], AppSKey: was[sleeperAppSKeyAt:sleeperDoubtAt],
+	})
+	if woken && was.suspended() {
+		s.edit(r).SetSuspended(true)
+		s.doubts[r] = was.doubt()
+	}
+	return woken
+}
+
+// Split moves the keys into two empty tables.
+func (d *Dormant) Split(sessions table.Division, lower, upper *Dormant) {
+	sessions.SplitOwned(d.rows, 1, lower.rows, upper.rows)
+}
+
+// Check returns an error unless each is the only one of a session that has ended.
+func (d *Dormant) Check(s *Store) error {
+	for at := range table.Row(d.rows.Rows()) {
+		if table.IsFree(d.rows.At(at)) {
+			continue
+		}
+		r := table.Row(le.Uint32(d.rows.At(at)) - 1)
+		if first, _ := d.find(r); first != at || int(r) >= s.Rows() || !s.At(r).Is(record.Ended) {
+			return fmt.Errorf("row %d has dormant keys twice, or no session that has ended", r)
+		}
+	}
+	return d.rows.Check()
+}
