@@ -197,14 +197,21 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 	fleet, _, log := scenario(t, frame.Lean, calm)
 	logged := running
 	logged.Traffic = FromLog(fleet, withAReboot(log), 0)
-	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
-		t.Errorf("a reboot: %v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
-	}
+	play("a reboot, whose counter a known meter's new session leaves open", logged, 100)
 	logged.Traffic = FromLog(fleet, log, 0)
 	play("a log", logged, 100)
 	play("the same log again", logged, 100)
 	play("a scenario after a log", generated(frame.Lean, 1, sim.Share{}), 100)
 	play("another profile", generated(frame.Plain, 1, sim.Share{}), 100)
+}
+
+func TestARebootBelowTheFirstImportsCounterIsNoLoss(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	fleet, _, log := scenario(t, frame.Lean, calm)
+	logged := Config{Traffic: FromLog(fleet, withAReboot(log), 0), Local: cluster}
+	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
+		t.Errorf("a reboot: %v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
+	}
 }
 
 func TestLostReadingsFailTheRun(t *testing.T) {
