@@ -2799,7 +2799,10 @@ type ShardTotals struct {
 	// Current sessions with no interval that have had a reading, but none yesterday or today.
 	SilentUnscheduledMeters uint64 `protobuf:"varint,53,opt,name=silent_unscheduled_meters,json=silentUnscheduledMeters,proto3" json:"silent_unscheduled_meters,omitempty"`
 	// These counts date from a time at which the replica was not known to be up to date.
-	Behind        bool `protobuf:"varint,54,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,54,opt,name=behind,proto3" json:"behind,omitempty"`
+	// As in Tally.
+	Belated       uint64 `protobuf:"varint,55,opt,name=belated,proto3" json:"belated,omitempty"`
+	Witnessed     uint64 `protobuf:"varint,56,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3049,6 +3052,20 @@ func (x *ShardTotals) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *ShardTotals) GetBelated() uint64 {
+	if x != nil {
+		return x.Belated
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
 }
 
 type ConsumerLag struct {
@@ -3980,7 +3997,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x17\n" +
-	"\x15_usual_verdicts_per_s\"\x9d\t\n" +
+	"\x15_usual_verdicts_per_s\"\xd5\t\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -4014,7 +4031,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x10scheduled_meters\x183 \x01(\x04R\x0fscheduledMeters\x12#\n" +
 	"\rsilent_meters\x184 \x01(\x04R\fsilentMeters\x12:\n" +
 	"\x19silent_unscheduled_meters\x185 \x01(\x04R\x17silentUnscheduledMeters\x12\x16\n" +
-	"\x06behind\x186 \x01(\bR\x06behind\"d\n" +
+	"\x06behind\x186 \x01(\bR\x06behind\x12\x18\n" +
+	"\abelated\x187 \x01(\x04R\abelated\x12\x1c\n" +
+	"\twitnessed\x188 \x01(\x04R\twitnessed\"d\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +

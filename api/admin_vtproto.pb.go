@@ -2568,6 +2568,20 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Witnessed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Witnessed))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Belated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Belated))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Behind {
 		i--
 		if m.Behind {
@@ -4517,6 +4531,12 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.Behind {
 		n += 3
+	}
+	if m.Belated != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Belated))
+	}
+	if m.Witnessed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Witnessed))
 	}
 	if m.AppKeyChanges != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppKeyChanges))
@@ -11496,6 +11516,44 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Belated", wireType)
+			}
+			m.Belated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Belated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
+			}
+			m.Witnessed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Witnessed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppKeyChanges", wireType)

@@ -34,8 +34,13 @@ type Tally struct {
 	// What they would have taken as plain frames, with each rescued one sent twice.
 	AirtimeWithoutUs uint64 `protobuf:"varint,5,opt,name=airtime_without_us,json=airtimeWithoutUs,proto3" json:"airtime_without_us,omitempty"`
 	// Readings that were due by their meters' intervals and have not come, beyond the lost ones:
-	// no counter shows them, since the meter is still silent or did not send. The missing readings are both together.
-	Unheard       uint64 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// no counter shows them, since the meter is still silent or did not send.
+	Unheard uint64 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// Unheard readings that came, or were shown to be lost, after their session had been replaced. Another shard
+	// may have counted them as unheard. The missing readings are the lost and the unheard ones, less these.
+	Belated uint64 `protobuf:"varint,7,opt,name=belated,proto3" json:"belated,omitempty"`
+	// Readings that a lost cluster delivered after its backup, and that a restore found in a table or a topic.
+	Witnessed     uint64 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +113,20 @@ func (x *Tally) GetAirtimeWithoutUs() uint64 {
 func (x *Tally) GetUnheard() uint64 {
 	if x != nil {
 		return x.Unheard
+	}
+	return 0
+}
+
+func (x *Tally) GetBelated() uint64 {
+	if x != nil {
+		return x.Belated
+	}
+	return 0
+}
+
+func (x *Tally) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
 	}
 	return 0
 }
@@ -471,7 +490,7 @@ var File_report_proto protoreflect.FileDescriptor
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\n" +
-	"reweave.v1\"\xba\x01\n" +
+	"reweave.v1\"\xf2\x01\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\tdelivered\x18\x01 \x01(\x04R\tdelivered\x12\x18\n" +
 	"\arescued\x18\x02 \x01(\x04R\arescued\x12\x12\n" +
@@ -479,7 +498,9 @@ const file_report_proto_rawDesc = "" +
 	"\n" +
 	"airtime_us\x18\x04 \x01(\x04R\tairtimeUs\x12,\n" +
 	"\x12airtime_without_us\x18\x05 \x01(\x04R\x10airtimeWithoutUs\x12\x18\n" +
-	"\aunheard\x18\x06 \x01(\x04R\aunheard\"u\n" +
+	"\aunheard\x18\x06 \x01(\x04R\aunheard\x12\x18\n" +
+	"\abelated\x18\a \x01(\x04R\abelated\x12\x1c\n" +
+	"\twitnessed\x18\b \x01(\x04R\twitnessed\"u\n" +
 	"\x0fAccountsRequest\x12\x1b\n" +
 	"\tsince_day\x18\x01 \x01(\rR\bsinceDay\x12\x1b\n" +
 	"\tuntil_day\x18\x02 \x01(\rR\buntilDay\x12(\n" +

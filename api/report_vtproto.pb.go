@@ -49,6 +49,16 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Witnessed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Witnessed))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Belated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Belated))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Unheard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unheard))
 		i--
@@ -410,6 +420,12 @@ func (m *Tally) SizeVT() (n int) {
 	if m.Unheard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unheard))
 	}
+	if m.Belated != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Belated))
+	}
+	if m.Witnessed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Witnessed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -676,6 +692,44 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Unheard |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Belated", wireType)
+			}
+			m.Belated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Belated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
+			}
+			m.Witnessed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Witnessed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,12 +8,16 @@ func (t *Tally) Add(other *Tally) {
 	t.Rescued += other.GetRescued()
 	t.Lost += other.GetLost()
 	t.Unheard += other.GetUnheard()
+	t.Belated += other.GetBelated()
+	t.Witnessed += other.GetWitnessed()
 	t.AirtimeUs += other.GetAirtimeUs()
 	t.AirtimeWithoutUs += other.GetAirtimeWithoutUs()
 }
 
-// Missing returns the expected readings that have not come.
-func (t *Tally) Missing() uint64 { return t.GetLost() + t.GetUnheard() }
+// Missing returns the expected readings that have not come. It is exact only for a sum over all shards.
+func (t *Tally) Missing() uint64 {
+	return t.GetLost() + t.GetUnheard() - min(t.GetBelated(), t.GetUnheard())
+}
 
 // DayMs is the length of a day.
 const DayMs = 24 * 3600 * 1000
@@ -29,6 +33,7 @@ func (t *ShardTotals) Tally() *Tally {
 	return &Tally{
 		Delivered: t.GetReadingsClean() + t.GetReadingsRecovered(),
 		Rescued:   t.GetRescues() - t.GetRescuesTakenBack(), Lost: t.GetLosses() - t.GetLossesTakenBack(), Unheard: t.GetUnheard(),
+		Belated: t.GetBelated(), Witnessed: t.GetWitnessed(),
 		AirtimeUs: t.GetAirtimeUs(), AirtimeWithoutUs: t.GetAirtimeAsPlainUs() + t.GetAirtimeRetriesUs(),
 	}
 }

@@ -14,6 +14,9 @@ A later tester pointed out that counters which the put had passed were all lost 
 
 **The cost.** About 20 more bytes in the log for each rejoin of a meter with an interval.
 
-**What remains.** `U7-backlog-of-replaced-session` is open. Readings of the old session that arrive after it was replaced stay missing, since now it is their shard that has nothing to take back. Whichever shard holds the count, the other may get the readings. A negative account in one shard would cancel it, but every partial sum, such as a node's metrics, would wrap. Shards send each other no messages. A rejoin that also changes the interval is counted as before.
+**The old session's backlog.** Its readings stayed missing if they came after the rejoin, since its shard had nothing to take back. A replaced session now keeps the number that it owed, and counts those that come as `belated`, in two tables of their own. A sum over all shards takes them off. A negative count in the usual accounts would have wrapped in every partial sum.
+
+**What remains.** `U7-rejoin-changes-interval` is open. A rejoin that also changes the interval inherits nothing, since a past day's figures would change with it. Readings that waited for its keys then stay missing. Nothing says when the meter took the new interval.
+The count can also be one too low for a meter that has both late keys and a backlog, if it sent at once after its join.
 
 **The test.** `commands.TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, which also has the expected failure.

@@ -165,3 +165,24 @@ func TestARestoreClosesTheCountersOfAHistoryWithOtherSplits(t *testing.T) {
 		t.Errorf("restore said:\n%s", said)
 	}
 }
+
+func TestARestoreLeavesTheCollectedShare(t *testing.T) {
+	t.Parallel()
+	const meters = 10
+	c, db, backup := startCluster(t), startPostgres(t), filepath.Join(t.TempDir(), "backup")
+	c.register(meters)
+	c.forward("postgres", db.url)
+	c.sendRound(meters, 1)
+	c.readings(meters)
+	c.reweave("backup", backup)
+	c.sendRound(meters, 3)
+	c.sendRound(meters, 4)
+	await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM reweave_readings") == 3*meters })
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.restore(backup, "--postgres", db.url)
+	if said := c.reweave("report"); !strings.Contains(said, "75.00% of 40 came") {
+		t.Errorf("the report says:\n%s", said)
+	}
+}

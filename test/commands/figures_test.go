@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(7), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(11), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -204,12 +204,26 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			t.Errorf("if %s, %d are missing, want %d", c.name, got, c.want)
 		}
 	}
-	knownbug.Expect(t, "U7-backlog-of-replaced-session", func() error {
+	for _, c := range []struct {
+		backlog []uint32
+		want    int
+	}{{[]uint32{1, 2, 3}, 0}, {[]uint32{3, 1, 2}, 0}, {[]uint32{3, 1}, 1}, {[]uint32{1}, 2}} {
 		if got := newlyMissing(func(old, rejoined meter) {
 			s.delivered(delivered)
 			put(rejoined, 0, false)
 			send(rejoined, 4, 0, 1, 2, 3, 4, 5)
-			send(old, 0, 1, 2, 3)
+			send(old, 0, c.backlog...)
+		}); got != c.want {
+			t.Errorf("if the old session's readings %v come after the rejoin, %d are missing, want %d", c.backlog, got, c.want)
+		}
+	}
+	knownbug.Expect(t, "U7-rejoin-changes-interval", func() error {
+		if got := newlyMissing(func(_, rejoined meter) {
+			s.delivered(delivered)
+			send(rejoined, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+			row := rejoined.joined()
+			row.IntervalS = new(uint32(3601))
+			must(s.admin.PutMeters(s.ctx, row))
 		}); got > 0 {
 			return fmt.Errorf("every reading came, and %d are missing", got)
 		}

@@ -36,7 +36,7 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 			legacy{l.parts}.supersede(r)
 			continue
 		}
-		l.accounts.Schedule.StopExpecting(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs))
+		l.accounts.Schedule.Retire(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs), l.nowMs)
 		if l.sessions.Doubts().Explain(r, ref.AppSKeyFingerprint) {
 			l.sessionChanged(r)
 		}

@@ -176,6 +176,7 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	was := [record.SessionBytes]byte(l.sessions.At(r))
 	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
 		l.restarted[r] = true
+		l.accounts.Schedule.StopExpecting(r, 0)
 	}
 	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)

@@ -19,6 +19,8 @@ type Figures struct {
 	Delivered uint64 `json:"delivered"`
 	Rescued   uint64 `json:"rescued"`
 	Lost      uint64 `json:"lost"`
+	// Witnessed were delivered after a backup that has been restored. They are not among Delivered, but every share counts them so.
+	Witnessed uint64 `json:"witnessed,omitempty"`
 	// Missing are the expected readings that have not come: the lost ones, and those that were due by their meters' intervals.
 	Missing uint64 `json:"missing"`
 	// CollectedShare is the delivered, of the delivered and missing. CollectedWithoutRecovery leaves out the rescued.
@@ -34,28 +36,30 @@ type Figures struct {
 func FiguresOf(t *api.Tally) Figures {
 	saved := float64(t.GetAirtimeWithoutUs()) - float64(t.GetAirtimeUs())
 	f := Figures{
-		Delivered: t.GetDelivered(), Rescued: t.GetRescued(), Lost: t.GetLost(), Missing: t.Missing(),
+		Delivered: t.GetDelivered(), Rescued: t.GetRescued(), Lost: t.GetLost(), Witnessed: t.GetWitnessed(), Missing: t.Missing(),
 		AirtimeSavedS: saved / 1e6, AirtimeSavedShare: saved / float64(max(t.GetAirtimeWithoutUs(), 1)),
 	}
-	f.CollectedShare, f.CollectedWithoutRecovery = f.ofExpected(f.Delivered), f.ofExpected(f.Delivered-min(f.Rescued, f.Delivered))
+	f.CollectedShare, f.CollectedWithoutRecovery = f.ofExpected(f.came()), f.ofExpected(f.came()-min(f.Rescued, f.Delivered))
 	return f
 }
 
+func (f Figures) came() uint64 { return f.Delivered + f.Witnessed }
+
 func (f Figures) ofExpected(n uint64) float64 {
-	return float64(n) / float64(max(f.Delivered+f.Missing, 1))
+	return float64(n) / float64(max(f.came()+f.Missing, 1))
 }
 
 // Collection says in a line how many of the expected readings came.
 func (f Figures) Collection() string {
-	if f.Delivered+f.Missing == 0 {
+	if f.came()+f.Missing == 0 {
 		return "none"
 	}
 	return fmt.Sprintf("%s of %s came, and %s would have without recovery; %s missing",
-		percent(f.CollectedShare), count(f.Delivered+f.Missing), percent(f.CollectedWithoutRecovery), count(f.Missing))
+		percent(f.CollectedShare), count(f.came()+f.Missing), percent(f.CollectedWithoutRecovery), count(f.Missing))
 }
 
 // share is of the readings that were sent.
-func (f Figures) share(n uint64) float64 { return float64(n) / float64(max(f.Delivered+f.Lost, 1)) }
+func (f Figures) share(n uint64) float64 { return float64(n) / float64(max(f.came()+f.Lost, 1)) }
 
 // Summary is the figures in a line.
 func (f Figures) Summary() string {

@@ -124,8 +124,9 @@ func (e emitter) expected(s *api.NodeStatus) {
 			silent += r.Totals.GetSilentMeters()
 		}
 	}
-	for outcome, readings := range map[string]uint64{"heard_clean": all.Delivered - all.Rescued, "rescued": all.Rescued, "missing": all.Missing()} {
-		e.gauge("reweave_expected_readings", "All readings that were ever expected, in the shards that this node leads.", float64(readings), "outcome", outcome)
+	missing := float64(all.Lost+all.Unheard) - float64(all.Belated) // below 0 if another node counts them as unheard
+	for outcome, readings := range map[string]float64{"heard_clean": float64(all.Delivered - all.Rescued), "rescued": float64(all.Rescued), "missing": missing} {
+		e.gauge("reweave_expected_readings", "All readings that were ever expected, in the shards that this node leads.", readings, "outcome", outcome)
 	}
 	e.gauge("reweave_silent_meters", "Meters that have missed their last two readings, in the shards that this node leads.", float64(silent))
 }

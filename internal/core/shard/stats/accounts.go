@@ -235,24 +235,31 @@ func findRescue(as *Accounts, o origin, airtime uint64) ([2]account, uint64) {
 
 // Between returns the readings of some days. A day, type or station may come more than once.
 func (as *Accounts) Between(r *api.AccountsRequest) *api.Accounts {
-	all := &api.Accounts{DaysFrom: as.types.from(), StationsFrom: as.stations.from(), UntilDay: r.UntilDay}
-	as.types.between(r.SinceDay, r.UntilDay, func(a account) {
+	all := &api.Accounts{UntilDay: r.UntilDay}
+	appendAccounts(all, as, r, &as.types, &as.stations, account.tally)
+	appendAccounts(all, as, r, &as.Schedule.belated.types, &as.Schedule.belated.stations, account.belatedTally)
+	return all
+}
+
+func appendAccounts(all *api.Accounts, as *Accounts, r *api.AccountsRequest, types, stations *dailyTotals, tally func(account) *api.Tally) {
+	all.DaysFrom, all.StationsFrom = max(all.DaysFrom, types.from()), max(all.StationsFrom, stations.from())
+	types.between(r.SinceDay, r.UntilDay, func(a account) {
 		var name string
 		if n := a.owner(); n > 0 && n <= uint64(len(as.typeNames)) {
 			name = as.typeNames[n-1]
 		}
-		all.Days = append(all.Days, &api.DayAccount{Day: uint32(a.day()), Tally: a.tally()})
-		all.Types = append(all.Types, &api.TypeAccount{Type: name, Tally: a.tally()})
+		all.Days = append(all.Days, &api.DayAccount{Day: uint32(a.day()), Tally: tally(a)})
+		all.Types = append(all.Types, &api.TypeAccount{Type: name, Tally: tally(a)})
 	})
-	as.stations.between(r.SinceDay, r.UntilDay, func(a account) {
-		all.Stations = append(all.Stations, &api.StationAccount{Station: a.owner(), Tally: a.tally(), LastReadingUnix: int64(a.lastReading())})
+	stations.between(r.SinceDay, r.UntilDay, func(a account) {
+		all.Stations = append(all.Stations, &api.StationAccount{Station: a.owner(), Tally: tally(a), LastReadingUnix: int64(a.lastReading())})
 	})
-	return all
 }
 
 // Describe fills in what the accounts know of a shard's totals.
 func (as *Accounts) Describe(t *api.ShardTotals) {
 	t.AirtimeRetriesUs, t.Unheard = as.retryAirtime, as.Schedule.unheard
+	t.Belated, t.Witnessed = as.Schedule.belated.total(unheardAt), as.Schedule.belated.total(deliveredAt)
 	t.Rescues, t.RescuesTakenBack, t.Losses, t.LossesTakenBack = as.rescued.counted, as.rescued.back, as.lost.counted, as.lost.back
 }
 

@@ -13,7 +13,7 @@ import (
 func (as *Accounts) Tables() []*table.Table {
 	tables := []*table.Table{as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table}
 	if as.fourthLevel {
-		tables = append(tables, as.Ledgers.Table)
+		tables = append(tables, as.Ledgers.Table, as.Schedule.belated.types.Table, as.Schedule.belated.stations.Table)
 	}
 	return tables
 }
@@ -47,24 +47,29 @@ func (as *Accounts) ReadHead(c *codec.Cursor) {
 	c.Counted(func() { as.typeNames = append(as.typeNames, string(c.Small())) })
 }
 
-// AppendTimes appends what the fourth level adds to a head, which is Accounts.rebuiltMs (8 each).
+// AppendTimes appends what the fourth level adds to a head, which is Accounts.rebuiltMs and the merged day of each table of belated readings (8 each).
 func (as *Accounts) AppendTimes(head []byte) []byte {
-	return codec.AppendWords(head, as.rebuiltMs[:]...)
+	b := &as.Schedule.belated
+	return codec.AppendWords(codec.AppendWords(head, as.rebuiltMs[:]...), uint64(b.types.merged), uint64(b.stations.merged))
 }
 
 // ReadTimes reads what AppendTimes wrote.
 func (as *Accounts) ReadTimes(c *codec.Cursor) {
 	c.Words(&as.rebuiltMs[0], &as.rebuiltMs[1], &as.rebuiltMs[2])
+	b := &as.Schedule.belated
+	b.types.merged, b.stations.merged = day(min(c.U64(), math.MaxUint16)), day(min(c.U64(), math.MaxUint16))
 }
 
 // Loaded works out what follows from tables that have just been read.
 func (as *Accounts) Loaded() {
 	as.types.survey()
 	as.stations.survey()
+	as.Schedule.belated.types.survey()
+	as.Schedule.belated.stations.survey()
 	as.rebuilt.fill(&as.rescues)
 }
 
-// Check returns an error unless each table adds up to the totals, and only current sessions with an interval have a beat.
+// Check returns an error unless each table adds up to the totals, and only sessions with an interval have a beat.
 func (as *Accounts) Check(t *Totals) error {
 	want := [...]uint64{t.Readings(), as.rescued.counted - as.rescued.back, as.lost.counted - as.lost.back, t.airtime, t.airtimePlain + as.retryAirtime, as.Schedule.unheard}
 	for _, b := range []*dailyTotals{&as.types, &as.stations} {

@@ -69,6 +69,9 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 	} else if lo, hi := m.Window(); lo|hi == 0 {
 		as.Ledgers.meet(r, first)
 	}
+	if m.Is(record.Superseded) {
+		as.Schedule.beforeReplaced(r, m, fcnt, first)
+	}
 	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
 		as.Schedule.beforeScheduled(r, m, fcnt, first, intervalMs)
 	} else if fcnt != m.Next() {
@@ -177,15 +180,22 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 
 // enter adds to a figure of an origin's accounts, and shares it out over days if the origin has times.
 func (as *Accounts) enter(o origin, f figure, n uint64) {
+	o.shareOut(n, func(d day, part uint64) {
+		o.day = d
+		for _, a := range as.open(o) {
+			a.add(f, part)
+		}
+	})
+}
+
+func (o origin) shareOut(n uint64, add func(d day, part uint64)) {
 	for n > 0 {
 		part := n
 		if o.stepMs > 0 {
 			o.day, part = dayOf(o.firstMs), min(n, uint64((api.DayMs-1-max(o.firstMs, 0)%api.DayMs)/o.stepMs+1))
 			o.firstMs += int64(part) * o.stepMs
 		}
-		for _, a := range as.open(o) {
-			a.add(f, part)
-		}
+		add(o.day, part)
 		n -= part
 	}
 }

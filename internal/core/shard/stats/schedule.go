@@ -40,7 +40,7 @@ const (
 	longestSilence = 430 * api.DayMs
 )
 
-func (b beat) isSet() bool         { return b != nil && le.Uint32(b) != 0 }
+func (b beat) isSet() bool         { return b != nil && le.Uint32(b) != 0 && !b.isRetired() }
 func (b beat) station() uint16     { return le.Uint16(b[4:]) }
 func (b beat) is(flag uint16) bool { return le.Uint16(b[6:])&flag != 0 }
 
@@ -81,10 +81,11 @@ type Schedule struct {
 	stations []uint64
 	numbers  map[uint64]uint16
 	unheard  uint64 // in all
+	belated  belated
 }
 
 func newSchedule(as *Accounts) Schedule {
-	return Schedule{accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{}}
+	return Schedule{accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{}, belated: newBelated()}
 }
 
 // of returns nil for a row that has no beat.
@@ -287,10 +288,10 @@ func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
 }
 
 // StopExpecting counts a session's overdue readings for good. It must come before the session loses
-// its interval, is replaced or ends. With a time of 0 it counts none.
+// its interval, is replaced, ends or is reinstated. With a time of 0 it counts none.
 func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 	b, m := s.of(r), record.Session(s.sessions.Rows.At(r))
-	if !b.isSet() {
+	if !b.isSet() && !b.isRetired() {
 		return
 	}
 	if nowMs > 0 && b.is(beatKnown) {
@@ -304,7 +305,7 @@ func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 
 // MoveSession follows a session to a lower row.
 func (s *Schedule) MoveSession(from, to table.Row) {
-	if s.of(from).isSet() {
+	if s.of(from).isSet() || s.of(from).isRetired() {
 		copy(s.edit(to), s.of(from))
 		clear(s.edit(from))
 	}

@@ -22,18 +22,18 @@ func (s *Schedule) ReadHead(c *codec.Cursor) {
 	c.Counted(func() { s.numberOf(c.U64()) })
 }
 
-func (s *Schedule) mayOwe(r table.Row) bool {
+func (s *Schedule) hasInterval(r table.Row, replaced bool) bool {
 	if int(r) >= s.sessions.Rows.Rows() {
 		return false
 	}
 	m := record.Session(s.sessions.Rows.At(r))
-	return m.Live() && !m.Is(record.Superseded) && s.sessions.IntervalMs(m) > 0
+	return m.Live() && m.Is(record.Superseded) == replaced && s.sessions.IntervalMs(m) > 0
 }
 
 func (s *Schedule) check() error {
 	for r := range table.Row(s.beats.Rows()) {
-		if s.of(r).isSet() && !s.mayOwe(r) {
-			return fmt.Errorf("row %d owes readings, and has no current session with an interval", r)
+		if b := s.of(r); (b.isSet() || b.isRetired()) && !s.hasInterval(r, b.isRetired()) {
+			return fmt.Errorf("row %d has a beat that does not fit its session", r)
 		}
 	}
 	return nil

@@ -6,19 +6,22 @@ import (
 )
 
 // CountWitnessed must come before a restore closes an open counter that has had a reading since the backup.
-// It counts the gap that this shows, or the loss that it takes back.
+// It counts the reading, and the gap that this shows, or the loss that it takes back.
 func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
-	if fcnt < as.Ledgers.of(r).horizon() {
-		return
-	}
 	m := record.Session(as.sessions.Rows.At(r))
-	if _, inWindow := lowestDelivered(m); fcnt >= m.Next() || !inWindow {
-		as.CountPassed(r, fcnt, 0)
-		return
-	}
 	o := origin{deviceType: as.typeOf(m)}
 	if days := as.types.days; len(days) > 0 {
 		o.day = days[len(days)-1]
+	}
+	if as.fourthLevel {
+		as.Schedule.belated.add(o, deliveredAt, 1)
+	}
+	if fcnt < as.Ledgers.of(r).horizon() {
+		return
+	}
+	if _, inWindow := lowestDelivered(m); fcnt >= m.Next() || !inWindow {
+		as.CountPassed(r, fcnt, 0)
+		return
 	}
 	as.countGap(r, m, fcnt, o)
 }

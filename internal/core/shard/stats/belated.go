@@ -1,0 +1,67 @@
+package stats
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// The readings that were overdue when a session was replaced count as unheard, often in its successor's shard. A station's
+// backlog may still bring them. Shards send each other nothing, so this one counts them as belated, and a sum over all takes them off.
+
+// isRetired reports whether a beat is that of a replaced session. It owes nothing, and counts the readings that may yet be belated.
+func (b beat) isRetired() bool { return b != nil && b.is(beatExact) && !b.is(beatKnown) }
+
+// belated has accounts of its own, with those as the unheard readings, and with the ones that a restore has learnt of as the delivered.
+// They never fall, so a sealed shard keeps them all.
+type belated struct{ types, stations dailyTotals }
+
+func newBelated() belated {
+	b := belated{newDailyTotals(), newDailyTotals()}
+	b.types.leastDays, b.stations.leastDays = leastDays, leastDays
+	return b
+}
+
+func (b *belated) add(o origin, f figure, readings uint64) {
+	o.shareOut(readings, func(d day, n uint64) {
+		b.types.open(uint64(o.deviceType), d).add(f, n)
+		b.stations.open(o.station, d).add(f, n)
+	})
+}
+
+func (b *belated) total(f figure) (readings uint64) {
+	b.types.between(0, 0, func(a account) { readings += a.get(f) })
+	return readings
+}
+
+func (a account) belatedTally() *api.Tally {
+	return &api.Tally{Belated: a.get(unheardAt), Witnessed: a.get(deliveredAt)}
+}
+
+// Retire is StopExpecting for a session that is being replaced. Its successor counts the readings that were due after untilMs.
+func (s *Schedule) Retire(r table.Row, untilMs, nowMs int64) {
+	b := s.of(r)
+	if !b.isSet() {
+		return
+	}
+	known, sinceMs, station := b.is(beatKnown), b.unixMs(nowMs), b.station()
+	overdue := overdueAt(b, nowMs, s.sessions.IntervalMs(s.sessions.Rows.At(r)))
+	s.StopExpecting(r, untilMs)
+	if known && nowMs > 0 && overdue > 0 {
+		s.edit(r).set(sinceMs, station, beatExact|uint16(min(overdue, mostOwed)))
+	}
+}
+
+// beforeReplaced is for a replaced session's reading. It and the counters that it passes are now delivered or lost, and so not unheard.
+func (s *Schedule) beforeReplaced(r table.Row, m record.Session, fcnt uint32, first record.Report) {
+	b, nowMs := s.of(r), first.UnixMs()
+	if !b.isRetired() || fcnt < m.Next() {
+		return
+	}
+	o, left := s.silenceOrigin(m, b, nowMs), int64(le.Uint16(b[6:])&mostOwed)
+	due := min(max(nowMs-b.unixMs(nowMs)+o.stepMs/2, 0)/o.stepMs, left)
+	sent := min(due, int64(fcnt-m.Next())+1)
+	s.edit(r).set(b.unixMs(nowMs)+due*o.stepMs, b.station(), beatExact|uint16(left-due))
+	o.firstMs += (due - sent) * o.stepMs
+	s.belated.add(o, unheardAt, uint64(sent))
+}
