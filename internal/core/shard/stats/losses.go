@@ -189,11 +189,11 @@ func (as *Accounts) enter(o origin, f figure, n uint64) {
 }
 
 func (o origin) shareOut(n uint64, add func(d day, part uint64)) {
-	for n > 0 {
+	for dueMs := o.firstMs; n > 0; {
 		part := n
 		if o.stepMs > 0 {
-			o.day, part = dayOf(o.firstMs), min(n, uint64((api.DayMs-1-max(o.firstMs, 0)%api.DayMs)/o.stepMs+1))
-			o.firstMs += int64(part) * o.stepMs
+			o.day, part = dayOf(dueMs), min(n, uint64((api.DayMs-1-max(dueMs, 0)%api.DayMs)/o.stepMs+1))
+			dueMs += int64(part) * o.stepMs
 		}
 		add(o.day, part)
 		n -= part
