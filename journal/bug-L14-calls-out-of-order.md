@@ -9,6 +9,7 @@
 **The fix.** A put reads the meter's list again once it has stored its sessions, and marks those that have been overtaken. That costs one more command for each home shard. Enrolling again would have done too, but could list a meter that had just been removed.
 
 **What remains.** A call with no ticket that was held up looks like a fresh one, and can still undo a later call. Waiting after a pause, for the caller's cancellation to arrive, was considered and not built: a node notices only pauses of over a second, and the simulation showed the bug with one of 0.3 s.
+The node that receives such a call does take a ticket for it, but only when it reads it. A removal that was sent before a put and held up in the network gives every node the same bytes, at the same times, as one that was sent after the put. The first must fail and the second must succeed.
 Only refusing all such calls would close it, and that breaks programs that follow the API. The Go client and every command take tickets.
 
 **The test.** `registry.TestOfTwoSessionsThatArePutAtOnceOneIsReplaced`. `simulation.TestACallWithNoTicketThatWasHeldUpUndoesNothing` is an expected failure.

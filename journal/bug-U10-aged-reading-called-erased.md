@@ -11,5 +11,6 @@ In the second, a trace shows that the frame was heard at 6.2 s and had all its v
 **Fix.** A read below the floor gives `OUT_OF_RANGE`, and the oldest record is never below it. With only that change, 94be405 passes the first seed.
 
 The second stays. A report that arrives after an erasure is new data, as the manual says. Only its station's word on how long it waited could date it, and to drop frames on that word would lose new readings after a wrong clock.
+A frame that was heard before the erasure gives the very same report as one that was heard after it, and was spooled while its gateway rebooted with its clock ahead. The second must be delivered, since no promise depends on the time of day.
 
 **Test.** `TestRecordsBelowAForgottenErasureAreNotCalledErased`. `TestAFrameFromBeforeAnErasureIsNotDeliveredAfterIt` is expected to fail.

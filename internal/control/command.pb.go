@@ -87,6 +87,7 @@ type Command struct {
 	//	*Command_List
 	//	*Command_Unlist
 	//	*Command_Forget
+	//	*Command_Relist
 	//	*Command_Put
 	//	*Command_Supersede
 	//	*Command_Suspend
@@ -203,6 +204,15 @@ func (x *Command) GetForget() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Forget); ok {
 			return x.Forget
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRelist() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Relist); ok {
+			return x.Relist
 		}
 	}
 	return nil
@@ -497,6 +507,11 @@ type Command_Forget struct {
 	Forget *SessionRefs `protobuf:"bytes,61,opt,name=forget,proto3,oneof"`
 }
 
+type Command_Relist struct {
+	// Fourth level only. Lists as replaced the struck sessions that wake has named.
+	Relist *SessionRefs `protobuf:"bytes,84,opt,name=relist,proto3,oneof"`
+}
+
 type Command_Put struct {
 	// In the shard of a session's address.
 	Put *Put `protobuf:"bytes,4,opt,name=put,proto3,oneof"`
@@ -522,7 +537,8 @@ type Command_Configure struct {
 }
 
 type Command_Wake struct {
-	// Fourth level only. It brings back, as replaced, those that ended when their meters were disabled.
+	// Fourth level only. It brings back, as replaced, those that ended when their meters were disabled, and
+	// names all that are replaced. It also ends any suspension that the successor's AppSKey explains.
 	Wake *SessionRefs `protobuf:"bytes,83,opt,name=wake,proto3,oneof"`
 }
 
@@ -627,6 +643,8 @@ func (*Command_List) isCommand_Op() {}
 func (*Command_Unlist) isCommand_Op() {}
 
 func (*Command_Forget) isCommand_Op() {}
+
+func (*Command_Relist) isCommand_Op() {}
 
 func (*Command_Put) isCommand_Op() {}
 
@@ -2169,13 +2187,14 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\x8d\x0e\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xc8\x0e\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
 	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x129\n" +
 	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x129\n" +
-	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x12+\n" +
+	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x129\n" +
+	"\x06relist\x18T \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06relist\x12+\n" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x12;\n" +
 	"\asuspend\x18P \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\asuspend\x12R\n" +
@@ -2391,54 +2410,55 @@ var file_command_proto_depIdxs = []int32{
 	16, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	8,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	7,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	7,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	9,  // 9: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	7,  // 10: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	7,  // 11: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	7,  // 12: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	14, // 13: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	17, // 14: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	18, // 15: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	20, // 16: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	21, // 17: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	19, // 18: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	12, // 19: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 20: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	13, // 21: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	24, // 22: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	25, // 23: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 24: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 25: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 26: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	15, // 27: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	26, // 28: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	23, // 29: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	6,  // 30: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	27, // 31: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	28, // 32: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	10, // 33: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 34: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	27, // 35: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 36: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 37: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	29, // 38: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 39: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 40: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	30, // 41: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	29, // 42: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	31, // 43: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	32, // 44: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 45: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 46: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	11, // 47: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	8,  // 6: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	7,  // 7: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	7,  // 8: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	7,  // 9: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	9,  // 10: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	7,  // 11: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	7,  // 12: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	7,  // 13: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	14, // 14: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	17, // 15: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	18, // 16: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	20, // 17: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	21, // 18: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	19, // 19: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	12, // 20: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 21: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	13, // 22: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	24, // 23: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	25, // 24: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 25: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 26: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 27: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	15, // 28: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	26, // 29: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	23, // 30: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	6,  // 31: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	27, // 32: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	28, // 33: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	10, // 34: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 35: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	27, // 36: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 37: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 38: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	29, // 39: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 40: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 41: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	30, // 42: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	29, // 43: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	31, // 44: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	32, // 45: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 46: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 47: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	11, // 48: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2452,6 +2472,7 @@ func file_command_proto_init() {
 		(*Command_List)(nil),
 		(*Command_Unlist)(nil),
 		(*Command_Forget)(nil),
+		(*Command_Relist)(nil),
 		(*Command_Put)(nil),
 		(*Command_Supersede)(nil),
 		(*Command_Suspend)(nil),

@@ -93,7 +93,7 @@ func changedBy(c *control.Command) []uint64 {
 	for _, m := range c.GetPut().GetMeters() {
 		euis = append(euis, m.DevEui)
 	}
-	for _, ref := range cmp.Or(c.GetEnrol(), c.GetUnlist(), c.GetForget(), c.GetSupersede(), c.GetSupersedeSuspended(), c.GetSuspend(), c.GetWake(), c.GetEnd()).GetRefs() {
+	for _, ref := range cmp.Or(c.GetEnrol(), c.GetUnlist(), c.GetForget(), c.GetRelist(), c.GetSupersede(), c.GetSupersedeSuspended(), c.GetSuspend(), c.GetWake(), c.GetEnd()).GetRefs() {
 		euis = append(euis, ref.DevEui)
 	}
 	for _, change := range c.GetConfigure().GetChanges() {

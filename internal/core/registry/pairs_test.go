@@ -166,3 +166,23 @@ func TestAPairIsComparedWithEverySessionOfItsMeter(t *testing.T) {
 		}
 	}
 }
+
+func TestAPendingOrDisplacedSessionWaitsForItsSecondKey(t *testing.T) {
+	for _, pending := range []bool{false, true} {
+		for next, readings := range map[*api.Meter]uint64{lean(1, 2, 2): 1, lean(1, 1, 1): 1, lean(3, 3, 3): 0} {
+			c, g := newCluster(1)
+			mustPut(t, g, with(lean(1, 1, 1), &api.Meter{Pending: pending}))
+			mustPut(t, g, lean(5, 5, 5))
+			for range 2 {
+				mustPut(t, g, lean(1, 1, 2))
+				mustPut(t, g, lean(5, 5, 5))
+			}
+			if err := c.states[0].Check(); c.hear(t, g, lean(1, 1, 2), 1, 0) != 0 || err != nil {
+				t.Errorf("pending %t: it delivers under a doubted key: %v", pending, err)
+			}
+			if mustPut(t, g, next); c.hear(t, g, lean(1, 1, 1), 1, 1) != readings {
+				t.Errorf("pending %t: after the keys %d, the sessions are %v", pending, next.NwkSKey[0], sessionsOf(t, g, 1))
+			}
+		}
+	}
+}

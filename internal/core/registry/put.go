@@ -143,7 +143,7 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	}
 	rolls, err := g.listings(ctx, euisOf(listed.refs))
 	if err == nil {
-		err = g.wake(ctx, meters, listed, rolls)
+		err = g.wake(ctx, meters, listed, rolls, stored.suspended)
 	}
 	if err != nil {
 		return err

@@ -11,7 +11,8 @@ import (
 
 // wake gives their grace to the sessions that a call's meters had when they were disabled. Only their
 // shards know which those are, so it names all that the homes list and the call has not met.
-func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolment, rolls []*control.SessionRef) error {
+// It names a suspended pending one too, which the call does not replace, but may explain.
+func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolment, rolls []*control.SessionRef, suspended map[name]bool) error {
 	if len(rolls) == len(euisOf(rolls)) { // no meter has a second session
 		return nil
 	}
@@ -21,7 +22,7 @@ func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolmen
 	}
 	former := map[uint64][]*control.SessionRef{}
 	for _, ref := range rolls {
-		if !met[nameOf(ref)] {
+		if !met[nameOf(ref)] || ref.Pending && suspended[nameOf(ref)] {
 			former[ref.DevEui] = append(former[ref.DevEui], ref)
 		}
 	}
@@ -35,8 +36,13 @@ func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolmen
 		}
 		delete(former, m.DevEui)
 	}
-	_, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
+	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Wake{Wake: refs}}
 	})
+	if err == nil {
+		_, err = g.inHomeShards(ctx, allRefs(results), func(refs *control.SessionRefs) *control.Command {
+			return &control.Command{Op: &control.Command_Relist{Relist: refs}}
+		})
+	}
 	return unlessUnimplemented(err)
 }

@@ -99,3 +99,34 @@ func TestEveryOldSessionOfARemovedMeterCanBePutAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionThatHasWokenCountsAsReplaced(t *testing.T) {
+	for commands := range 16 { // before a first try fails
+		c, g := newCluster(3)
+		mustPut(t, g, lean(1, 1, 1))
+		mustRemove(t, g, true, 1)
+		c.left = commands
+		_, _ = put(t, g, lean(2, 2, 2))
+		c.left = -1
+		mustPut(t, g, lean(2, 2, 2))
+		if r, all := mustPut(t, g, lean(1, 1, 1)), sessionsOf(t, g, 1); r.Superseded != 1 || all[0].State != superseded || all[1].DevAddr != 2 || all[1].State != current {
+			t.Errorf("after a try of %d commands, an old export gave %v and %v", commands, r, all)
+		}
+	}
+}
+
+func TestDisablingATwinGivesTheOtherNothing(t *testing.T) {
+	c, g := newCluster(1)
+	mustPut(t, g, lean(1, 1, 1))
+	_, _ = put(t, g, with(lean(1, 1, 9), &api.Meter{DevEui: 2, InUse: true})) // which names the conflict
+	mustRemove(t, g, true, 1)
+	c.now += 2 * sessions.Grace
+	mustRemove(t, g, true, 1)
+	if c.hear(t, g, lean(1, 1, 1), 1, 0) != 0 {
+		t.Error("the other has got its frame")
+	}
+	mustRemove(t, g, false, 1)
+	if err := c.states[0].Check(); c.hear(t, g, lean(1, 1, 9), 1, 1) != 1 || err != nil {
+		t.Errorf("a removal does not free the other: %v", err)
+	}
+}

@@ -29,6 +29,10 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.directory.Unlist(op.Unlist.GetRefs())
 	case *control.Command_Forget:
 		return l.directory.Forget(op.Forget.GetRefs())
+	case *control.Command_Relist:
+		if l.fourth() {
+			return l.directory.Relist(op.Relist.GetRefs())
+		}
 	case *control.Command_Put:
 		return l.put(op.Put, sessions.FromArchive(command.Exhumed))
 	case *control.Command_Supersede:

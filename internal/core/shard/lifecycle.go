@@ -37,9 +37,7 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 			continue
 		}
 		l.accounts.Schedule.Retire(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs), l.nowMs)
-		if l.sessions.Doubts().Explain(r, ref.AppSKeyFingerprint) {
-			l.sessionChanged(r)
-		}
+		l.explain(r, ref)
 		l.sessions.Supersede(r, l.clock)
 	}
 	return &control.Result{}
@@ -65,7 +63,9 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 	early := map[table.Row]bool{}
 	var parted []twinRows
 	for _, ref := range refs.GetRefs() {
-		if r, ok := l.sessions.LookUp(ref); ok {
+		if r, ok := l.sessions.LookUp(ref); ok && l.fourth() && refs.KeepSettings && l.sessions.At(r).Is(record.KeyConflict) {
+			l.supersede([]*control.SessionRef{ref}) // its end would give the twin its frames, which only an operator may decide
+		} else if ok {
 			if l.sessions.At(r).Is(record.Superseded) {
 				early[r] = true
 			}

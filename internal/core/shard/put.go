@@ -86,10 +86,14 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 // A restart is told from a backlog by the time of day, which may be wrong. So it closes counters
 // only for a meter's first session from a network server, which a first import would have closed anyway.
 func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
+	first, reach := m.InUse && !replaces, uint32(counters.FurthestBacklog)
+	if first {
+		reach = counters.BacklogReach
+	}
 	if p.isNew() {
 		l.lastNew = p.Session
-	} else if l.fourth() && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > counters.BacklogReach {
-		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-counters.BacklogReach, m.InUse && !replaces)
+	} else if l.fourth() && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > reach {
+		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-reach, first)
 	}
 }
 

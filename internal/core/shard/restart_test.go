@@ -110,3 +110,14 @@ func TestARestartWithinABacklogsReachIsNoticed(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTheBacklogOfALateRejoinIsAccountedFor(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 1000)
+	r.putFromZero(m, true)
+	for _, fcnt := range []uint32{0, 1, 3} {
+		r.reasonAt(m, fcnt, noon+1000*int64(fcnt))
+	}
+	if totals := r.state.Totals(); totals.Losses-totals.LossesTakenBack != 997 {
+		t.Errorf("997 counters have no reading: %v", totals)
+	}
+}

@@ -5,18 +5,23 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // wake gives dormant sessions the grace of replaced ones, since their meters have returned with others.
-// Each reference has the fingerprint of its successor's AppSKey.
+// Each reference has the fingerprint of its successor's AppSKey, which may also explain the doubt of a live one.
 func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 	var woken []*control.SessionRef
+	replaced := &control.Result{}
 	noneArchived := sessions.NewTombstones() // each has taken over its archived counters when it was put
 	for _, ref := range refs {
 		r, ok := l.sessions.LookUp(ref)
-		if ok && l.dormant.Wake(l.sessions, r, func(m *api.Meter) bool {
+		if !ok {
+			continue
+		}
+		if l.dormant.Wake(l.sessions, r, func(m *api.Meter) bool {
 			p := l.pastOf(m, noneArchived)
 			if len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, l.stillClaims) { // its frames may be a twin's
 				return false
@@ -25,10 +30,21 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 			l.start(r, m, l.sessions.At(r).Kind(), true)
 			return true
 		}) {
-			woken = append(woken, ref)
+			woken, replaced.Refs = append(woken, ref), append(replaced.Refs, ref)
+			continue
+		}
+		if l.explain(r, ref); l.sessions.At(r).Is(record.Superseded) { // by a call that failed before it could list it
+			replaced.Refs = append(replaced.Refs, ref)
 		}
 	}
-	return l.supersede(woken)
+	l.supersede(woken)
+	return replaced
+}
+
+func (l *lifecycle) explain(r table.Row, ref *control.SessionRef) {
+	if l.sessions.Doubts().Explain(r, ref.AppSKeyFingerprint) {
+		l.sessionChanged(r)
+	}
 }
 
 func (l *lifecycle) stillClaims(ended table.Row) bool {

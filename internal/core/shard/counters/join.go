@@ -60,6 +60,9 @@ func (s *Sets) CloseBelow(r table.Row, next uint32, lastUsed bool, clock time.Du
 // BacklogReach is a week's counters, at one reading every 15 minutes.
 const BacklogReach = 704
 
+// FurthestBacklog is a week's counters, at the most that a meter may send.
+const FurthestBacklog = 7 * mostInDay
+
 // CloseAfterRestart takes a counter that the meter had long passed when a frame was heard. If the frame's own is among the
 // session's first, the meter has begun counting again, and all below that one close. A put left them open only for a backlog.
 // Higher counters show nothing, since a station with a wrong clock may give a backlog too late a time.

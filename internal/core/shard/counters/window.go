@@ -106,13 +106,12 @@ func (f *Frame) mark() byte { return max(1, byte(digestOf(f.PHY))) }
 // A meter that restarts is nearly always heard before its counter reaches small.
 const small = 16
 
+const mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
+
 // showsReset reports whether a frame with a closed counter, and no digest to
 // compare it with, comes from a meter that began counting again.
 func (w window) showsReset(f *Frame, mayHaveNoReading bool) bool {
-	const (
-		farBack   = 512
-		mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
-	)
+	const farBack = 512
 	ends := w.micEnds()
 	switch {
 	case f.FCnt < 2 && ends[f.FCnt] != 0:

@@ -223,6 +223,18 @@ func (s *Directory) Forget(refs []*control.SessionRef) *control.Result {
 	return &control.Result{}
 }
 
+// Relist makes struck sessions their meters' oldest confirmed ones, unless a meter has been removed again.
+func (s *Directory) Relist(refs []*control.SessionRef) *control.Result {
+	for _, ref := range slices.Backward(refs) {
+		r, l := s.rollOf(ref.DevEui), listingOf(ref)
+		struck := slices.DeleteFunc(slices.Clone(r.struck), func(other listing) bool { return listingOf(other.ref()) == l })
+		if len(struck) < len(r.struck) && len(r.confirmed) > 0 && !slices.Contains(r.confirmed, l) && !slices.Contains(r.pending, l) {
+			s.setRoll(ref.DevEui, roll{struck, append([]listing{l}, r.confirmed...), r.pending})
+		}
+	}
+	return &control.Result{}
+}
+
 // Struck returns the sessions of removed meters in one of so many parts of the directory.
 func (s *Directory) Struck(part, parts int) (refs []*control.SessionRef) {
 	if s.firstLevel {

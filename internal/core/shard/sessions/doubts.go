@@ -20,7 +20,7 @@ type Doubts struct{ *Store }
 // Doubts returns them.
 func (s *Store) Doubts() Doubts { return Doubts{s} }
 
-// doubt names the other key of a current session that is suspended.
+// doubt names the other key of a session that is suspended.
 type doubt uint32
 
 // unexplainable stands for a key that is not known, or for several.
@@ -33,13 +33,14 @@ func doubtOf(fingerprint []byte) doubt {
 	return doubt(le.Uint32(append(slices.Clip(fingerprint), 1)))
 }
 
-// Suspend takes the fingerprint of the other key. It does nothing unless the session is current.
+// Suspend takes the fingerprint of the other key. It does nothing unless the session is live.
 func (s Doubts) Suspend(r table.Row, other []byte) {
-	if !IsCurrent(s.At(r)) {
+	if !s.At(r).Live() {
 		return
 	}
+	unexplained := s.At(r).Suspended() && s.At(r).Is(record.Superseded) && s.doubts[r] == unexplainable // by its successor, and so for good
 	s.edit(r).SetSuspended(true)
-	if first, has := s.doubts[r]; has && first != doubtOf(other) {
+	if first, has := s.doubts[r]; unexplained || has && first != doubtOf(other) {
 		s.doubts[r] = unexplainable
 	} else {
 		s.doubts[r] = doubtOf(other)

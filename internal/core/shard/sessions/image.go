@@ -58,8 +58,8 @@ func (s *Store) Check() error {
 		return fmt.Errorf("%d sessions are live and %d in a key conflict, but %d and %d are counted, or under other prefixes", live, len(conflicts), s.live, len(s.conflicts))
 	}
 	for r := range s.doubts {
-		if int(r) >= s.Rows() || !IsCurrent(s.At(r)) || !s.At(r).Suspended() {
-			return fmt.Errorf("row %d has a doubted key, and no suspended current session", r)
+		if int(r) >= s.Rows() || !s.At(r).Live() || !s.At(r).Suspended() {
+			return fmt.Errorf("row %d has a doubted key, and no suspended session", r)
 		}
 	}
 	expiring := map[table.Row]bool{}
