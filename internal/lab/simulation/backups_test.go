@@ -30,7 +30,9 @@ func (c *cluster) backUp(stall time.Duration) {
 				if !s.Exportable() {
 					return
 				}
-				whole, err := s.Export(c.ctx, bufio.NewWriterSize(link, 256), func() {})
+				ctx, cancel := l.WithTimeout(c.ctx, patience/2)
+				defer cancel()
+				whole, err := s.Export(ctx, bufio.NewWriterSize(link, 256), func() {})
 				if err != nil || l.gone {
 					return
 				}
@@ -73,19 +75,25 @@ func (c *cluster) restoreShard(l *life, number int, export io.Reader) {
 	c.see(backupRestored)
 }
 
+// keepFrames has a meter send so many before it is imported.
+func (c *cluster) keepFrames(count int) *cohort {
+	k := c.newCohort(6)
+	s := c.beginSession(k.residents[0].eui, c.newSession(), k.readingLen, 0)
+	k.residents[0].session = s
+	for k.frames = count; k.frames > 0; {
+		k.sendOne(s, false, time.Second)
+	}
+	c.wait(6 * time.Second)
+	return k
+}
+
 // The frames are delivered after the backup's moment, so it has them only as frames that wait.
 func TestASlowBackupHasTheFramesWhoseKeysComeMeanwhile(t *testing.T) {
 	scenario(t, 50, func(s *shape) {
 		threeNodes(s)
 		s.fleetSize, s.damaged, s.limits.StretchFrames, s.logSizedFor = 300, 0, 16, 128<<10
 	}, func(c *cluster) {
-		k := c.newCohort(6)
-		s := c.beginSession(k.residents[0].eui, c.newSession(), k.readingLen, 0)
-		k.residents[0].session = s
-		for k.frames = 1500; k.frames > 0; {
-			k.sendOne(s, false, time.Second)
-		}
-		c.wait(6 * time.Second)
+		k := c.keepFrames(1500)
 		c.backUp(20 * time.Second)
 		c.do("their keys", func() { k.importRightly(k.residents) })
 		c.await("the backup", patience, func() bool { return c.seen[backupRestored] > 0 })

@@ -16,9 +16,6 @@ type edit struct{ file, sound, faulty string }
 // randomRun names the two tests that know of no bug. If one of their bugs goes unnoticed, make the runs harsher in kind, and add no scenario for it.
 const randomRun = "Test(Single|Overlapping)Faults"
 
-// longerRun is for bugs that few seeds catch. Any change to the code gives each seed another run, so the default ones would miss them now and then.
-const longerRun = randomRun + " -seeds 500"
-
 var bugs = []bug{
 	// A review planted these ten, of which gentler runs caught four.
 	{"the window forgets deliveries over 64 counters back", randomRun, []edit{{"core/shard/counters/window.go", "hi<<by|lo>>(64-by)", "hi<<by"}}},
@@ -37,7 +34,7 @@ var bugs = []bug{
 
 	// These were faults of a release.
 	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/leader/retry.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
-	{"frames lose their claim when an EUI is corrected", longerRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
+	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.third() && !d.sessions.At(o.Session).Usable() {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", randomRun, []edit{
 		{"replica/consensus/roster.go", "\t\tr.add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
@@ -46,49 +43,49 @@ var bugs = []bug{
 	}},
 
 	// These were written after the random runs, to see whether they find what nobody had listed.
-	{"a tombstone in memory closes nothing", longerRun, []edit{{"core/shard/put.go", "{p.archived, p.recent}", "{p.archived}"}}},
-	{"a session that moves to another row leaves its gaps", longerRun, []edit{{"core/shard/counters/counters.go", "s.gaps.Rekey(uint32(from), uint32(to))", "s.gaps.drop(from)"}}},
-	{"a session that is added again ends with its old grace", longerRun, []edit{{"core/shard/lifecycle.go", "l.sessions.DropExpiries(early)", ""}}},
-	{"kept frames expire after a day", longerRun, []edit{{"core/shard/kept/store.go", "For = 72 * time.Hour", "For = 24 * time.Hour"}}},
-	{"a frame that is kept just after its import is not tried", longerRun, []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
-	{"a filled gap is not checkpointed", longerRun, []edit{{"core/shard/counters/gaps.go", "g, i := gap(gs.Edit(at)),", "g, i := gap(gs.At(at)),"}}},
-	{"readings go once the last consumer has confirmed them", longerRun, []edit{{"core/shard/consumers/consumers.go", "min(s.needed, c.oldestNeeded())", "min(s.end(), c.oldestNeeded())"}}},
-	{"a new holder is not told what is in doubt", longerRun, []edit{{"core/shard/consumers/consumers.go", "c.doubt(span{c.confirmed, c.sent})", ""}}},
-	{"a report that its shard refused is acknowledged", longerRun, []edit{{"server/intake/intake.go", "reason, o.Some = o.Some[0].Reason, o.Some[1:]", "o.Some = o.Some[1:]"}}},
-	{"a packed reading loses a bit of its address", longerRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
-	{"history ages by the time of day", longerRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
-	{"a call that was held up undoes a later one", longerRun, []edit{{"core/registry/order.go", "if reading < o.floor || reading > now ||", "if reading = now; reading > now ||"}}},
-	{"a replaced session never ends", longerRun, []edit{{"core/registry/put.go", "slices.Concat(listed.earlier, listed.overtaken, late)", "slices.Concat(listed.overtaken, late)"}}},
-	{"a release goes back past what was used", longerRun, []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
-	{"a new consumer starts at the end", longerRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
-	{"a snapshot lacks the kept frames", longerRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
-	{"an erasure covers later readings", longerRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings", "x.byEUI[record.ReadingEUI(reading)].Readings > 0"}}},
+	{"a tombstone in memory closes nothing", randomRun, []edit{{"core/shard/put.go", "{p.archived, p.recent}", "{p.archived}"}}},
+	{"a session that moves to another row leaves its gaps", randomRun, []edit{{"core/shard/counters/counters.go", "s.gaps.Rekey(uint32(from), uint32(to))", "s.gaps.drop(from)"}}},
+	{"a session that is added again ends with its old grace", randomRun, []edit{{"core/shard/lifecycle.go", "l.sessions.DropExpiries(early)", ""}}},
+	{"kept frames expire after a day", randomRun, []edit{{"core/shard/kept/store.go", "For = 72 * time.Hour", "For = 24 * time.Hour"}}},
+	{"a frame that is kept just after its import is not tried", randomRun, []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
+	{"a filled gap is not checkpointed", randomRun, []edit{{"core/shard/counters/gaps.go", "g, i := gap(gs.Edit(at)),", "g, i := gap(gs.At(at)),"}}},
+	{"readings go once the last consumer has confirmed them", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(s.needed, c.oldestNeeded())", "min(s.end(), c.oldestNeeded())"}}},
+	{"a new holder is not told what is in doubt", randomRun, []edit{{"core/shard/consumers/consumers.go", "c.doubt(span{c.confirmed, c.sent})", ""}}},
+	{"a report that its shard refused is acknowledged", randomRun, []edit{{"server/intake/intake.go", "reason, o.Some = o.Some[0].Reason, o.Some[1:]", "o.Some = o.Some[1:]"}}},
+	{"a packed reading loses a bit of its address", randomRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
+	{"history ages by the time of day", randomRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
+	{"a call that was held up undoes a later one", randomRun, []edit{{"core/registry/order.go", "if reading < o.floor || reading > now ||", "if reading = now; reading > now ||"}}},
+	{"a replaced session never ends", randomRun, []edit{{"core/registry/put.go", "slices.Concat(listed.earlier, listed.overtaken, late)", "slices.Concat(listed.overtaken, late)"}}},
+	{"a release goes back past what was used", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
+	{"a new consumer starts at the end", randomRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
+	{"a snapshot lacks the kept frames", randomRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
+	{"an erasure covers later readings", randomRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings", "x.byEUI[record.ReadingEUI(reading)].Readings > 0"}}},
 
-	{"a mark vouches for a disk whose log is older", longerRun, []edit{ // either check is enough by itself
+	{"a mark vouches for a disk whose log is older", randomRun, []edit{ // either check is enough by itself
 		{"replica/consensus/mark.go", "(s.log.holds(m.Last) ||", "(true ||"},
 		{"replica/marks.go", "if stored < marked {", "if false && stored < marked {"},
 	}},
 
-	{"a replica answers too soon, and no assertion stops it", longerRun, []edit{answersEarly, withoutAssertions}},
+	{"a replica answers too soon, and no assertion stops it", randomRun, []edit{answersEarly, withoutAssertions}},
 
 	// These are of splits.
 	{"a report that comes after the seal is acknowledged", randomRun + " -splits 1", []edit{{"server/routing/requests.go", "intake.Outcome{Moved: true}", "intake.Outcome{}"}}},
-	{"a child that is begun again forgets its log and its vote", "TestPowerFailsBeforeTheChildrenHaveCheckpoints -seeds 1000", []edit{{"replica/offspring.go", "child.runFrom(birth, stored)", "child.runFrom(birth, consensus.Stored{})"}}},
-	{"a parent's checkpoint does not wait for its children's", "TestPowerFailsBeforeTheChildrenHaveCheckpoints -seeds 1000", []edit{{"replica/offspring.go", "return child.unsaved.Load()", "return false"}}},
-	{"a child with no checkpoint starts before its parent", "TestPowerFailsBeforeTheChildrenHaveCheckpoints -seeds 1000", []edit{{"replica/consensus/offspring.go", "s.log.base.Index == 1", "false"}}},
-	{"a child on a restored disk is trusted", "TestRestoredDiskAppliesASplitAgain -seeds 1000", []edit{{"replica/consensus/offspring.go", "if b.first {", "if true {"}}},
-	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed -seeds 1000", []edit{ // its first mark is enough by itself
+	{"a child that is begun again forgets its log and its vote", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/offspring.go", "child.runFrom(birth, stored)", "child.runFrom(birth, consensus.Stored{})"}}},
+	{"a parent's checkpoint does not wait for its children's", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/offspring.go", "return child.unsaved.Load()", "return false"}}},
+	{"a child with no checkpoint starts before its parent", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/consensus/offspring.go", "s.log.base.Index == 1", "false"}}},
+	{"a child on a restored disk is trusted", "TestRestoredDiskAppliesASplitAgain -seeds 4000", []edit{{"replica/consensus/offspring.go", "if b.first {", "if true {"}}},
+	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed", []edit{ // its first mark is enough by itself
 		{"replica/consensus/offspring.go", "if b.first {", "if false {"},
 		{"replica/offspring.go", "if stored.Term == 0 {", "if false {"},
 	}},
-	{"a child's first mark counts though its node has lived elsewhere", "TestAMarkFromBeforeASplitIsJudgedByTheChildren -seeds 1000", []edit{{"replica/consensus/offspring.go", "proven: id.Term", "proven: id.Term + 1000"}}},
-	{"a child does not inherit a vouch", "TestVouchDuringASplit -seeds 1000", []edit{{"replica/consensus/offspring.go", "c.vouchEnds != 0", "false"}}},
-	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped -seeds 1000", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
-	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits -seeds 1000", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
-	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas -seeds 1000", []edit{{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"}}},
-	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind -seeds 1000", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
-	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack -seeds 1000", []edit{{"server/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
-	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren -seeds 1000", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
+	{"a child's first mark counts though its node has lived elsewhere", "TestAMarkFromBeforeASplitIsJudgedByTheChildren", []edit{{"replica/consensus/offspring.go", "proven: id.Term", "proven: id.Term + 1000"}}},
+	{"a child does not inherit a vouch", "TestVouchDuringASplit", []edit{{"replica/consensus/offspring.go", "c.vouchEnds != 0", "false"}}},
+	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
+	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
+	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"}}},
+	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
+	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack", []edit{{"server/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
+	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
 
 	// These need a staged scenario, or check more than the promises.
 	{"a staged correction of an EUI loses its frames", "TestKeptFramesOutlastTheCorrectionOfAnEUI", []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
@@ -110,7 +107,7 @@ var bugs = []bug{
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
 	{"a load that the system refuses counts as damage", "TestTheSameRefusalAtEveryNodesStartLosesNothing", []edit{{"replica/load.go", "case vfs.Refused(why):", "case false:"}}},
-	{"a read that fails counts as the end of the log", "TestTheSameRefusalAtEveryNodesStartLosesNothing", []edit{{"replica/wal/segment.go", "return errors.Is(err, io.EOF) ||", "return err != nil ||"}}},
+	{"a read that fails counts as the end of the log", "TestARefusedReadOfTheLogCutsNothing", []edit{{"replica/wal/segment.go", "return errors.Is(err, io.EOF) ||", "return err != nil ||"}}},
 	{"a replica is dropped though its successors are damaged", "TestAFormerMemberKeepsTheLastGoodCopy", []edit{{"server/steering/drop.go", "damaged || r.GetDamaged()", "false"}}},
 	{"a snapshot deletes what its sender has lost", "TestASnapshotTakesAwayNoUnconfirmedReading", []edit{{"store/feed/image.go", "f.open.first() > needed", "needed == 1<<63"}}},
 	{"a slow backup lacks the frames that were delivered meanwhile", "TestASlowBackupHasTheFramesWhoseKeysComeMeanwhile", []edit{{"server/hosted/export.go", "defer s.kept.HoldTrim()()", ""}}},

@@ -17,7 +17,7 @@ func (c *cluster) excuseLostPlaces(in hosted.Inspection, admitted bool) {
 	}
 	_, isForgotten := in.State.ForgottenCounters()
 	for _, s := range c.sessions {
-		if s.lastEUI == 0 || s.first+sure >= s.top {
+		if s.lastEUI == 0 && s.row == nil || s.first+sure >= s.top {
 			continue
 		}
 		right, wrong := record.RefOf(listing(s.eui, s.Session)), record.RefOf(listing(s.eui|mistyped, s.Session))

@@ -21,6 +21,10 @@ import (
 
 var catches = flag.Int("catches", 1, "how many seeds to find for each bug, if there are so many")
 
+// mostSeeds leaves no room for luck, though any change to the code gives each seed another run. The
+// hardest bugs are caught by one seed in about 50, and a hunt ends at its first catch.
+const mostSeeds = "1000"
+
 // coresForABug is few, since a run that ends at its first failure wastes the seeds that are under way.
 const coresForABug = 4
 
@@ -77,7 +81,7 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	words := strings.Fields(b.caughtBy)
-	run := exec.CommandContext(ctx, program, append([]string{"-test.v", "-test.run", "^(" + words[0] + ")$", "-failures", "1000", "-first", fmt.Sprint(*firstSeed)}, words[1:]...)...)
+	run := exec.CommandContext(ctx, program, append([]string{"-test.v", "-test.run", "^(" + words[0] + ")$", "-failures", "1000", "-seeds", mostSeeds, "-first", fmt.Sprint(*firstSeed)}, words[1:]...)...)
 	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresForABug), "TMPDIR="+dir)
 	out, err := run.StdoutPipe()
 	if err == nil {
