@@ -55,7 +55,7 @@ var bugs = []bug{
 	{"a packed reading loses a bit of its address", randomRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
 	{"history ages by the time of day", randomRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
 	{"a call that was held up undoes a later one", randomRun, []edit{{"core/registry/order.go", "if reading < o.floor || reading > now ||", "if reading = now; reading > now ||"}}},
-	{"a replaced session never ends", randomRun, []edit{{"core/registry/put.go", "slices.Concat(listed.earlier, listed.overtaken, late)", "slices.Concat(listed.overtaken, late)"}}},
+	{"a replaced session never ends", randomRun, []edit{{"core/registry/put.go", "slices.Concat(listed.earlier, listed.overtaken,", "slices.Concat(listed.overtaken,"}}},
 	{"a release goes back past what was used", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
 	{"a new consumer starts at the end", randomRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
 	{"a snapshot lacks the kept frames", randomRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
