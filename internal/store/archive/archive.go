@@ -43,8 +43,9 @@ var (
 
 // Archive is a directory of files. It is safe for concurrent use, but has one Image or Receive at a time.
 type Archive struct {
-	fs  vfs.FS
-	dir string
+	fs        vfs.FS
+	dir       string
+	inherited vfs.Links
 
 	mu       sync.Mutex
 	runs     []*run // oldest first; replaced, and never changed in place

@@ -35,6 +35,9 @@ func (a *Archive) Capture() *Image { return &Image{archive: a, runs: a.current()
 
 // Save puts the batches that are in memory in a file, and writes a checkpoint. It gives up when w refuses an empty write.
 func (im *Image) Save(w io.Writer) error {
+	if err := im.archive.inherited.Sync(im.archive.fs); err != nil {
+		return err
+	}
 	if due := im.dueForMerging(); len(due) > 0 {
 		_ = im.merge(due, w) // for want of room, or at damage: the batches then get a file each
 	}

@@ -2,14 +2,13 @@ package archive
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Inherit gives an empty archive all of another's batches, by links to its files, which it makes
-// through files. After an error it has the batches all the same, and is Damaged.
+// through files. The next Save makes them durable. After an error it has the batches all the same, and is Damaged.
 func (a *Archive) Inherit(files vfs.FS, parent *Archive) error {
 	for {
 		runs := parent.current()
@@ -25,14 +24,11 @@ func (a *Archive) link(files vfs.FS, parent *Archive, runs []*run) (failure erro
 	for i, r := range runs {
 		var err error
 		if r.File != 0 {
-			err = vfs.Share(files, parent.path(r.File), a.path(r.File))
+			err = a.inherited.Share(files, parent.path(r.File), a.path(r.File))
 		}
 		own[i] = &run{extent: r.extent, unsaved: r.unsaved, index: r.index}
 		own[i].damaged.Store(err != nil || r.damaged.Load())
 		failure, lastFile = errors.Join(failure, err), max(lastFile, r.File)
-	}
-	if lastFile > 0 {
-		failure = errors.Join(failure, vfs.Sync(files, a.dir), vfs.Sync(files, filepath.Dir(a.dir)))
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

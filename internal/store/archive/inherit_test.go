@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 func TestAnHeirFindsItsOwnRecordsAndShedsTheOthers(t *testing.T) {
@@ -42,7 +43,10 @@ func TestAnHeirFindsItsOwnRecordsAndShedsTheOthers(t *testing.T) {
 		}
 
 		heir := New(parent.files, heirDir)
-		parent.must(heir.Inherit(parent.files, parent.Archive))
+		counted := &fake.SyncCounter{FS: parent.files}
+		if parent.must(heir.Inherit(counted, parent.Archive)); counted.Syncs.Load() > 0 {
+			t.Fatalf("seed %d: the split waited for %d syncs", seed, counted.Syncs.Load())
+		}
 		saved := save(heir)
 		parent.must(parent.Reset())
 		parent.disk.Crash()

@@ -111,7 +111,7 @@ func New(dir string, o Options) *Feed {
 	if o.Hurried == nil {
 		o.Hurried = func() bool { return false }
 	}
-	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), toMend: map[uint64]mendingStage{}}
+	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes), new(vfs.Links)}, replacing: loop.NewLock(1), toMend: map[uint64]mendingStage{}}
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f

@@ -26,6 +26,7 @@ type files struct {
 	segmentBlocks uint64
 	packing       Packing
 	sizes         *sizes
+	inherited     *vfs.Links
 }
 
 // sizes are those of the segments' files.
@@ -163,7 +164,7 @@ func (d files) sync(blocks uint64) error {
 	if blocks == 0 {
 		return nil
 	}
-	return errors.Join(d.syncSegment(blocks-1), vfs.Sync(d.fs, d.dir), vfs.Sync(d.fs, filepath.Dir(d.dir)))
+	return errors.Join(d.inherited.Sync(d.fs), d.syncSegment(blocks-1), vfs.Sync(d.fs, d.dir), vfs.Sync(d.fs, filepath.Dir(d.dir)))
 }
 
 // window is the consecutive blocks that were read last.

@@ -7,7 +7,7 @@ import (
 )
 
 // Inherit makes an empty feed go on from where another stands, which does not pack, and to which nothing
-// may be appended meanwhile. It writes no block: full segments are linked, and the rest is taken
+// may be appended meanwhile. It waits for no write or sync: full segments are linked, and the rest is taken
 // into memory for the writer. After an error the feed goes on all the same, and is Damaged.
 //
 // The parent is not trimmed until it has saved a later image, since a crash before that may call for it again.
@@ -21,7 +21,7 @@ func (f *Feed) Inherit(parent *Feed) (failure error) {
 
 	for start := first; start < written; start += f.SegmentBlocks {
 		segment := start / f.SegmentBlocks
-		failure = errors.Join(failure, vfs.Share(f.FS, parent.files.path(segment), f.files.path(segment)), f.files.measure(start))
+		failure = errors.Join(failure, f.files.inherited.Share(f.FS, parent.files.path(segment), f.files.path(segment)), f.files.measure(start))
 	}
 	var tail []*page
 	for reader, number := parent.NewReader(), written; number < sealed; number++ {

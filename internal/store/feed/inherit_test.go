@@ -86,3 +86,17 @@ func TestHeirsShareFullSegmentsAndMendWhatTheyCouldNotInherit(t *testing.T) {
 	must(t, damaged.Mend(whole.Blocks))
 	expect(t, damaged, 0, damaged.End())
 }
+
+func TestInheritingWaitsForNoSync(t *testing.T) {
+	t.Parallel()
+	files := &fake.SyncCounter{FS: fake.New(1).Mount(loop.System)}
+	parent, heir := New("/0/kept", Options{FS: files.FS, SegmentBlocks: 4}), New("/1/kept", Options{FS: files, SegmentBlocks: 4})
+	defer func() { parent.Close(); heir.Close() }()
+	for parent.Have() < 8 { // so the heir's writer has nothing to do
+		fill(parent, 1)
+	}
+	checkpoint(t, parent)
+	if must(t, heir.Inherit(parent)); files.Syncs.Load() > 0 {
+		t.Errorf("it made %d syncs", files.Syncs.Load())
+	}
+}

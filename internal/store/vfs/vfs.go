@@ -138,23 +138,6 @@ func Replace(files FS, path string, flag int, write func(io.Writer) error) error
 	return Sync(files, filepath.Dir(path))
 }
 
-// Share gives a file that will never change a second name, or copies it where the file system
-// has no links. The file must be durable, and the name is once its directory has been synced.
-func Share(files FS, from, to string) error {
-	if err := MakeDir(files, filepath.Dir(to)); err != nil || files.Link(from, to) == nil {
-		return err
-	}
-	original, err := files.Open(from, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer original.Close()
-	return Replace(files, to, 0, func(w io.Writer) error {
-		_, err := io.Copy(w, Contents(original))
-		return err
-	})
-}
-
 // WriteFile is Replace with the given content.
 func WriteFile(files FS, path string, content []byte) error {
 	return Replace(files, path, 0, func(w io.Writer) error {
