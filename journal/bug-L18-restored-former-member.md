@@ -9,6 +9,11 @@
 **Why no rule helps.** Those three then hold exactly what they would had the group never moved, all lost power, and node 2 lost its disk. [The guarantee](../docs/replication.md#the-guarantee) requires them to go on in that case, and no message
 tells the two apart. The stored topology is no witness, since it is restored with the disk. To wait for the metadata group only moves the question to that group. The same argument covers a node that missed a `vouch`: it was away, and so holds what it would have held without one.
 
+`TestRestoredFormerMembersLookLikeAPowerCut` plays both histories from one seed. The three disks are the same byte for byte, and no mark outlives either. So every rule gives both the same answer.
+
+**What was tried.** With a rule that a blank vote never counts, the staged case elects nobody. But a group then never recovers from a power cut that cost one disk, and `TestRandomFaults`, `TestRandomMoves` and five older tests stick.
+Nor would it end the bug, since the second former member can be restored as well as wiped, and then no vote is blank.
+
 **What to do.** Wipe the data directory of a node whose shards have moved, and never restore it.
 
 **Test.** `TestARestoredFormerMemberElectsNobodyBesideAWipedOne`, an expected failure.

@@ -14,5 +14,5 @@ My second merged the oldest pair of any node. A tester showed on a6eb697c that t
 
 **Test.** `TestAMarkOutlastsTheRestartsOfOthers` and `TestAMarkOutlastsLivesThatNeverCaughtUp`. If the merged entry raises no doubt, `TestHalfACatchingUpProvesNoMark` loses a reading.
 
-**What is left.** A node's own mark may stop counting once three of its processes in a row have ended before they caught up. With three, that happened in 3 of 256 simulated runs, and with six it always does.
+**What it costs.** A node's own restarts were [another bug](bug-crash-loop-voids-a-mark.md).
 A merged life has no name, so `cluster vouch` is no longer refused for a disk from before it.

@@ -15,3 +15,5 @@ Storing the start was weighed. In the checkpoint it would be stale after every t
 **What stays.** A feed within one file of its room takes the loss for trimming, which it soon would have been. While a peer is away, a replica serves the history that it has.
 
 **Tests.** `TestLostHistoryIsRegainedUnlessItWouldHaveBeenTrimmed`, `TestACheckpointDeletesNothingThatIsBeingFetched`, and `TestANodeRegainsTheStartOfItsHistory` in the simulation.
+
+**Later.** A rebuilt node has only part of the history, so after a restart it fetched the rest at full speed, one feed after another. The feeds now take turns, a segment each, and the node rests three times as long as it works. That came from reading, and its effect was not measured.

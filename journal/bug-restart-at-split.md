@@ -14,4 +14,4 @@ The suggested fix was to trust the child of any intact parent. But a parent can 
 **Test.** `TestAProcessRestartsAtASplitAndAnotherNodeIsLost`. `TestAMarkFromBeforeASplitIsJudgedByTheChildren` and `TestOnlyAMarkOfTheEntrysTermPassesToAChild` guard its safety.
 
 **What is left.** A node that fails just before the entry, and is away for so long that it needs the parent's snapshot, gets no marks for the children. A snapshot does not say which term the entry had.
-If another node is lost before it has caught up, they wait (`TestANodeThatMissedASplitStandsInAtOnce`, an expected failure). So they do if it restarts a second time between catching up and applying the entry.
+If another node is lost before it has caught up, they wait (`TestANodeThatMissedASplitStandsInAtOnce`, an expected failure). So they do if it restarts a second time between catching up and applying the entry, or a third time before it has caught up.

@@ -11,5 +11,4 @@ A follower also takes a later time from its leader. A leader does not from its f
 
 **Test.** `TestRestartsPutOffNoDemotion`, which also checks that the vote is not taken early.
 
-**What is left.** If both processes are down at once, the time begins again (`TestTwoRestartsAtOncePutOffNoDemotion`, an expected failure). The mark could keep it, but the largest mark all but fills its slot,
-and 94be405 would take a new version for a reboot.
+Two restarts at once were [mended later](bug-two-restarts-postpone-demotion.md).

@@ -40,7 +40,8 @@ type Group struct {
 	// final is what the disk holds, once done is closed.
 	final consensus.Stored
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
-	busy loop.Lock
+	busy        loop.Lock
+	noRoomUntil time.Duration // it takes no snapshot before this; guarded by busy
 
 	tickDue, beatDue   atomic.Bool
 	forceDue, vouchDue atomic.Bool
@@ -203,7 +204,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.life, g.endLife = context.WithCancel(g.ctx)
 	g.placed, g.checkpointed = nil, p.Applied
 	opts := consensus.Options{
-		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), KeepVote: g.host.cfg.KeepVote,
+		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), Absentee: g.absentee(), KeepVote: g.host.cfg.KeepVote,
 		Process: g.host.log.Writer(),
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
@@ -243,6 +244,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {
 		g.core.Full(g.host.fullSince.Load() != 0)
+		g.core.Spent(g.host.spent.Load())
 		if l := &letters[i]; l.gone {
 			g.core.PeerGone(l.from)
 		} else if l.message.Kind != consensus.Skip || !g.Fosters() {
@@ -284,6 +286,9 @@ func (g *Group) tick() {
 		g.core.Vouch()
 	}
 	g.core.Final(g.host.final() && !g.withholds())
+	if m, ok := g.machine.(Mender); ok {
+		g.core.Damaged(m.Mending())
+	}
 	g.core.Slow(g.host.slow.Load())
 	g.core.Overgrown(g.host.pace.overgrown.Load())
 	g.core.Tick(g.beatDue.Swap(false))

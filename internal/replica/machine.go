@@ -56,6 +56,12 @@ type Machine interface {
 	Reset() error
 }
 
+// Mender is a Machine that goes on with damaged side files. It is safe for concurrent use.
+type Mender interface {
+	// Mending reports whether they lack something that it has yet to fetch.
+	Mending() bool
+}
+
 // Image is a machine's state at one entry. Its methods run off the group's
 // goroutine. The group checksums both streams.
 type Image interface {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -73,4 +74,21 @@ func (w world) Keep(m *consensus.Mark) {
 	}
 	w.scratch = m.AppendTo(w.scratch[:0])
 	marks.Store(uint32(w.id), w.scratch)
+}
+
+// absenteeSlots is added to a group's number to give the place of its absentee. No group has so high a number.
+const absenteeSlots = 1 << 14
+
+func (g *Group) absentee() consensus.Absentee {
+	if marks := g.host.cfg.Marks; marks != nil {
+		a, _ := binary.Uvarint(marks.Load(absenteeSlots + uint32(g.id))) // 0 if there is none
+		return consensus.Absentee(a)
+	}
+	return 0
+}
+
+func (w world) KeepAbsentee(a consensus.Absentee) {
+	if marks := w.host.cfg.Marks; marks != nil {
+		marks.Store(absenteeSlots+uint32(w.id), binary.AppendUvarint(nil, uint64(a)))
+	}
 }

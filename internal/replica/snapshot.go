@@ -3,9 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -21,9 +23,14 @@ const (
 	// streamTimeout bounds each read and write, not the whole stream.
 	streamTimeout = 20 * time.Second
 	refusalPause  = 100 * time.Millisecond
+	// noRoomPause follows a snapshot that did not fit, since the next would only keep the room from the log.
+	noRoomPause = 2 * time.Second
 )
 
-var errRefused = errors.New("the snapshot is not wanted now")
+var (
+	errRefused = errors.New("the snapshot is not wanted now")
+	errNoRoom  = fmt.Errorf("it has filled the disk: %w", syscall.ENOSPC)
+)
 
 // patientConn gives up on a peer that stops, however long the stream.
 type patientConn struct {
@@ -166,6 +173,9 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 		return
 	}
 	defer g.busy.Release()
+	if g.process.Now() < g.noRoomUntil {
+		return
+	}
 	var (
 		life context.Context
 		have []byte
@@ -182,23 +192,28 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 		if life.Err() == nil && !errors.Is(err, errRefused) {
 			g.logger.Warn("a snapshot did not arrive whole", "from", from, "error", err)
 		}
+		if errors.Is(err, syscall.ENOSPC) && g.Status().Gap {
+			g.noRoomUntil = g.process.Now() + noRoomPause
+		}
 		_ = g.call(func() { g.core.Abandon() }) // a group that has stopped needs no report
 	}
 }
 
-// sparingReader fails if the disk becomes full meanwhile.
+// sparingReader fails if the disk becomes full meanwhile. On one that was full already, it leaves
+// half of the reserve to a replica with a gap, whose group commits without the snapshot.
 type sparingReader struct {
 	io.Reader
-	host      *Host
+	group     *Group
 	fullSince uint64
 }
 
 func (r sparingReader) Read(p []byte) (int, error) {
-	if since := r.host.fullSince.Load(); since != 0 && since != r.fullSince {
-		return 0, errors.New("it has filled the disk")
+	h := r.group.host
+	if since := h.fullSince.Load(); since != 0 && since != r.fullSince || h.spent.Load() && r.group.Status().Gap {
+		return 0, errNoRoom
 	}
 	n, err := r.Reader.Read(p)
-	r.host.grow(n)
+	h.grow(n)
 	return n, err
 }
 
@@ -215,7 +230,7 @@ func (g *Group) receiveSnapshot(life context.Context, r *frameReader, w *frameWr
 	if g.call(func() { wanted = g.core.Wants(p) }) != nil || !wanted {
 		return errRefused
 	}
-	install, err := g.machine.Receive(sparingReader{r, g.host, g.host.fullSince.Load()})
+	install, err := g.machine.Receive(sparingReader{r, g, g.host.fullSince.Load()})
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func TestASilentPeerCountsOnlyIfMostHearItAndThereIsAWayRound(t *testing.T) {
 		for id, heard := range c.hear {
 			alive[id] = &control.Beacon{HearsFit: heard}
 		}
-		if got, _ := hearsay(2, alive); got != c.want {
+		if _, _, got := hearsay(2, alive); got != c.want {
 			t.Errorf("%s: it counts as heard: %t", name, got)
 		}
 	}

@@ -17,7 +17,10 @@ type Peer struct {
 	Silent time.Duration
 	// Missing is for how long the other nodes have not heard it either. One that is only Silent is behind a cut link.
 	Missing time.Duration
-	healthy time.Duration
+	// Estranged is for how long it has been Missing, or Silent while no node hears all the others.
+	// Commands take no detour, so only giving it up lets them reach every leader again.
+	Estranged time.Duration
+	healthy   time.Duration
 }
 
 // Lost reports whether the peer has been silent for so long that its claims are void.
@@ -31,16 +34,20 @@ func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[
 		beacon := o.Alive[id]
 		heard, fit := beacon != nil, !beacon.GetUnfit()
 		if p.Silent += passed; heard {
-			p.Silent = 0
+			p.Silent, p.Estranged = 0, 0
 		} else {
-			heard, fit = hearsay(id, o.Alive)
+			var wayRound bool
+			heard, fit, wayRound = hearsay(id, o.Alive)
+			if p.Estranged += passed; wayRound {
+				p.Estranged = 0
+			}
 		}
 		switch {
 		case !heard:
 			p.healthy, p.Missing = 0, p.Missing+passed
 			p.Fit = p.Fit && p.Missing < timing.PeerUnfit
 		case !fit:
-			p = Peer{Silent: p.Silent}
+			p = Peer{Silent: p.Silent, Estranged: p.Estranged}
 		default:
 			p.healthy, p.Missing = p.healthy+passed, 0
 			p.Fit = p.Fit || p.healthy >= timing.PeerFit
@@ -51,11 +58,10 @@ func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[
 }
 
 // hearsay is what at least half of the nodes in reach, counting this one, say of a peer that does not answer. Going by it, both
-// ends of a cut link balance the leaders as everyone else does, and neither gives the other up.
-// One of them must hear all the rest, or there is no go-between, and only giving a node up brings the service back.
-func hearsay(id uint32, alive map[uint32]*control.Beacon) (heard, fit bool) {
+// ends of a cut link balance the leaders as everyone else does.
+// If one of those nodes also hears all the rest, there is a way round, and neither end gives the other up.
+func hearsay(id uint32, alive map[uint32]*control.Beacon) (heard, fit, wayRound bool) {
 	var findFit, findUnfit int
-	wayRound := false
 	for witness, beacon := range alive {
 		if slices.Contains(beacon.HearsFit, id) {
 			findFit++
@@ -66,16 +72,22 @@ func hearsay(id uint32, alive map[uint32]*control.Beacon) (heard, fit bool) {
 		}
 		wayRound = wayRound || hearsAll(witness, alive)
 	}
-	return wayRound && 2*(findFit+findUnfit) > len(alive), findUnfit == 0
+	heard = 2*(findFit+findUnfit) > len(alive)
+	return heard, findUnfit == 0, heard && wayRound
 }
 
 func hearsAll(witness uint32, alive map[uint32]*control.Beacon) bool {
 	for id := range alive {
-		if id != witness && !slices.Contains(alive[witness].HearsFit, id) && !slices.Contains(alive[witness].HearsUnfit, id) {
+		if id != witness && !Hears(alive[witness], id) {
 			return false
 		}
 	}
 	return true
+}
+
+// Hears reports whether the sender of a beacon, if there is one, hears a node.
+func Hears(b *control.Beacon, id uint32) bool {
+	return slices.Contains(b.GetHearsFit(), id) || slices.Contains(b.GetHearsUnfit(), id)
 }
 
 // Heard is for a beacon. It has only what this node hears itself, so that no rumour keeps itself alive.

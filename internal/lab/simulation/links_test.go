@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/ops/health"
 )
 
 func fourNodes(s *shape) { s.nodes, s.shards = 4, 8 }
@@ -100,5 +104,66 @@ func TestStatusCountsAChokedLinkAsCut(t *testing.T) {
 		if unheard := c.statusOf(c.other(slow)).GetUnheard(); len(unheard) != 1 {
 			c.fail("node %d is 1.5 s away, and its peer lists %v as unheard", slow.id, unheard)
 		}
+	})
+}
+
+// No node hears all the others, and every shard has a majority.
+func TestReportsGoRoundTwoCutLinksAmongFour(t *testing.T) {
+	scenario(t, 50, func(s *shape) { fourNodes(s); s.deadAfter = 20 * time.Second }, func(c *cluster) {
+		c.wait(5 * time.Second) // for the leaders to be balanced
+		c.sever(c.machine(1), c.machine(2))
+		c.sever(c.machine(3), c.machine(4))
+		requireCalm := func() {
+			refusals := func() int { return c.seen[refused(api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE)] }
+			before, terms, version := refusals(), c.terms(c.machine(1)), c.topology().Version
+			c.wait(10 * time.Second)
+			if refusals() != before || c.terms(c.machine(1)) > terms || c.topology().Version != version {
+				c.fail("%d reports were refused, %d terms began, and the topology changed %d times", refusals()-before, c.terms(c.machine(1))-terms, c.topology().Version-version)
+			}
+		}
+		c.wait(6 * time.Second)
+		requireCalm()
+		c.wait(c.deadAfter)
+		requireCalm()
+		c.do("an import", func() { c.register(&meter{eui: 1 << 32, session: c.newSession()}) })
+	})
+}
+
+func TestALastingCutLinkPutsNoDataAtRisk(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, 3 }, func(c *cluster) {
+		c.sever(c.machine(1), c.machine(2))
+		c.wait(c.deadAfter + 3*time.Second)
+		if r := c.healthAt(c.machine(3)); slices.ContainsFunc(r.Problems, func(p health.Problem) bool { return p.Risk != health.Safe }) {
+			c.fail("status says:\n%s", r)
+		}
+	})
+}
+
+// The audit still holds every verdict to its deadline. Two runs in five change a leader.
+func TestLeadersOutlastLossOnLongRoundTrips(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "T9", func() error {
+		for seed := range uint64(40) {
+			c, began := newCluster(seed), uint64(0)
+			c.nodes, c.shards = 3, 3
+			if err := c.run(func() {
+				c.wait(3 * time.Second) // for the leaders to be balanced
+				for _, m := range c.machines {
+					c.delay[m.id] = 75 * ms // four times in a round trip
+				}
+				c.wait(5 * time.Second)
+				terms := c.terms(c.machine(1))
+				c.loss = 0.1
+				c.wait(time.Minute)
+				c.loss = 0
+				began = c.terms(c.machine(1)) - terms
+			}); err != nil {
+				t.Fatal(err)
+			}
+			if began > 0 {
+				return fmt.Errorf("seed %d: %d terms began", seed, began)
+			}
+		}
+		return nil
 	})
 }

@@ -52,6 +52,8 @@ type machine struct {
 	busyUntil time.Duration
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
+	// writeOnly is one in which every read fails.
+	writeOnly string
 	// deleteTime is how long it takes to delete a file, and readTime to read from one.
 	deleteTime, readTime time.Duration
 	// undeletable is a folder in which every delete fails, and unreadable one in which many reads and opens of a running node do.
@@ -127,6 +129,9 @@ func (m *machine) fault(op fake.Op, path string) error {
 		case op == fake.Look && under(m.unreadable) && m.c.chance(0.5):
 			return syscall.EMFILE
 		}
+	}
+	if op == fake.Read && m.writeOnly != "" && strings.HasPrefix(path, m.writeOnly) {
+		return syscall.EIO
 	}
 	if m.refusing == "" || op != fake.Read && op != fake.Look || !strings.HasPrefix(path, m.refusing) {
 		return nil

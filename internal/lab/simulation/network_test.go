@@ -26,6 +26,8 @@ type network struct {
 	latency time.Duration
 	// delay is added to all that a node sends and receives.
 	delay map[uint32]time.Duration
+	// loss is the share of the packets between nodes that TCP must send again.
+	loss float64
 	// carried counts bytes, and more for each packet.
 	carried int
 }
@@ -129,6 +131,10 @@ func (e *end) deliver(packets int, retry time.Duration) {
 	case !e.c.passes(e.id, e.far.id) || e.far.gone || e.far.closed:
 		e.inFlight = nil
 		e.After(e.c.trip(e.far.id, e.id), func() { e.take(packet{last: syscall.ECONNRESET}) })
+	case e.c.loss > 0 && e.id != 0 && e.far.id != 0 && e.c.Float64() < e.c.loss:
+		retry = max(retry, 2*e.c.trip(e.id, e.far.id))
+		e.retrying = true
+		e.far.After(retry, func() { e.deliver(len(e.inFlight), 2*retry) })
 	default:
 		for _, p := range e.inFlight[:packets] {
 			e.far.take(p)

@@ -19,6 +19,8 @@ type Moves struct {
 	Absent uint32
 	// Lender is a node that keeps a replica which has moved, because the new ones are damaged, or 0.
 	Lender uint32
+	// Cut is two nodes that answer, of which the first does not hear the second, or zeros.
+	Cut [2]uint32
 	// Lost counts the groups of which no node has any data. They have nothing to move, and wait for an operator.
 	Lost int
 	// awaited says that the newcomer has yet to run.
@@ -31,6 +33,9 @@ func (m Moves) String() string {
 	text := fmt.Sprintf("%d of %d groups are in place", m.Settled, m.Groups)
 	if m.Absent != 0 {
 		text += fmt.Sprintf("; waiting for node %d to answer", m.Absent)
+	}
+	if m.Cut[0] != 0 && !m.done() {
+		text += fmt.Sprintf("; node %d does not hear node %d, and no replica catches up over that link until it is mended", m.Cut[0], m.Cut[1])
 	}
 	if m.Lender != 0 {
 		text += fmt.Sprintf("; waiting for damaged replicas to be mended, since node %d may have the last good copy", m.Lender)
@@ -80,6 +85,11 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus, newcomer uint32) Moves {
 	for _, n := range nodes {
 		if n.Error != "" && topology.Find(t, n.Id).GetState() == api.NodeState_NODE_STATE_ACTIVE {
 			m.Absent = n.Id
+		}
+		for _, other := range nodes {
+			if other.Error == "" && slices.Contains(n.Unheard, other.Id) {
+				m.Cut = [2]uint32{n.Id, other.Id}
+			}
 		}
 		for _, r := range n.Replicas {
 			replicas[[2]uint32{r.Group, n.Id}] = r

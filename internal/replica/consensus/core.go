@@ -94,6 +94,8 @@ type Env interface {
 	Save()
 	// Keep replaces the replica's Mark with a copy of m before it returns. If it cannot, or m is nil, it destroys it.
 	Keep(m *Mark)
+	// KeepAbsentee keeps a beside the Mark. 0 stands for none.
+	KeepAbsentee(a Absentee)
 	// Grew says that the log took a proposal or a snapshot. That may be long
 	// before the proposal is applied, when an election lies between.
 	Grew()
@@ -121,6 +123,8 @@ type Options struct {
 	TailBytes int
 	// Mark is what Env.Keep was last given, or nil if that is not known.
 	Mark *Mark
+	// Absentee is what Env.KeepAbsentee was last given, if that is known.
+	Absentee Absentee
 	// Loading says that the machine is not ready yet. Until Core.Loaded the replica only votes and stores.
 	Loading bool
 	// KeepVote is how long a leader leaves an absent voter its vote, if no other member can take it.
@@ -155,6 +159,8 @@ type Core struct {
 	applied EntryID
 	members membership
 	peers   map[NodeID]*peer
+	// absentee is as last kept.
+	absentee Absentee
 
 	placed    []NodeID
 	preferred NodeID
@@ -162,6 +168,7 @@ type Core struct {
 	shedding  bool
 	slow      bool
 	full      bool
+	spent     bool
 	overgrown bool
 	spared    bool // the last heartbeat said that its leader can do without this replica
 
@@ -188,7 +195,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		peers: map[NodeID]*peer{},
 		now:   retainEntriesFor, // so that tick 0 is long ago
 	}
-	c.Dropped, c.loading = false, opts.Loading
+	c.Dropped, c.loading, c.absentee = false, opts.Loading, opts.Absentee
 	c.boot = c.rand.Uint64()<<32 | uint64(opts.Process) | 1
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
@@ -330,6 +337,9 @@ func (c *Core) Tick(heartbeat bool) {
 		c.owed, c.owedAt = c.leaderCommit, c.now
 	}
 	c.tickAbsence()
+	if c.now%second == 0 {
+		c.keepAbsentee()
+	}
 	if c.role == raft.StateLeader {
 		c.tickLeader(heartbeat)
 	} else {

@@ -20,10 +20,8 @@ type election struct {
 	grants map[NodeID]grant
 	// blanks lists the blank voters of that round. Only the first is among the grants.
 	blanks []NodeID
-	// rival was last granted a pre-vote, for rivalTerm. gaveWay is the last term that was left to it.
-	rival              NodeID
-	rivalTerm, gaveWay uint64
-	rivalAhead         bool // its log is
+	// gaveWay is the last term that was left to a rival.
+	gaveWay uint64
 	// heirBehind says that the heir has asked for a pre-vote with a log that cannot win this replica's.
 	heirBehind bool
 	// outranks says the same of any voter.
@@ -171,8 +169,9 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		if m.Log.Before(c.log.last()) {
 			c.outranks, c.heirBehind = true, c.heirBehind || from == c.heir
 			defer c.maybeCampaign()
-		} else if c.rivalTerm != m.Term || !c.rivalAhead || c.peer(c.rival).trust != Suspect { // such a rival needs this vote more than any other
-			c.rival, c.rivalTerm, c.rivalAhead = from, m.Term, c.log.last().Before(m.Log)
+		} else {
+			p := c.peer(from)
+			p.rivalFor, p.ahead = m.Term, c.log.last().Before(m.Log)
 		}
 		if m.Term > c.Term+1 { // invariant 2
 			c.Term, c.Vote = m.Term-1, 0
@@ -254,20 +253,21 @@ func (c *Core) granted(id NodeID) (Trust, bool) {
 // the vote. Taking turns does that only while a round trip is shorter than a turn.
 // The same one of them gives way, once in a term, since the other may fail to win.
 func (c *Core) givesWay(m *Message) bool {
-	if m.Kind != PreVoteReply {
+	if m.Kind != PreVoteReply || c.gaveWay == m.Term {
 		return false
 	}
-	if c.rivalTerm != m.Term || c.gaveWay == m.Term {
+	comesFirst := func(id NodeID) bool {
+		// One that has just started campaigns out of turn, and may need this vote. Its answer
+		// may come after a majority's, and is no grant at all if its log is the longer.
+		p := c.peer(id)
+		_, mutual := c.grants[id]
+		restarted, mine := p.trust == Suspect, (id < c.opts.ID) == (c.opts.Spread%2 == 0)
+		return p.rivalFor == m.Term && (mine && (mutual || restarted) || restarted && p.ahead)
+	}
+	if !slices.ContainsFunc(c.known(), comesFirst) {
 		return false
 	}
-	// One that has just started campaigns out of turn, and may need this vote. Its answer
-	// may come after a majority's, and is no grant at all if its log is the longer.
-	_, mutual := c.grants[c.rival]
-	restarted, mine := c.peer(c.rival).trust == Suspect, (c.rival < c.opts.ID) == (c.opts.Spread%2 == 0)
-	if mine && (mutual || restarted) || restarted && c.rivalAhead {
-		c.gaveWay, c.campaignAt = m.Term, c.now+electionAfter
-		clear(c.grants) // its own too, which only a new round brings back
-		return true
-	}
-	return false
+	c.gaveWay, c.campaignAt = m.Term, c.now+electionAfter
+	clear(c.grants) // its own too, which only a new round brings back
+	return true
 }

@@ -34,6 +34,10 @@ type peer struct {
 	// doubts says that its last roster does not reach back to this replica's mark.
 	doubts bool
 
+	// rivalFor is the last term for which it was granted a pre-vote, and ahead says that its log was the longer then.
+	rivalFor uint64
+	ahead    bool
+
 	// fence is its boot, if this replica admitted that when it last became a candidate.
 	fence uint64
 	// answered is when it last replied to this replica as its leader, and
@@ -107,6 +111,9 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	case Heartbeat:
 		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
 		c.mark.backed = max(c.mark.backed, m.Log.Index)
+		if c.skippable = m.Log.Index; m.Log.Index < m.Config.Index {
+			c.skippable = 0
+		}
 		c.hearOfThird(from, m)
 		if c.mark.roster.told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
@@ -120,7 +127,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		}
 	case Append:
 		c.leaderCommit = m.Commit
-		if c.receiving || c.backlogged() || c.standsAside() {
+		if c.receiving || c.backlogged() || c.standsAside() || c.holdsOutForSkip(m) {
 			return
 		}
 	case TimeoutNow:
@@ -184,7 +191,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) || c.unreplayed() {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})

@@ -30,7 +30,9 @@ const (
 
 // skipping is what a replica needs in order to skip, or to have another skip.
 type skipping struct {
-	final bool
+	final, damaged bool
+	// skippable is how far the last heartbeat's leader could have this replica skip.
+	skippable uint64
 	// stopped is where the machine stands, while there is a gap.
 	stopped Point
 	// filling is receiving, for a replica with a gap: it goes on taking entries.
@@ -39,6 +41,9 @@ type skipping struct {
 
 // Final says whether every member can read a Skip, and a record with a gap.
 func (c *Core) Final(on bool) { c.final = on }
+
+// Damaged says whether the machine's side files lack something that it has yet to fetch.
+func (c *Core) Damaged(on bool) { c.damaged = on }
 
 // resumes returns the point from which the log goes on, for a machine that is at p.
 func (s *Stored) resumes(p Point) (from Point, gap bool) {
@@ -126,13 +131,17 @@ func (c *Core) orderSkips() {
 		hopeless := p.State == tracker.StateSnapshot || peer.full && c.now-peer.lagged < slowFor
 		if p.Match < to && (hopeless || waited >= skipAfter) {
 			end := Point{c.log.id(to), c.members}
-			c.send(id, Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}})
+			m := Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}}
+			if c.damaged {
+				m.Flags = flagDamaged
+			}
+			c.send(id, m)
 		}
 	}
 }
 
 func (c *Core) onSkip(from NodeID, m *Message) {
-	if len(m.Entries) != 1 || c.standsAside() || c.backlogged() {
+	if len(m.Entries) != 1 || c.standsAside() || c.backlogged() || m.has(flagDamaged) && c.unreplayed() {
 		return
 	}
 	end, err := ParsePoint(m.Entries[0].Data)

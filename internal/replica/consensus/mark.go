@@ -24,10 +24,10 @@ type Mark struct {
 	// Last is the end of the durable log, and At the record that says so.
 	Last EntryID
 	At   Position
-	// proven is the term of the last entry that was stored while more than a mark showed the
-	// disk to be whole. Any later life of the replica was admitted in a later term.
+	// proven is the last term for which more than a mark has shown the disk to be whole.
+	// Any later life of the replica was admitted in a later term.
 	proven uint64
-	// lives are the latest that have kept this mark, newest first.
+	// lives are some that have kept this mark, newest first.
 	lives  [markedLives]life
 	roster roster
 	// backed is the last entry that is known to be backed.
@@ -114,9 +114,26 @@ func (c *Core) recall(m *Mark) {
 // judgeMark gives the mark up if a roster names a life that came after it, elsewhere.
 func (c *Core) judgeMark(r *roster) {
 	for _, a := range r.admissions() {
-		if a.node == c.opts.ID && a.term > c.mark.proven && a.life != unnamed && !slices.Contains(c.mark.lives[:], a.life) {
+		if c.postdatesMark(a) && a.life != unnamed && !slices.Contains(c.mark.lives[:], a.life) {
 			c.disown(c.mark.Last.Term < a.term) // or else the disk may have come back from there too
 			return
+		}
+	}
+	if r.namesAfter(c.opts.ID) <= c.mark.proven {
+		c.extendProof(r)
+	}
+}
+
+func (c *Core) postdatesMark(a admission) bool { return a.node == c.opts.ID && a.term > c.mark.proven }
+
+// extendProof takes a roster that names every life since the mark was proven, and none from elsewhere. As far as a
+// leader has told it, it is all that a witness need know. So the lives that ended before they caught up need no names any more.
+func (c *Core) extendProof(r *roster) {
+	for _, a := range r.admissions() {
+		if c.postdatesMark(a) && a.term <= r.told && a.life != lifeOf(c.boot) {
+			c.mark.proven = a.term
+			c.mark.roster.retire(c.opts.ID, a.term)
+			c.renewMark()
 		}
 	}
 }
@@ -138,11 +155,18 @@ func (c *Core) markIntact() {
 	c.ownLife()
 }
 
+// ownLife lists this life in place of the oldest that the mark does not need.
 func (c *Core) ownLife() {
-	if lives := &c.mark.lives; lives[0] != lifeOf(c.boot) {
-		copy(lives[1:], lives[:])
-		lives[0] = lifeOf(c.boot)
+	lives := &c.mark.lives
+	if lives[0] == lifeOf(c.boot) {
+		return
 	}
+	spare := markedLives - 1
+	for spare > 0 && slices.ContainsFunc(c.mark.roster.admissions(), func(a admission) bool { return c.postdatesMark(a) && a.life == lives[spare] }) {
+		spare--
+	}
+	copy(lives[1:], lives[:spare])
+	lives[0] = lifeOf(c.boot)
 }
 
 // keep renews the mark for a record that is durable, before any reply that rests on it.

@@ -65,11 +65,12 @@ const (
 	flagForce                      // a Hello that passes on the operator's Force
 	flagLagging                    // a write has been waiting for the sender's disk; to a leader, also that one would
 
-	flagBlank  = flagOutsider // a reply from a replica that remembers nothing of the group
-	flagBridge = flagForce    // a HeartbeatReply from a replica that is in touch with the other voters too
-	flagFull   = flagLed      // a HeartbeatReply from a replica whose disk is full
-	flagGap    = flagAnswer   // a reply to a leader, from a replica whose log has a gap
-	flagSpared = flagAnswer   // a Heartbeat to such a replica, while the group can do without it
+	flagBlank   = flagOutsider // a reply from a replica that remembers nothing of the group
+	flagBridge  = flagForce    // a HeartbeatReply from a replica that is in touch with the other voters too
+	flagFull    = flagLed      // a HeartbeatReply from a replica whose disk is full
+	flagGap     = flagAnswer   // a reply to a leader, from a replica whose log has a gap
+	flagDamaged = flagLed      // a Skip from a leader whose snapshots would have holes
+	flagSpared  = flagAnswer   // a Heartbeat to a replica, while the group can do without it
 )
 
 // Message passes between two replicas of a group. On the wire it is the format
@@ -87,7 +88,7 @@ type Message struct {
 	Term uint64
 	// Log is Raft's LogTerm and Index; in a Hello, the last entry that the sender could go on from alone.
 	// Its Index is the last backed entry in a Heartbeat, and a whole sender's commit index in the reply.
-	// In those two, its Term has the third voter in its low half, and the ticks since that one served in its high half.
+	// In those two, its Term is the third voter, as an Absentee.
 	Log EntryID
 	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64

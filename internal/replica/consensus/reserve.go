@@ -33,11 +33,28 @@ func (c *Core) forfeits(id NodeID) bool {
 	return c.now-cmp.Or(p.served, c.startedAt) >= ticks(c.opts.KeepVote/TickInterval)
 }
 
+// Absentee has a voter in its low half, and the ticks since that one served in its high half. It only affects timing.
+type Absentee uint64
+
+// fromEarlierProcess flags one that leaves out the time with no process. Only a leader's is ever told, since a follower
+// hears before it answers. Had the voter served since, it would have been in a later term, and that leader could not have won.
+const fromEarlierProcess Absentee = 1 << 63
+
+func absentee(id NodeID, away ticks) Absentee {
+	return Absentee(min(away, math.MaxInt32))<<32 | Absentee(id)
+}
+
+func (a Absentee) node() NodeID { return NodeID(a) }
+
+func (a Absentee) away() ticks { return ticks(a &^ fromEarlierProcess >> 32) }
+
 // tellOfThird adds to a heartbeat, or its reply, for how long the remaining voter has not served. A restart then does not set that time back.
 func (c *Core) tellOfThird(to NodeID, m *Message) {
 	id := c.third(to)
 	if p := c.peers[id]; p != nil && p.served != 0 {
-		m.Log.Term = uint64(min(c.now-p.served, math.MaxUint32))<<32 | uint64(id)
+		m.Log.Term = uint64(absentee(id, c.now-p.served))
+	} else if id != 0 && id == c.opts.Absentee.node() {
+		m.Log.Term = uint64(absentee(id, c.opts.Absentee.away()+c.now-c.startedAt) | fromEarlierProcess)
 	}
 }
 
@@ -47,11 +64,30 @@ func (c *Core) hearOfThird(from NodeID, m *Message) {
 	if id == 0 {
 		return
 	}
-	switch p, served := c.peer(id), c.now-ticks(m.Log.Term>>32); {
-	case NodeID(m.Log.Term) != id: // the sender knows no better
+	told := Absentee(m.Log.Term)
+	switch p, served := c.peer(id), c.now-told.away(); {
+	case told.node() != id: // the sender knows no better
 		p.served = cmp.Or(p.served, c.startedAt)
-	case p.served == 0 || c.role != raft.StateLeader && served > p.served:
-		p.served = served
+	case p.served == 0 || c.role != raft.StateLeader && served > p.served && told&fromEarlierProcess == 0:
+		p.served = cmp.Or(served, 1)
+	}
+}
+
+// keepAbsentee leaves word for the next process of the voter that has been away longest.
+func (c *Core) keepAbsentee() {
+	var longest Absentee
+	for _, id := range c.members.voters {
+		if p := c.peers[id]; p == nil || p.served == 0 {
+			if id == c.absentee.node() {
+				return // nobody has told this process more
+			}
+		} else if away := c.now - p.served; away >= inTouchFor {
+			longest = max(longest, absentee(id, away))
+		}
+	}
+	if longest != c.absentee {
+		c.absentee = longest
+		c.env.KeepAbsentee(longest)
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 const spareLimit = verdictLimit - 2*time.Second
 
 // timeVerdicts runs a script on a settled group, and holds every verdict to spareLimit.
-func timeVerdicts(t *testing.T, script func(w *world)) {
+func timeVerdicts(t *testing.T, script func(w *world), moreSeeds ...uint64) {
 	var mu sync.Mutex
 	var slowest []time.Duration
-	forSeeds(t, *seeds/10, func(seed uint64) (*world, error) {
+	run := func(seed uint64) (*world, error) {
 		w := newWorld(seed, realShards())
 		return w, w.play(3, trio, func() {
 			w.place(id(w.IntN(4)), trio...)
@@ -30,7 +30,13 @@ func timeVerdicts(t *testing.T, script func(w *world)) {
 				w.fail("late: a verdict took %v", w.slowestVerdict)
 			}
 		})
-	})
+	}
+	forSeeds(t, *seeds/10, run)
+	for _, seed := range moreSeeds {
+		if _, err := run(seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 	t.Logf("slowest verdict: %s", spread(slowest))
 }
 
@@ -149,5 +155,5 @@ func TestLeaderRebootsAtOnceOnLongRoundTrips(t *testing.T) {
 		leader := w.leader()
 		leader.crash()
 		w.after(500*ms+w.upTo(600*ms), leader.start)
-	})
+	}, 9101303, 9102541) // in these, all three ask for pre-votes at once
 }

@@ -226,3 +226,35 @@ func TestEverySequenceOfMoves(t *testing.T) {
 	}
 	forSeeds(t, sequences, func(seed uint64) (*world, error) { return sequenceRun(seed, newToy, noBug) })
 }
+
+// In these storms a node restarts again and again, on any of its machines, while entries do not reach it or its witness.
+func TestRandomCrashLoops(t *testing.T) {
+	forSeeds(t, *seeds/6, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		w.keepVote = voteTimes[min(seed%4, 1)]
+		return w, w.play(3+int(seed%5/3), trio, func() {
+			n, starved := w.anyNode(), id(0)
+			w.intercept = func(_, to id, m consensus.Message) bool { return to == starved && m.Kind == consensus.Append }
+			for range 40 {
+				switch w.IntN(8) {
+				case 0:
+					starved = w.anyNode().id
+				case 1:
+					w.wander(n)
+				case 2:
+					if leader := w.leader(); leader != nil {
+						w.end(leader)
+						w.after(w.upTo(2*time.Second), leader.start)
+					}
+				case 3:
+					members := w.Perm(len(w.nodes))
+					w.place(0, id(members[0]+1), id(members[1]+1), id(members[2]+1))
+				default:
+					n.kill()
+					n.start()
+				}
+				w.wait(w.upTo(time.Second))
+			}
+		})
+	})
+}

@@ -39,8 +39,9 @@ type node struct {
 	bad bool
 	// process names its latest, on whichever machine.
 	process uint32
-	// mark is in the machine's memory.
-	mark []byte
+	// mark and absentee are in the machine's memory.
+	mark     []byte
+	absentee consensus.Absentee
 	// abodes are its other machines.
 	abodes [2]abode
 	// earlierRelease strips the rosters from all that it sends. It still judges its own mark by those that it hears.
@@ -55,6 +56,10 @@ type node struct {
 	shedding, full, overgrown bool
 	// backlogged says that the disk has no time for the machine's own files.
 	backlogged bool
+	// damaged says that some of those files are.
+	damaged bool
+	// appliedTo is the last entry that it has applied, rather than got in a snapshot, since it started.
+	appliedTo uint64
 	// replayTakes is the wait for each slice of a replay.
 	replayTakes time.Duration
 	life        *life
@@ -128,9 +133,10 @@ func (n *node) begin(stored consensus.Stored) {
 		p = must(consensus.ParsePoint(n.disk.point))
 		l.unloaded = n.disk.state
 	}
-	n.life = l
+	n.life, n.appliedTo = l, 0
 	n.release(stored.Needs(p))
 	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Process: n.process, Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
+	opts.Absentee = n.absentee
 	if n.mark != nil {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))
 	}
@@ -142,7 +148,7 @@ func (n *node) begin(stored consensus.Stored) {
 // crash is a loss of power, which takes the machine's memory too.
 func (n *node) crash() {
 	n.exit()
-	n.mark = nil
+	n.mark, n.absentee = nil, 0
 }
 
 // exit ends the process. Only a prefix of what was not synced survives.
@@ -255,6 +261,8 @@ func (l *life) tick() {
 	l.core.Shed(l.shedding)
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
+	l.core.Spent(l.full && l.id%2 == 0)
+	l.core.Damaged(l.damaged)
 	l.core.Overgrown(l.overgrown)
 	l.core.Final(!l.unfinished)
 	l.ticks++
@@ -286,6 +294,8 @@ func (l *life) Keep(m *consensus.Mark) {
 		l.mark = m.AppendTo(nil)
 	}
 }
+
+func (l *life) KeepAbsentee(a consensus.Absentee) { l.absentee = a }
 
 func (l *life) Write(r *consensus.Record) consensus.Position {
 	at := l.head
@@ -488,7 +498,7 @@ func (l *life) Apply(data []byte) {
 		if earlier, ok := l.history[key]; ok && earlier != entry {
 			l.fail("diverged: node %d applied %v at index %d, and another %v", l.id, entry, at.Index, earlier)
 		}
-		l.history[key], l.applying = entry, at
+		l.history[key], l.applying, l.appliedTo = entry, at, at.Index
 	}
 	if l.bug == forceDropsTail && l.core != nil && consensus.Lineage(l.applying.Term) != consensus.Lineage(l.core.Term) {
 		return

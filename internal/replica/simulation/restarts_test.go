@@ -115,7 +115,7 @@ func TestAMarkOutlastsLivesThatNeverCaughtUp(t *testing.T) {
 		}
 		restartSome(a, b, c)
 		w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
-		for range 1 + w.IntN(2) {
+		for range 1 + w.IntN(2<<w.IntN(4)) {
 			c.kill()
 			c.start()
 			w.wait(time.Second)
@@ -123,6 +123,91 @@ func TestAMarkOutlastsLivesThatNeverCaughtUp(t *testing.T) {
 		c.kill()
 		restartSome(a, b)
 		w.intercept = nil
+		w.standIn(c, b)
+	})
+}
+
+func TestANodeStandsInAfterACrashLoop(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		_, b, c := w.cast()
+		w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
+		for range 9 {
+			c.kill()
+			w.wait(time.Second)
+			c.start()
+			w.wait(time.Second)
+		}
+		for range w.IntN(2) * 9 { // these end before they say a word
+			c.kill()
+			c.start()
+		}
+		c.kill()
+		w.intercept = nil
+		w.standIn(c, b)
+	})
+}
+
+// The lives on its first machine are the newest in every roster, and the one between has lost its name.
+func TestACrashLoopProvesNoOldMark(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		a, b, c := w.cast()
+		w.place(a.id, trio...)
+		w.settle()
+		restart := func(times int) {
+			for range times {
+				b.kill()
+				b.start()
+				w.wait(time.Second)
+			}
+		}
+		w.unfinished = true // so that nobody skips
+		w.intercept = func(_, to id, m consensus.Message) bool {
+			return m.Kind == consensus.Append && (to == c.id || to == b.id && b.bad)
+		}
+		b.move(0, false)
+		restart(2 + w.IntN(12))
+		b.move(0, true)
+		restart(2 + w.IntN(12))
+		a.crash()
+		w.wait(100 * ms)
+		w.intercept = nil
+		w.requireWait()
+	})
+}
+
+func TestTwoRestartsAtOncePutOffNoDemotion(t *testing.T) {
+	scenarioWith(t, time.Minute, toys, func(w *world) {
+		a, b, c := w.cast()
+		c.kill()
+		for n, i := 1+w.IntN(2), 0; i < n; i++ {
+			w.wait(40 * time.Second / time.Duration(n))
+			a.kill()
+			b.kill()
+			w.start(a, b)
+		}
+		if w.wait(18 * time.Second); len(a.status().Voters) != 3 {
+			w.fail("node %d lost its vote early", c.id)
+		}
+		w.wait(12 * time.Second)
+		b.crash()
+		b.start()
+		w.wait(100 * ms)
+		w.awaitAck(restartLimit)
+	})
+}
+
+func TestAnAbsenceThatHasEndedIsNotRecalled(t *testing.T) {
+	scenarioWith(t, time.Minute, toys, func(w *world) {
+		a, b, c := w.cast()
+		c.kill()
+		w.wait(50 * time.Second)
+		w.standIn(c, a)
+		w.wait(2 * time.Second)
+		c.kill()
+		w.wait(w.upTo(6 * time.Second))
+		b.kill()
+		w.start(a, b)
+		w.wait(50 * time.Second)
 		w.standIn(c, b)
 	})
 }

@@ -67,20 +67,6 @@ func TestANodeStandsInAtOnceForOneWithAGap(t *testing.T) {
 	})
 }
 
-func TestTwoRestartsAtOncePutOffNoDemotion(t *testing.T) {
-	expectWait(t, "two-restarts-postpone-demotion", time.Minute, func(w *world) {
-		a, b, c := w.cast()
-		c.kill()
-		w.wait(40 * time.Second)
-		a.kill()
-		b.kill()
-		w.start(a, b)
-		w.wait(30 * time.Second)
-		b.crash()
-		b.start()
-	})
-}
-
 func TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow(t *testing.T) {
 	w := newWorld(1, realShards())
 	if err := w.play(3, trio, func() {
@@ -102,11 +88,11 @@ func TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow(t *testing.T) {
 	})
 }
 
-// A mark lists only so many lives.
-func TestANodeStandsInAfterACrashLoop(t *testing.T) {
+// A mark lists only so many lives. Each of these is admitted, and ends before it has heard from any peer.
+func TestANodeStandsInAfterLivesThatHeardNobody(t *testing.T) {
 	expectWait(t, "crash-loop-voids-a-mark", timing.MarksLast, func(w *world) {
 		_, b, c := w.cast()
-		w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
+		w.intercept = func(_, to id, _ consensus.Message) bool { return to == c.id }
 		for range 9 {
 			c.kill()
 			w.wait(time.Second)

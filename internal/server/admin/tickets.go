@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -44,7 +45,8 @@ func (n *Node) NewTicket(ctx context.Context) *control.Ticket {
 // GetTicket implements api.AdminServer.
 func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
 	for id, peer := range s.Assessment().Peers {
-		if peer.CutOff() && peer.Fit { // it leads shards, and another node can get its clock
+		dead := topology.Find(s.Layout.Get(), id).GetState() == api.NodeState_NODE_STATE_DEAD
+		if peer.CutOff() && peer.Fit && !dead { // it leads shards, and another node can get its clock
 			return nil, status.Errorf(codes.Unavailable, "node %d cannot reach node %d, which is up: ask another node", s.ID, id)
 		}
 	}

@@ -28,10 +28,12 @@ const hungAfter = 10 * time.Second
 func diskAlerts(set *Set) (alerts []string) {
 	d, shards := set.env.disk.Load(), set.Shards()
 	var kept uint64 // about, of unconfirmed readings
+	tables := set.env.copyBytes.Load()
 	behind, stuck := map[string]uint64{}, set.env.Host.Health().Stalled
 	for _, s := range shards {
 		sum, end := s.summary.Load(), s.Readings.End()
 		kept += min(s.Readings.Bytes(), (end-min(sum.needed, end))*256)
+		tables += s.tables.Bytes() + s.tombstones.Bytes()
 		for _, lag := range sum.lags {
 			behind[lag.Name] += end - min(lag.OldestNeeded, end)
 		}
@@ -55,6 +57,8 @@ func diskAlerts(set *Set) (alerts []string) {
 	}
 	if least := uint64(len(shards)) * space.LeastDiskPerShard; d.Total < least {
 		alert += fmt.Sprintf(" It is too small: %d shards need %d MB, in files that cannot be trimmed.", len(shards), least>>20)
+	} else if uint64(tables) > d.Total/2 { // the log and the reserves may need the rest
+		alert += fmt.Sprintf(" It is too small: the meters' tables, and the room to rewrite them, take %d MB. Enlarge it, or add nodes.", tables>>20)
 	}
 	if kept < (d.Total-d.Free)/100 {
 		return append(alerts, alert+" Unconfirmed readings are not the cause.")

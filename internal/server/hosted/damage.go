@@ -2,10 +2,13 @@ package hosted
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -40,14 +43,16 @@ func mendFeeds(ctx context.Context, set *Set) {
 	loop.Every(ctx, set.env.Process, mendEvery, func() {
 		for _, s := range set.Shards() {
 			at, failed := failedAt[s.number]
-			if !s.mender.damaged() {
+			if s.mender.mending.Store(s.mender.damaged()); !s.Mending() {
+				s.mender.unreadable.Store(false)
 				delete(failedAt, s.number)
 				continue
 			}
 			if failed && set.env.Process.Now()-at < mendRetry {
 				continue
 			}
-			if err := s.mender.mend(ctx); err == nil {
+			err := s.mender.mend(ctx)
+			if s.mender.unreadable.Store(errors.Is(err, feed.ErrUnreadable)); err == nil {
 				set.env.Logger.Warn("a feed was corrupt or missing, and has been mended from the other replicas", "shard", s.number)
 			} else {
 				failedAt[s.number] = set.env.Process.Now()
@@ -59,11 +64,14 @@ func mendFeeds(ctx context.Context, set *Set) {
 	})
 }
 
-// regainHistory has each feed find out whether it has lost the start of its history, and fetch it.
+// regainHistory has each feed find out whether it has lost the start of its history, and fetch it. They take turns,
+// since one that has yet to ask serves nobody from its start. Gigabytes may come, so it rests for most of the time.
 func regainHistory(ctx context.Context, set *Set) {
-	env, failedAt := set.env, map[*feed.Feed]time.Duration{}
-	loop.Every(ctx, env.Process, mendEvery, func() {
+	const rests = 3 // times as long as it works
+	env, failedAt, files := set.env, map[*feed.Feed]time.Duration{}, 0
+	for pause := mendEvery; loop.Sleep(ctx, env.Process, pause); {
 		maps.DeleteFunc(failedAt, func(_ *feed.Feed, at time.Duration) bool { return env.Process.Now()-at >= mendRetry })
+		before, worked := files, time.Duration(0)
 		for _, s := range set.Shards() {
 			room := func() historyRoom {
 				live, sealed := historyParts(env, set.Shards())
@@ -71,24 +79,38 @@ func regainHistory(ctx context.Context, set *Set) {
 			}
 			regain := func(f *feed.Feed, room func() uint64) {
 				// Until it is current, a replica does not know what has expired.
-				if _, failed := failedAt[f]; failed || !f.StartInDoubt() || !s.summary.Load().current {
+				if _, failed := failedAt[f]; failed || !s.summary.Load().current {
 					return
 				}
-				segments, err := f.Regain(room, s.mender.fetcher(ctx, f))
-				if segments > 0 {
-					env.Logger.Info("fetched old history that this replica lacked", "shard", s.number, "files", segments)
-				}
-				if err != nil {
+				began := env.Process.Now()
+				if fetched, err := f.Regain(room, s.mender.fetcher(ctx, f)); fetched {
+					files, worked = files+1, worked+env.Process.Now()-began
+				} else if err != nil {
 					failedAt[f] = env.Process.Now()
 				}
 			}
 			regain(s.Readings, func() uint64 { return room().readings })
 			regain(s.Verdicts, func() uint64 { return room().verdicts })
 		}
-	})
+		if pause = min(rests*worked, timing.Deadline); files > before {
+			continue
+		}
+		if files > 0 {
+			env.Logger.Info("fetched old history that this node lacked", "files", files)
+		}
+		pause, files = mendEvery, 0
+	}
+}
+
+// Unreadable reports whether the disk fails reads that no mending cures. Its node cannot try kept frames or send whole snapshots, so it should not lead.
+func Unreadable(set *Set) bool {
+	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.mender.unreadable.Load() })
 }
 
 func damageAlerts(set *Set) (alerts []string) {
+	if Unreadable(set) {
+		alerts = append(alerts, "Reads from the disk are failing, even of what has just been written. Mend the disk, or replace the node.")
+	}
 	var numbers []int
 	for _, s := range set.Shards() {
 		if s.mender.damaged() {

@@ -23,6 +23,8 @@ type mender struct {
 	readings, kept feedStart
 	// holes are the readings that the last attempt found damaged elsewhere too.
 	holes atomic.Pointer[[]feed.Hole]
+	// mending says that it was damaged at the last look, and unreadable that it could not then read what it had just mended.
+	mending, unreadable atomic.Bool
 }
 
 // feedStart is the oldest records of a feed, which may be missing though they are needed.
@@ -65,6 +67,9 @@ func (m *mender) reset() {
 	m.kept.lostBefore.Store(0)
 	m.holes.Store(nil)
 }
+
+// Mending implements replica.Mender.
+func (s *Shard) Mending() bool { return s.mender.mending.Load() }
 
 func (m *mender) damaged() bool {
 	s := m.shard

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -19,6 +20,9 @@ func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (
 	var chosen uint32
 	if slices.ContainsFunc(peers, silent) {
 		able := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool { return !alive[peer].GetGoBetween() || v.Choked(peer) })
+		if len(able) == 0 {
+			able = v.bridges(peers, alive)
+		}
 		if len(able) > 0 {
 			chosen = pick(able, uint64(v.self))
 		}
@@ -30,6 +34,22 @@ func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (
 		}
 	}
 	return true
+}
+
+// bridges lists the peers that hear every node which is up, and which this one has long not heard.
+// They need not reach the other leaders. By then no beacon still lists a node that has died.
+func (v *View) bridges(peers []uint32, alive map[uint32]*control.Beacon) []uint32 {
+	able, needed := slices.DeleteFunc(slices.Clone(peers), v.Choked), false
+	for _, far := range peers {
+		hears := func(peer uint32) bool { return fitness.Hears(alive[peer], far) }
+		if v.mesh.Silence(far) > timing.Patience && slices.ContainsFunc(peers, hears) {
+			able, needed = slices.DeleteFunc(able, func(peer uint32) bool { return !hears(peer) }), true
+		}
+	}
+	if !needed {
+		return nil
+	}
+	return able
 }
 
 // Choked reports whether messages to or from a peer wait so long in queues that what it says is out of date.

@@ -34,7 +34,7 @@ type View struct {
 	beacons map[uint32]*control.Beacon     // of peers
 	leads   map[uint32]*control.Lead       // this node's, by group
 	leaders atomic.Pointer[[]route.Leader] // by group, up to the last that has one
-	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
+	// goBetween is a peer that reaches the leaders that this node does not; or 0.
 	goBetween atomic.Uint32
 	living    atomic.Pointer[[]uint32]
 	rerouted  atomic.Int64 // a time of the process

@@ -83,13 +83,10 @@ func (p *Placer) followFitness(ctx context.Context, alive map[uint32]*control.Be
 	var alerts []string
 	for _, node := range p.top.Nodes {
 		peer, self := a.Peers[node.Id], node.Id == p.ID
-		if self || alive[node.Id] != nil || peer.CutOff() && peer.Lost() {
+		if self || alive[node.Id] != nil || peer.Lost() && peer.Estranged == 0 {
 			p.mark(ctx, node, api.NodeState_NODE_STATE_DEAD, api.NodeState_NODE_STATE_ACTIVE)
-		} else if peer.Missing >= p.DeadAfter {
+		} else if peer.Estranged >= p.DeadAfter {
 			alerts = append(alerts, p.giveUp(ctx, node, alive)...)
-		}
-		if peer.CutOff() && peer.Silent >= p.DeadAfter {
-			alerts = append(alerts, fmt.Sprintf("This node cannot reach node %d, which the others hear. Mend the link between them.", node.Id))
 		}
 		if peer.Lost() && alive[node.Id] == nil {
 			p.Router.Forget(node.Id)

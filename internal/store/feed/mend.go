@@ -19,6 +19,9 @@ import (
 // maxFetch is the most blocks in one answer.
 const maxFetch = 32
 
+// ErrUnreadable reports a disk that takes a mended block, and then fails to read it.
+var ErrUnreadable = errors.New("the disk cannot read what it has just stored")
+
 // mendingStage is how far Mend has come with a segment that may be damaged.
 type mendingStage uint8
 
@@ -206,5 +209,11 @@ func (f *Feed) replace(number uint64, data []byte, resets uint64) (count int, er
 	if err := f.files.write(number, blocks, false); err != nil {
 		return 0, err
 	}
-	return len(blocks), f.files.sync(number + 1)
+	if err := f.files.sync(number + 1); err != nil {
+		return 0, err
+	}
+	if err := f.files.readPlain(number, new(window)); errors.Is(err, ErrCorrupt) {
+		return 0, fmt.Errorf("%w: %s", ErrUnreadable, err.Error()) // not wrapped, since the other replicas' blocks are sound
+	}
+	return len(blocks), nil
 }

@@ -53,30 +53,28 @@ func (f *Feed) Extend(fetch Fetch) (err error) {
 	return err
 }
 
-// Regain fetches history that the feed may have lost at its start: what the others have, has not expired, and
-// fits in so many bytes. It looks once after each Load, and returns how many segments came.
-func (f *Feed) Regain(room func() uint64, fetch Fetch) (segments int, err error) {
-	for f.StartInDoubt() {
-		var oldest uint64
-		next := startSure
-		oldest, err = f.Oldest()
-		if err == nil && oldest > f.expired.Load() && f.Bytes()+f.SegmentBlocks*blockBytes <= room() {
-			if err = f.Extend(fetch); err == nil {
-				segments++
-				continue
-			}
-		}
-		if errors.Is(err, ErrExpired) {
-			err = nil
-		} else if err != nil {
-			next, err = startUnanswered, fmt.Errorf("looking for older records: %w", err)
-		}
-		f.mu.Lock()
-		f.start = next
-		f.mu.Unlock()
-		break
+// Regain fetches one segment of the history that the feed may have lost at its start: what the others have, has not
+// expired, and fits in so many bytes. It reports whether one came. Once there is no more, it looks again only after a Load.
+func (f *Feed) Regain(room func() uint64, fetch Fetch) (fetched bool, err error) {
+	if !f.StartInDoubt() {
+		return false, nil
 	}
-	return segments, err
+	next := startSure
+	oldest, err := f.Oldest()
+	if err == nil && oldest > f.expired.Load() && f.Bytes()+f.SegmentBlocks*blockBytes <= room() {
+		if err = f.Extend(fetch); err == nil {
+			return true, nil
+		}
+	}
+	if errors.Is(err, ErrExpired) {
+		err = nil
+	} else if err != nil {
+		next, err = startUnanswered, fmt.Errorf("looking for older records: %w", err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.start = next
+	return false, err
 }
 
 // StartInDoubt reports whether Regain has work.

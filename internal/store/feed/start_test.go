@@ -116,7 +116,7 @@ func TestLostHistoryIsRegainedUnlessItWouldHaveBeenTrimmed(t *testing.T) {
 		if _, err := f.Numbered().Oldest(); (err == nil) != (c.expired > 0) {
 			t.Errorf("%s: before it has asked, its oldest gives %v", name, err)
 		}
-		segments, err := f.Regain(func() uint64 { return c.room }, whole.Blocks)
+		segments, err := regainAll(f.Feed, func() uint64 { return c.room }, whole.Blocks)
 		if _, unsure := f.Numbered().Oldest(); segments != c.want || err != nil || unsure != nil || f.StartInDoubt() {
 			t.Errorf("%s: %d segments came, with %v and %v", name, segments, err, unsure)
 		}
@@ -126,11 +126,11 @@ func TestLostHistoryIsRegainedUnlessItWouldHaveBeenTrimmed(t *testing.T) {
 func TestHistoryIsServedWhileAReplicaThatMayHaveMoreIsAway(t *testing.T) {
 	whole, f := newSmall(t, 300), newSmall(t, 300)
 	f.lose(t, 0, 1)
-	_, err := f.Regain(unbounded, func(uint64, int) ([]byte, error) { return nil, errors.New("no answer") })
+	_, err := regainAll(f.Feed, unbounded, func(uint64, int) ([]byte, error) { return nil, errors.New("no answer") })
 	if _, unsure := f.Numbered().Oldest(); err == nil || unsure != nil {
 		t.Fatalf("got %v and %v", err, unsure)
 	}
-	_, err = f.Regain(unbounded, whole.Blocks)
+	_, err = regainAll(f.Feed, unbounded, whole.Blocks)
 	must(t, err)
 	expect(t, f.Feed, 0, 300)
 }
@@ -199,4 +199,12 @@ func TestScrubReachesTheLastSegmentOfANodeThatKeepsRestarting(t *testing.T) {
 		f.restart(t, func() {})
 	}
 	t.Error("the rot was never found")
+}
+
+func regainAll(f *Feed, room func() uint64, fetch Fetch) (segments int, err error) {
+	for ; ; segments++ {
+		if fetched, err := f.Regain(room, fetch); !fetched {
+			return segments, err
+		}
+	}
 }
