@@ -6,10 +6,11 @@
 
 **Cause.** The broker acknowledges a message, and then drops it for any subscriber whose queue is full.
 
-**Fix.** None, and no code was tried. MQTT has no receipt from a subscriber, so the forwarder sees the same acknowledgement either way. Two ways round that were weighed.
+**Why no fix exists.** Mosquitto 2.0.11 was sent 3,000 messages for a subscriber whose queue held 1,000, half at QoS 1 and half at QoS 2. It answered every one with reason code 0, so a dropped message looks the same as a delivered one.
+Its count of drops under `$SYS` said 2,000, about 10 s later. It said the same whether the session was the billing application's or an abandoned one. So two histories look alike even with that count, though a replay mends one and doubles every reading in the other.
+Listing readings in both would let one abandoned session keep all readings in doubt, until the nodes' disks were full.
 
-- Mosquitto counts its drops under `$SYS`, every 10 s by default, for all its clients together. The forwarder would have to confirm over 10 s late, which the window limits to about 400 readings a second a shard. It would then list 10 s of readings whenever any other application's queue overflowed, and a replay would double them for every sound subscriber.
-- The forwarder could subscribe to its own messages. That shows only its own queue.
+A forwarder that subscribed to its own messages would see only its own queue.
 
 The cure is in the broker: `max_queued_messages 0`, with persistence.
 

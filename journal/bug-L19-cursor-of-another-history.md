@@ -5,7 +5,8 @@
 **How it would show.** A survivor that missed one accepted loss begins the same era at the next. If the two random bases lie within a feed's length of each other, a cursor of the other history skips readings, about once in 70,000 for a billion readings.
 Two restores of one backup with no witness are the same case.
 
-**Why it stays.** The two histories never meet, so only chance or the clock can keep their offsets apart.
+**Why no fix exists for a cursor of one number.** The two survivors may have the same disk, and never hear of each other. So any base that one can choose, the other can too, and only chance or the clock keeps them apart.
+When they choose alike, a consumer of this history and one of the other send the same request. The first must go on from there, and the second must be refused.
 
 | considered | why not |
 |---|---|

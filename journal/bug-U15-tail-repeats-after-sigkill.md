@@ -6,7 +6,8 @@
 
 **Cause.** The place is saved after the lines are written.
 
-**Fix.** None. A write to a pipe and a save of the file cannot be one step, so a kill between them must repeat or skip a line. Saving after each batch would only narrow that, at a sync for each.
+**Why no fix exists.** Take a run that is killed just before it writes a line to its pipe, and one that is killed just after. The file and the cluster are the same in both, and a pipe cannot be asked what it has carried.
+The next run must print the line in the first case, and must not in the second. Repeating is the safer error. Saving after each batch would only narrow it, at a sync for each.
 Saving a limit ahead would let the next run label possible repeats, but it would also label thousands of new lines, which a program that drops replays would lose.
 A reader can discard repeats by `shard` and `offset`, or use `--subscription`.
 

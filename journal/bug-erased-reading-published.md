@@ -6,6 +6,8 @@
 
 **Cause.** The forwarder kept readings in memory for as long as its target failed.
 
-**Fix.** It [gives them back](bug-unsent-listed-in-doubt.md) at each failure, and fetches them afresh. It still keeps a refused reading behind which the broker has taken later ones, and those that wait behind its pace.
+**Fix.** It [gives them back](bug-unsent-listed-in-doubt.md) at each failure, and fetches them afresh.
 
-**Test.** `TestAForwarderThatLosesItsBrokerGivesBackTheUnsentAndCanBeReplaced` shows that it holds nothing. Only the tester's script erases a meter meanwhile.
+It still keeps a refused reading behind which the broker has taken later ones, and those that wait behind its pace, for minutes in a backlog. It reads those again once they are 5 s old, as [the network server's forwarder](bug-erased-reading-sent-to-server.md) does. So a backlog is read twice.
+
+**Tests.** `TestAForwarderThatLosesItsBrokerGivesBackTheUnsentAndCanBeReplaced` and `TestAReadingThatIsErasedBehindThePaceIsNotPublished`.

@@ -11,6 +11,6 @@ Ending the round was rejected: with many gateways most readings have been tried 
 
 **Cost.** During an outage, the readings that are being tried are read again every 5 to 6 s.
 
-**What is left.** A reading can still go up to 5 s after its erasure. It also goes if the cluster cannot be asked within 3 s, or no longer has it, since it would otherwise hold up its gateway's readings of every shard.
+**What is left.** A reading can still go up to 5 s after its erasure. It also goes if the cluster cannot be asked within 3 s, or no longer has it, since it would otherwise hold up its gateway's readings of every shard. That breaks no promise, since an erasure does not reach what a consumer has already received.
 
 **Test.** `TestAReadingThatIsErasedWhileItWaitsIsNotSent`.

@@ -11,4 +11,7 @@ This bug is open.
 **What was tried.** A node listed a holder's readings 3 s after it had hung up. That [doubled the readings of a forwarder that was only cut off](bug-cut-off-forwarder-sends-listed.md), and was undone.
 Having `--replay` take the subscription was dropped, since it too cannot tell a dead forwarder from one that is waiting.
 
+**Why no fix exists.** The cluster hears nothing from a holder that was killed, and nothing from one that is cut off and still using its readings. A replay must send them in the first case, and doubles them in the second.
+Only a lease would tell the two apart, and programs written for 94be405 keep none.
+
 **Test.** `TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne` is expected to fail, as `crashed-holder-listed-late`.

@@ -7,6 +7,6 @@
 **Cause.** Kafka lists only the brokers that are up, and the forwarder counted those.
 
 **Fix.** It also counts the brokers that other topics name as replicas, and makes no topic while too few are up. A first start then exits with that reason.
-A broker that is down and holds no topic which the forwarder may see still goes uncounted.
+A broker that is down and holds no topic which the forwarder may see still goes uncounted. Its cluster's metadata is then that of a smaller one, so the manual says to check a new topic.
 
 **Test.** `TestBrokersThatAreDownCostANewTopicNoReplica`.

@@ -3,13 +3,25 @@
 package forward_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"io"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/eclipse/paho.golang/packets"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 func awaitFenced(t *testing.T, old *localcluster.Process) {
@@ -83,4 +95,84 @@ func TestABacklogFromBeforeASplitOutlastsAStopAndATakeover(t *testing.T) {
 		}
 		last[eui] = at
 	}
+}
+
+func TestAReadingThatIsErasedBehindThePaceIsNotPublished(t *testing.T) {
+	t.Parallel()
+	const readings = 50
+	c, broker := startCluster(t), startMosquitto(t)
+	c.backlogOfOneMeter(readings)
+	received := broker.subscribe(t)
+	forwarder := c.forward("mqtt", broker.url(), "--rate", "1")
+	await.Until(t, "a reading", func() bool { return len(received()) > 0 })
+	check(forwarder.Pause())
+	c.reweave("meters", "erase", fleet.EUI(0).String())
+	check(forwarder.Resume())
+	await.Until(t, "the rest", func() bool { return c.unconfirmed("mqtt") == 0 || len(received()) > readings/2 })
+	if n := len(received()); n > readings/2 {
+		t.Errorf("%d readings were published", n)
+	}
+}
+
+func (c *cluster) backlogOfOneMeter(readings uint32) {
+	c.register(1)
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
+	defer station.Close()
+	for fcnt := uint32(1); fcnt <= readings; fcnt++ {
+		check(station.Offer(&api.Report{Id: uint64(fcnt), Frame: onAir(0, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
+	}
+	check(station.Flush(c.t.Context()))
+	c.readings(int(readings))
+}
+
+// delayed is a way to the broker that holds a connection's messages, from its first on, until release is closed.
+func (m *mosquitto) delayed(t *testing.T, held *atomic.Bool, release <-chan struct{}) (url string) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			go func() {
+				defer in.Close()
+				out, err := net.Dial("tcp", m.address)
+				if err != nil {
+					return
+				}
+				context.AfterFunc(t.Context(), func() { out.Close() })
+				go io.Copy(in, out) //nolint:errcheck // it ends with the connections
+				for p, err := packets.ReadPacket(in); err == nil; p, err = packets.ReadPacket(in) {
+					if login, is := p.Content.(*packets.Connect); is {
+						login.KeepAlive = 0 // so that the broker waits, however slow the test is
+					} else if p.Type == packets.PUBLISH {
+						held.Store(true)
+						<-release
+					}
+					_, _ = p.WriteTo(out) // the test waits for what arrives
+				}
+			}()
+		}
+	}()
+	return "mqtt://" + listener.Addr().String()
+}
+
+func TestAReplacedForwarderPublishesNothingAfterItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c, broker := startCluster(t), startMosquitto(t)
+	c.backlogOfOneMeter(1)
+	received, held, release := broker.subscribe(t), new(atomic.Bool), make(chan struct{})
+	old := c.forward("mqtt", broker.delayed(t, held, release))
+	await.Until(t, "a message to be on its way", held.Load)
+	old.Kill()
+	c.forward("mqtt", broker.url())
+	await.Until(t, "the takeover", func() bool { return len(c.inDoubt("mqtt")) == 1 })
+	c.sendRound(1, 2)
+	await.Until(t, "the newer reading", func() bool { return len(received()) == 1 })
+	close(release)
+	knownbug.Expect(t, "replaced-forwarder-publishes-late", func() error {
+		for giveUp := time.Now().Add(await.Patience); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
+			if len(received()) > 1 {
+				return errors.New("the older reading came after the newer")
+			}
+		}
+		return nil
+	})
 }

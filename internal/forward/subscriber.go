@@ -80,20 +80,22 @@ type Subscriber struct {
 	// target has been given.
 	Behind func(shard uint32, readings uint64)
 
-	subscription         *client.Subscription
-	waitedForPredecessor bool
-	abandon              context.CancelFunc // ends the work on the readings in hand
-	conn                 Conn
-	retrier              *Retrier
-	settler              *settler
-	unlisted             map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
-	doubtNote            rate.Sometimes
+	subscription          *client.Subscription
+	waitedForPredecessor  bool
+	abandon               context.CancelFunc // ends the work on the readings in hand
+	conn                  Conn
+	retrier               *Retrier
+	settler               *settler
+	unlisted              map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
+	unreadable            sync.Map           // by shard, when it last failed to answer reread
+	doubtNote, rereadNote rate.Sometimes
 }
 
 // Run forwards until ctx ends, another forwarder takes the name, or the cluster
 // refuses for good. It waits for a failed target without end.
 func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
+	s.rereadNote.Interval = time.Minute
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
 		return err
@@ -202,7 +204,11 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-chan *api.ReadingBatch) error {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
+	drainedAt := time.Now() // each batch that waits has been read since
 	for ctx.Err() == nil && work.Err() == nil {
+		if len(received) == 0 {
+			drainedAt = time.Now()
+		}
 		select {
 		case <-s.conn.Alive().Done():
 			return context.Cause(s.conn.Alive())
@@ -210,7 +216,11 @@ func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-
 			if !open {
 				return nil
 			}
-			if err := s.forward(ctx, work, book, Gather(first, received, groupReadings)); err != nil {
+			group, readAt := Gather(first, received, groupReadings), drainedAt
+			if len(received) == 0 {
+				drainedAt = time.Now()
+			}
+			if err := s.forward(ctx, work, book, group, readAt); err != nil {
 				return err
 			}
 		case now := <-ticker.C:
@@ -224,12 +234,15 @@ func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-
 }
 
 // forward gives the target a group of batches.
-func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*api.ReadingBatch) error {
+func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*api.ReadingBatch, readAt time.Time) error {
 	var unsent []*Item
 	for _, b := range group {
 		s.review(b)
 		s.waitForPredecessor(b)
 		unsent = append(unsent, book.add(b, time.Now())...)
+	}
+	for _, p := range unsent {
+		p.readAt = readAt
 	}
 	if err := s.send(ctx, work, book, unsent); err != nil {
 		return err
@@ -255,6 +268,9 @@ func (s *Subscriber) waitForPredecessor(b *api.ReadingBatch) {
 func (s *Subscriber) send(ctx, work context.Context, book *tracker, items []*Item) (err error) {
 	for len(items) > 0 && err == nil {
 		due := s.Pace.portion(items)
+		if s.Pace != nil { // or else readings wait in the target's care
+			s.reread(work, due)
+		}
 		err, items = s.conn.Send(work, due), items[len(due):]
 		if book.confirmDelivered(); len(items) > 0 {
 			err = cmp.Or(err, ctx.Err())

@@ -5,6 +5,7 @@ package forward
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/reweave/api"
 )
@@ -31,6 +32,7 @@ type Item struct {
 	Shard   uint32
 	Replay  bool // it was in doubt, and the target may have it already
 	fate    atomic.Int32
+	readAt  time.Time // or earlier
 }
 
 // Fate returns what is known of the item.

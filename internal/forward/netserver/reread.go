@@ -15,19 +15,14 @@ import (
 // So one that has been in hand for trustedFor is read again before its next try.
 
 const (
-	trustedFor = 5 * time.Second
-	// rereadWithin is short enough for a forwarder that is stopping.
-	rereadWithin = 3 * time.Second
+	trustedFor = forward.TrustedFor
 	// One call reads the readings whose offsets are within rereadGap of each other.
 	rereadGap    = 256
 	maxRereaders = 64
 )
 
-// readingFeed is client.Client.Replay.
-type readingFeed func(context.Context, *api.Span, func(*api.ReadingBatch) error) error
-
 // rereadIn reads aged readings again in a feed, until stop is called.
-func (s *Server) rereadIn(feed readingFeed) (stop func()) {
+func (s *Server) rereadIn(feed forward.ReadingFeed) (stop func()) {
 	var shards sync.WaitGroup
 	stopErrands := s.runErrands(&s.aged, func(ctx context.Context, shard uint32, deliveries []*delivery) {
 		shards.Go(func() { s.reread(ctx, feed, shard, deliveries) })
@@ -56,7 +51,7 @@ func (d *delivery) offset() uint64 { return d.item.Reading.Offset }
 
 // reread passes over the erased among one shard's readings, and makes the others ready. It does
 // that too for those that it cannot read, since they hold up their gateways' readings of every shard.
-func (s *Server) reread(ctx context.Context, feed readingFeed, shard uint32, deliveries []*delivery) {
+func (s *Server) reread(ctx context.Context, feed forward.ReadingFeed, shard uint32, deliveries []*delivery) {
 	s.rereaders <- struct{}{}
 	defer func() { <-s.rereaders }()
 	slices.SortFunc(deliveries, func(a, b *delivery) int { return cmp.Compare(a.offset(), b.offset()) })
@@ -86,22 +81,10 @@ func (s *Server) reread(ctx context.Context, feed readingFeed, shard uint32, del
 }
 
 // erasedIn returns the offsets of a span's erased readings, and whether the cluster answered in time.
-func (s *Server) erasedIn(ctx context.Context, feed readingFeed, span *api.Span) (erased map[uint64]bool, answered bool) {
-	limited, cancel := context.WithTimeout(ctx, rereadWithin)
-	defer cancel()
-	erased = map[uint64]bool{}
-	err := feed(limited, span, func(b *api.ReadingBatch) error {
-		for _, r := range b.Readings {
-			if r.Erased {
-				erased[r.Offset] = true
-			}
-		}
-		return nil
-	})
+func (s *Server) erasedIn(ctx context.Context, feed forward.ReadingFeed, span *api.Span) (erased map[uint64]bool, answered bool) {
+	erased, answered, err := feed.ErasedIn(ctx, span)
 	if err != nil && ctx.Err() == nil {
-		s.rereadNote.Do(func() {
-			s.log.Warn("cannot check whether some waiting readings have been erased; sending them as they were", "error", err)
-		})
+		s.rereadNote.Do(func() { s.log.Warn(forward.CannotReread, "error", err) })
 	}
-	return erased, limited.Err() == nil
+	return erased, answered
 }

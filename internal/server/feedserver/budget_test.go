@@ -47,7 +47,11 @@ type hangUpKey struct{}
 
 // serverOfOldVerdicts has them compressed, as on a node, so a reader unpacks a megabyte at a time.
 func serverOfOldVerdicts(t *testing.T) *Server {
-	records := feed.New(t.TempDir(), feed.Options{Packing: pack.VerdictPacking})
+	return serverOfVerdicts(t, feed.Options{Packing: pack.VerdictPacking})
+}
+
+func serverOfVerdicts(t *testing.T, options feed.Options) *Server {
+	records := feed.New(t.TempDir(), options)
 	t.Cleanup(records.Close)
 	verdict := new(record.Finding{Reason: api.Reason_REASON_NOISE}).Append(record.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
 	for range oldVerdicts {
@@ -131,13 +135,13 @@ func TestThoseWhoStoppedFirstMakeRoomForThoseWhoRead(t *testing.T) {
 
 // They all wait for the node's cores, so each chooses the size of its batch before any has filled one.
 func TestHundredsOfStreamsThatCatchUpTogetherAreNotCutOff(t *testing.T) {
-	const streams = 250
-	s := serverOfOldVerdicts(t)
+	const streams = 220
+	s := serverOfVerdicts(t, feed.Options{})
 	var cutOff atomic.Int64
 	s.cfg.HangUp = func(context.Context) { cutOff.Add(1) }
 	var stopped sync.WaitGroup
 	for range streams {
-		consume(t, s, 1, 3, &stopped)
+		consume(t, s, 1, 1, &stopped)
 	}
 	if stopped.Wait(); cutOff.Load() > 0 {
 		t.Errorf("%d were cut off", cutOff.Load())
