@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"sync/atomic"
 )
 
 // tlsFlags are for connections to servers other than the cluster.
@@ -32,11 +33,24 @@ func (c *tlsFlags) tls() (*tls.Config, error) {
 		}
 	}
 	if c.Cert != "" || c.Key != "" {
-		pair, err := tls.LoadX509KeyPair(cmp.Or(c.Cert, c.Key), cmp.Or(c.Key, c.Cert))
-		if err != nil {
+		var last atomic.Pointer[tls.Certificate]
+		load := func() error {
+			pair, err := tls.LoadX509KeyPair(cmp.Or(c.Cert, c.Key), cmp.Or(c.Key, c.Cert))
+			if err == nil {
+				last.Store(&pair)
+			}
+			return err
+		}
+		if err := load(); err != nil {
 			return nil, fmt.Errorf("--cert and --key: %w", err)
 		}
-		config.Certificates = []tls.Certificate{pair}
+		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			_ = load() // it may have been renewed, and the last one serves while its files are half replaced
+			if pair := last.Load(); request.SupportsCertificate(pair) == nil {
+				return pair, nil
+			}
+			return new(tls.Certificate), nil // a server that trusts another authority may also take none
+		}
 	}
 	return config, nil
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -235,4 +237,21 @@ func TestABacklogClearsUnderAStatementTimeout(t *testing.T) {
 	sent := c.backlog(10_000)
 	c.forward("postgres", db.url)
 	db.awaitCount(t, sent, "reweave_readings")
+}
+
+func TestAChangedPasswordFileIsReadAtTheNextConnection(t *testing.T) {
+	t.Parallel()
+	db, dir := startPostgres(t), t.TempDir()
+	db.exec("CREATE ROLE writer LOGIN SUPERUSER PASSWORD 'second'")
+	db.exec("DO $$BEGIN EXECUTE format('COPY (VALUES (%%L), (%%L)) TO %%L', 'host all test all trust', 'host all all all password', current_setting('hba_file')); END$$; SELECT pg_reload_conf()")
+	await.Until(t, "a password to be needed", func() bool { return (&database{url: db.writerURL()}).count("SELECT 1") != 1 })
+	file := filepath.Join(dir, "pgpass")
+	check(os.WriteFile(file, []byte("*:*:*:writer:first"), 0o600))
+	table := must(postgres.New(db.writerURL()+"?passfile="+file, "reweave_readings"))
+	check(os.WriteFile(file, []byte("*:*:*:writer:second"), 0o600))
+	conn, _, err := table.Open(t.Context(), forward.Source{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close(t.Context())
 }

@@ -3,9 +3,11 @@ package kafka
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"fernmoor.example/reweave/api"
@@ -29,6 +31,18 @@ type position struct {
 func (c *connection) positionRecord() *kgo.Record {
 	text, _ := json.Marshal(c.position) // numbers and a string
 	return &kgo.Record{Topic: c.cursors, Key: []byte(positionKey), Value: text}
+}
+
+// errRewound means that Kafka has lost commits, as after an unclean election or a restore of its disks.
+var errRewound = errors.New("the topic's cursors have gone back")
+
+// checkNotRewound leaves a broker that cannot answer to the next check.
+func (c *connection) checkNotRewound(ctx context.Context) error {
+	ends, err := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.cursors)
+	if end, found := ends.Lookup(c.cursors, 0); err == nil && found && end.Err == nil && end.Offset < c.cursorsEnd {
+		return errRewound
+	}
+	return nil
 }
 
 // Skip implements forward.StoreConn.

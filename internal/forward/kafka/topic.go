@@ -82,6 +82,8 @@ type connection struct {
 	*Topic
 	producer *kgo.Client
 	position position
+	// cursorsEnd follows the last record that this connection wrote to the cursors' topic.
+	cursorsEnd int64
 }
 
 // Open implements forward.Store.
@@ -108,7 +110,7 @@ func (c *connection) Close(context.Context) { c.producer.Close() }
 // Reopened implements forward.StoreConn. A topic with no cursors counts as new.
 func (*connection) Reopened() bool { return false }
 
-// transact writes records, all or none.
+// transact writes records, all or none. The last is for the cursors' topic.
 func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error {
 	// A record that is in flight ignores its context, and would wait for a lost broker without end.
 	defer context.AfterFunc(ctx, c.producer.Close)()
@@ -118,12 +120,20 @@ func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error
 	if err := c.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
 		return err
 	}
+	at := records[len(records)-1].Offset
+	if at < c.cursorsEnd {
+		return errRewound // and no position passes over the readings that were lost
+	}
+	c.cursorsEnd = at + 1
 	return c.producer.EndTransaction(ctx, kgo.TryCommit)
 }
 
 // Commit implements forward.StoreConn. No other connection can commit while this
 // one does, so the topic has just what was read before.
 func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
+	if len(batches) == 0 {
+		return 0, c.checkNotRewound(ctx)
+	}
 	encoded := make([][]*kgo.Record, len(batches))
 	var encoding sync.WaitGroup // on every core, since a topic has only one forwarder
 	for i, batch := range batches {

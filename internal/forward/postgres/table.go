@@ -7,6 +7,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,10 +75,6 @@ func New(url, table string) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A pooler such as PgBouncer may give each transaction another connection, where
-	// a named statement is unknown, or is another client's.
-	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	config.RuntimeParams["client_encoding"] = "UTF8" // or else the database takes Go's strings to be in its own encoding
 	table = strings.ToLower(table)
 	if !tableName.MatchString(table) { // folded, as SQL does
 		return nil, fmt.Errorf("the table %q must be [schema.]name, with a name of up to 55 letters, digits and underscores", table)
@@ -105,7 +102,15 @@ type connection struct {
 
 // toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.
 func (t *Table) toPrimary() *pgx.ConnConfig {
-	config := t.config.Copy()
+	config, err := pgx.ParseConfig(t.config.ConnString()) // again, since a password file or a certificate may have been renewed
+	if err != nil {
+		config = t.config.Copy()
+	}
+	config.Password = cmp.Or(config.Password, t.config.Password)
+	// A pooler such as PgBouncer may give each transaction another connection, where
+	// a named statement is unknown, or is another client's.
+	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	config.RuntimeParams["client_encoding"] = "UTF8" // or else the database takes Go's strings to be in its own encoding
 	hosts := map[string]bool{fmt.Sprint(config.Host, ":", config.Port): true}
 	for _, other := range config.Fallbacks {
 		hosts[fmt.Sprint(other.Host, ":", other.Port)] = true

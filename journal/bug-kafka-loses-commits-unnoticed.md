@@ -1,0 +1,13 @@
+# Commits that Kafka had lost were not written again
+
+**Found** as a lead by a tester, which was a model, while it tested the clients and forwarders on 001dc447.
+
+**How it showed.** The disk of franz-go's broker was rolled back under an idle forwarder, and 200 readings stayed missing.
+
+**Cause.** A connection read the cursors only when it opened.
+
+**Fix.** It remembers where its last record lies in the cursor topic. It opens anew if the next one lands no later, before it commits that, or if the topic ends sooner after 5 s of quiet.
+
+**What is left.** If Kafka loses a part of a transaction, it has broken the guarantee on which the forwarder's rests. Readings are then missing or doubled, as for any producer.
+
+**Test.** `TestACommitNoticesThatEarlierOnesWereLost`, with staged answers.
