@@ -25,14 +25,18 @@ const (
 func (s *server) watchCluster(ctx context.Context) {
 	n, logAt := s.node.Load(), map[string]time.Time{}
 	for wait := judgeEvery; loop.Sleep(ctx, loop.System, wait); {
+		// Should this round hang, the last judgement must not go on to outrank the other nodes'.
+		stale := time.AfterFunc(judgeEvery, func() { n.Metrics().SetHealth(health.Report{}) })
 		cluster, now := n.ClusterStatus(ctx), time.Now()
 		if ctx.Err() != nil {
+			stale.Stop()
 			return
 		}
 		wait = min(max(judgeEvery, time.Duration(len(cluster.Nodes))*judgeEach), judgeEveryAtMost)
 		s.roster.Learn(n.ID, cluster, now)
 		s.roster.NoteReports(health.ClusterReports(cluster, now))
 		report := health.Assess(cluster, now)
+		stale.Stop()
 		n.Metrics().SetHealth(report)
 		logAt = logProblems(s.Logger, report.Problems, logAt, now)
 	}

@@ -164,13 +164,13 @@ func (n *Node) notices() (alerts []string) {
 	return slices.Concat(alerts, n.PlacementAlerts(), hosted.SetAsideNotice(n.Replicas))
 }
 
-// recentRecoveries returns the recovered readings among the shard's last few.
+// recentRecoveries returns the recovered readings among the shard's last few. A status must not wait for the disk, which it may have to call hung.
 func recentRecoveries(s *hosted.Shard) (recovered []*api.Reading) {
 	const last = 100
 	reader, end := s.Readings.NewReader(), s.Readings.End()
 	for at := end - min(end, last); at < end; {
-		run, err := reader.Read(at)
-		if err != nil || run.End <= at {
+		run := reader.Recent(at)
+		if run.End <= at {
 			break
 		}
 		for offset, stored := range run.All() {

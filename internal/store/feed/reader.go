@@ -88,6 +88,20 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 	return Run{}, cmp.Or(damage, ErrExpired)
 }
 
+// Recent is Read, but passes over the records that are only on the disk, and so never waits.
+func (r *Reader) Recent(offset uint64) Run {
+	f := r.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	oldest := f.open
+	if len(f.tail) > 0 {
+		oldest = f.tail[0]
+	}
+	offset = max(offset, oldest.first())
+	run, _ := r.fromMemory(offset)
+	return run.from(offset)
+}
+
 // fromMemory returns a run that has the offset, and may start before it.
 func (r *Reader) fromMemory(offset uint64) (Run, bool) {
 	f := r.feed
