@@ -31,8 +31,9 @@ With no repair, the surplus is at least 80% of 3 × 10⁻¹¹ a second. Half of 
 
 | a frame is newly believed | what decides that | so a failure in its place |
 |---|---|---|
-| In a search from savings | An unpaid step, whatever it found; a meter's silence; or another frame's paid find | Gets the same search, and pays |
+| In a search from savings | An unpaid step, whatever it found; a meter's silence; a review of all that wait; or another frame's paid find | Gets the same search, and pays |
 | After a put, while the bucket for imported counters is low | A count that only other frames change | Sits out or pays alike |
+| In a second look, after it sat out | Deliveries at other addresses | Gets the same look, and pays |
 | Beside any `plain` match that waits | That match | Sets off the same look, and pays |
 
 A frame that sits out as it arrives, and matches, sets off a look that a failure would not. So such a look may not spend the lowest 40% of that bucket, and frames sit out only while the bucket is within that part.

@@ -17,14 +17,31 @@ Sure means odds of 2²¹. The count of wrong candidates is from `reweave sim sco
 | 12 to 14 | 7,567 | 2 |
 | 15 and more | 74,991 | 0 |
 
-At 9 bits, where the search stops, some 80,000 wrong frames a day would wait and expire in a healthy fleet of 27M. If each 3 bits leave an eighth, about 20 do at 21. The alert for expiring frames leaves rebuilt ones out, so these raise none.
+If each 3 bits leave an eighth, about 20 sure frames a day are wrong in a healthy fleet of 27M.
+
+**A second step.** That kept under a third of what repair finds. Now a candidate is kept from 6 bits on, and from 2 bits on if it has one of a session's first four counters, or an address that was heard as it is and has no meter.
+Only a sure one gets a far search as it comes, since each wrong one would take 12,000 trials. These are from `sim score` on 100,000 readings of `full` with `--noise 0.1`:
+
+| | normal | storm |
+|---|---|---|
+| Right candidates with 21 bits | 15% | 31% |
+| With 6 bits | 59% | 68% |
+| With 2 bits | 71% | 79% |
+| Wrong ones that are now kept | 33 | 121 |
+| All wrong candidates | 180,000 | 275,000 |
+
+So a fleet of 27M whose readings cannot be predicted keeps about 10 wrong frames a second, which take 0.6 GB. With history and no noise it was 1 in 100,000 readings, in place of 33.
+A rebuilt frame therefore counts in `status` and the metrics only once its tag has held. Otherwise a healthy fleet would seem to wait for keys, and the wrong frames that expire would raise the mark for the alert about real ones.
 
 **A bug on the way.** Overlapping seed 44 lost three clean frames. The leader notes a dropped frame under the last possible minute, and in a process's first minute that was also "the minute before". So a later copy passed for kept.
 `TestRebuiltFramesLeaveRoomForCleanOnes` stages that.
 
 **Cost.** Such a frame takes about 100 bytes, and as much again for each copy. Together they may fill only half of the room for kept frames. Checkpoints have another bit for each kept frame. A request whose candidates all fail gets one more pass over their flags.
 
-**What remains.** A frame that repair is less sure of still needs its keys at once. That is most frames with only one copy, unless they are `strong`, and all that need the meter's history.
-Keeping every damaged copy instead would take the room of all noise for 72 hours. The copies' verdict stays `noise` if the keys take over 4 s, since a report gets only one.
+**What remains.** A frame whose best candidate is more likely wrong than right still needs its keys at once. With them, the meter's counter and history pick it out from dozens of others, and the tag settles it.
+Keeping all those others would take 54,000 frames a second by the table's last row, or 2.8 TB in 72 hours, where half of the room is at most 32 GiB.
+Keeping the unexplained copies, to search them again when keys come, was not built. With a tenth of the receptions noise, those are over 200 GB.
 
-**Test.** `TestAFrameThatWasRebuiltBeforeItsKeysCameIsDelivered`, and the others in `keptrebuilt_test.go`. `TestAFrameThatRepairIsUnsureOfWaitsForItsKeys` is the expected failure.
+The copies' verdict stays `noise` if the keys take over 4 s. That breaks no promise, since a report gets only one.
+
+**Test.** Those in `keptrebuilt_test.go` and `candidates_test.go`. `TestAFrameThatRepairIsUnsureOfWaitsForItsKeys` is the expected failure, and now has a candidate that is not likely.

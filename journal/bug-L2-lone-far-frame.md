@@ -7,13 +7,13 @@
 **Cause.** A far search was paid for only as its frame arrived, or after a put. Paying later for just the frames that had matched would leave the failures uncounted, so nothing was paid later at all.
 
 **Fix.** An address joins a queue when a step of a search goes unpaid, whatever that step finds. When [the surplus](../docs/risk.md#the-surplus) has saved enough, its frames are searched again, and all pay. [The arithmetic](budget-surplus.md) has its own page.
-An election loses the queue, but a silent meter's address joins it again every two hours. No level is needed: 94be405 stores the new flag of a due address, and takes it for a plain retry.
+A silent meter's address also joins every two hours, and [a new leader rebuilds the queue](bug-election-loses-unpaid-searches.md). No level is needed: 94be405 stores the new flag of a due address, and takes it for a plain retry.
 
 **Wrong guesses.** The first form waited for a full bucket, which takes five minutes, and still failed the case. It also went on searching when the savings ran out, and through all of an address's frames,
 so that a few meters with wrong keys would have kept a leader busy for good. And it forgot an address whose first search was still running at its turn.
 
 **Cost.** These searches make only trials that are paid for: at most 135,000 a second in a cluster of 27 million meters, by the cap. Each address of a silent meter costs a step of the log every two hours, while any frame waits in its shard. A leader's two queues hold up to 65,536 addresses each.
 
-**What remains.** If repair spends all of its income for 72 hours, nothing is saved. A frame behind 16 newer unverified ones, of one station at one address, is not searched again. Either still needs a second frame.
+**What remains.** If repair spends all of its income for 72 hours, nothing is saved, and the frame still needs a second. Promise 2 says so, since promise 1 goes first.
 
 **Test.** `TestFramesThatWereSearchedUnpaidAreAllSearchedAgainOnceTheBudgetHasSaved`, `TestALongUnpaidSearchIsSavedUpFor`, `TestALoneFarFrameIsPaidForByALaterLeaderOnceItsMeterIsSilent`.

@@ -4,8 +4,10 @@
 
 **How it shows.** Other networks' meters send under the fleet's prefix, and their frames expire each day. The frames of a few meters that were never registered expire with them, and no alert comes first.
 
-**Why it is open.** A frame has an address and a counter, and the rest is under keys that the cluster lacks. So a stranger's new meter and one that was left out of the registry give the cluster the same bytes.
-Any rule that warns of the second warns of the first. [Late keys](late-keys.md#the-alert) had such a rule, and one neighbour kept it on for good, which hid everything.
+**Why no fix exists.** Take two histories, in which a thousand strangers send each day and ten more meters go on the air under the same prefix. In the first, the ten are the fleet's, and nobody registered them. In the second, a neighbour has installed them.
+Give them the same addresses, keys and readings in both. The cluster then gets the same reports and the same calls, so it gives the same answer. But the first needs an alert, and the second must have none, since no import can end it.
+
+To alert in both is no way out. [Late keys](late-keys.md#the-alert) had that rule, and one neighbour kept it on for good, which hid everything.
 A lower margin only moves the number that goes unseen. Frames at registered addresses are no sign either, since strangers share those in a full prefix.
 Only the network server knows which devices are the fleet's, and `sync` follows it.
 

@@ -15,6 +15,6 @@ The corrected list then fails nowhere, and is believed from what is left. A fram
 **Cost.** A leader logs the buckets whenever the surplus has added a trial, which is every few minutes while one is low.
 
 **What remains.** A sound meter's first frame that comes among the failures may sit out too, since nothing but the MIC tells them apart. It comes with the meter's second frame, or at a look that the meter's silence sets off within 80 hours of its import.
-With 384 shards, 2 of the corrected list's 22,000 frames still waited for that. Enough forged or foreign frames can empty any bucket, and the cap leaves no fix for that.
+Enough forged or foreign frames can empty any bucket, and the cap leaves no fix for that. Promise 2 allows both waits.
 
 **Test.** `TestAListWithWrongKeysLeavesEnoughForItsCorrectionAndForLaterLists`, `TestTheSurplusRefillsPlainsBucketsForAllLeaders`.

@@ -4,8 +4,10 @@
 
 **How it shows.** A meter that is registered with a wrong AppSKey has every reading delivered, with a payload of garbage. `sync` stores such a pair if it first meets a device halfway through a change of keys.
 
-**Why it stays.** The tag depends on the network key and the ciphertext alone. So for any frame and any two AppSKeys, there is a payload under each that gives the very same bytes on the air, and no receiver can tell which was sent.
-Holding back payloads that look random would hold back for good those of meters that encrypt twice, and would still pass short ones. Reading a new device twice would only narrow `sync`'s race, since the two keys may be changed days apart.
+**Why no fix exists.** The tag depends on the network key and the ciphertext alone, and the ciphertext is the payload XORed with a stream from the AppSKey. Let a meter be registered with the key *A*, whose stream is *a*.
+In one history it has another key, with the stream *b*, and sends the reading *p*. In the other it has *A*, and sends *p* ⊕ *b* ⊕ *a*. Both put *p* ⊕ *b* on the air, with the same tag, so the cluster sees no difference.
+The second is a sound meter whose payloads look random, as they do if it encrypts twice, and promise 2 demands its reading. The first needs that same reading withheld.
+Reading a new device twice would only narrow `sync`'s race, since the two keys may be changed days apart.
 [wrong-app-keys](wrong-app-keys.md) describes how the mistake is noticed and corrected.
 
 **The test.** `shard.TestNoReadingIsDeliveredUnderAWrongAppSKey` is an expected failure.

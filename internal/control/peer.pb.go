@@ -1147,8 +1147,10 @@ type Candidate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Frame  []byte                 `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
 	Likely bool                   `protobuf:"varint,2,opt,name=likely,proto3" json:"likely,omitempty"`
-	// It is all but certain, and is kept if no session verifies it.
-	Sure          bool `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
+	// It is all but certain, so its counter is searched for if no session verifies it.
+	Sure bool `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
+	// It is so seldom wrong that it is kept at any address if no session verifies it.
+	Firm          bool `protobuf:"varint,4,opt,name=firm,proto3" json:"firm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1202,13 @@ func (x *Candidate) GetLikely() bool {
 func (x *Candidate) GetSure() bool {
 	if x != nil {
 		return x.Sure
+	}
+	return false
+}
+
+func (x *Candidate) GetFirm() bool {
+	if x != nil {
+		return x.Firm
 	}
 	return false
 }
@@ -1640,11 +1649,12 @@ const file_peer_proto_rawDesc = "" +
 	"\areports\x18\x02 \x01(\fR\areports\x12)\n" +
 	"\x10expected_session\x18\x05 \x01(\x06R\x0fexpectedSession\x12\x1a\n" +
 	"\bexpected\x18\x04 \x01(\fR\bexpected\x12#\n" +
-	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\"M\n" +
+	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\"a\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +
-	"\x04sure\x18\x03 \x01(\bR\x04sure\"T\n" +
+	"\x04sure\x18\x03 \x01(\bR\x04sure\x12\x12\n" +
+	"\x04firm\x18\x04 \x01(\bR\x04firm\"T\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +

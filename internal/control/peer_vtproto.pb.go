@@ -1069,6 +1069,16 @@ func (m *Candidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Firm {
+		i--
+		if m.Firm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Sure {
 		i--
 		if m.Sure {
@@ -1853,6 +1863,9 @@ func (m *Candidate) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Sure {
+		n += 2
+	}
+	if m.Firm {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4455,6 +4468,26 @@ func (m *Candidate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Sure = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Firm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Firm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,7 +68,8 @@ const explicitRoom = 20
 func (s *Searcher) keep(candidates []repair.Candidate) {
 	for _, c := range candidates {
 		s.frames = append(s.frames, c.Frame...)
-		s.both = append(s.both, repair.Candidate{Frame: s.frames[len(s.frames)-len(c.Frame):], Likely: c.Likely, Sure: c.Sure})
+		c.Frame = s.frames[len(s.frames)-len(c.Frame):]
+		s.both = append(s.both, c)
 	}
 }
 

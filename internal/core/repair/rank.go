@@ -15,8 +15,10 @@ const maxOffers = 384
 const (
 	sureOdds   = 9 // the search stops
 	likelyOdds = 2 // the candidate is Likely
-	// keptOdds makes it Sure. Each 3 bits less would have eight times as many wrong ones wait for keys that never come.
-	keptOdds = 21
+	// firmOdds makes it Firm. Each bit less would have twice as many wrong ones wait for keys that never come.
+	firmOdds = 6
+	// certainOdds makes it Sure. A wrong one then takes thousands of trials.
+	certainOdds = 21
 	// strayCounterCost is that of a counter far from any that is expected.
 	strayCounterCost = 5
 )

@@ -45,7 +45,9 @@ type Candidate struct {
 	// Likely is set if the candidate is probably what was sent, and so is worth
 	// a tag trial even with a counter far from the expected one.
 	Likely bool
-	// Sure is set if it is all but certain, and so is worth keeping until its meter's keys come.
+	// Firm is set if it is seldom wrong, and so is worth keeping until its meter's keys come.
+	Firm bool
+	// Sure is set if it is all but certain, and so is worth a search for its counter too.
 	Sure bool
 }
 
@@ -117,7 +119,7 @@ func (s *Solver) give(best []offer) []Candidate {
 	s.out = s.out[:0]
 	for i, o := range best {
 		data := s.search.offered[o.slot].appendBytes(s.frames[i][:0], s.search.layout.Size())
-		s.out = append(s.out, Candidate{Frame: data, Likely: o.odds >= likelyOdds, Sure: o.odds >= keptOdds})
+		s.out = append(s.out, Candidate{Frame: data, Likely: o.odds >= likelyOdds, Firm: o.odds >= firmOdds, Sure: o.odds >= certainOdds})
 	}
 	return s.out
 }

@@ -22,6 +22,8 @@ type group struct {
 
 	news  bool // it has gained a fresh copy since its last Full search
 	fulls uint8
+	// forNewRanges counts its searches in newRangeLane.
+	forNewRanges uint8
 	// regrouped says that its copies have left another group, and had no Quick search since.
 	regrouped bool
 	// prior is that of its last Quick search. Full must use the same, since it
@@ -50,6 +52,19 @@ func (g *group) worthSearching() bool {
 // all come from one node, which has searched them already.
 func (g *group) worthBlindSearch() bool {
 	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.travels() || c.Origin != g.copies[0].Origin })
+}
+
+// mayBeOfANewRange is false if its sender is known, or if all its copies are strays from one node, which has looked already.
+func (g *group) mayBeOfANewRange() bool {
+	return g.known() == nil && !g.certain() && slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Request != nil || c.Origin != g.copies[0].Origin })
+}
+
+// searchAnew queues the searches of a group that has news.
+func (p *Pool) searchAnew(g *group, l lane, now time.Duration) {
+	p.schedule.add(g, l, now)
+	if p.addresses.Load().AddrMask != 0 && p.calm() {
+		p.schedule.add(g, newRangeLane, now)
+	}
 }
 
 // take adds a copy, and reports whether it brings new bytes or new senders.
@@ -133,9 +148,9 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 	} else if g.take(c) || news {
 		g.news = true
 		if c.referred && len(g.copies) == 1 {
-			p.schedule.add(g, blindLane, now)
+			p.searchAnew(g, blindLane, now)
 		} else {
-			p.schedule.add(g, quickLane, now)
+			p.searchAnew(g, quickLane, now)
 		}
 		if g.mixed() {
 			p.mixed.push(now+togetherFor, c)
@@ -187,7 +202,7 @@ func (p *Pool) regroup(copies []*Copy, fulls uint8, l lane) {
 	for _, c := range copies {
 		g.take(c)
 	}
-	p.schedule.add(g, l, p.now())
+	p.searchAnew(g, l, p.now())
 	if g.mixed() {
 		p.mixed.push(p.now()+togetherFor, copies[0])
 	}

@@ -298,7 +298,7 @@ func (p *Pool) readInbox(now time.Duration) {
 			p.lessons.consider(c, now)
 			if c.foreign() && !c.fresh {
 				p.index.fold(c) // its address is sound, so its shard will give it any verdict
-			} else if (c.travels() || c.mayHaveLostItsTail() && p.calm()) && c.group.finding == nil {
+			} else if p.worthGathering(c) && c.group.finding == nil {
 				p.strays.push(now+patience, c)
 			}
 		}

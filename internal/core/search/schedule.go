@@ -32,6 +32,9 @@ const (
 	// needless, so they are rationed: a quiet node is prompt, and a busy one
 	// wastes little.
 	eagerLane
+	// newRangeLane runs the Quick search once more on whatever stays unexplained, likely noise included, and
+	// assumes no prefix. The others cannot find a frame whose range has yet to get its first meter.
+	newRangeLane
 	laneCount
 )
 
@@ -46,6 +49,8 @@ var lanes = [laneCount]struct {
 	faintLane: {repair.Full, patience, maxLate},
 	soonLane:  {repair.Full, 80 * time.Millisecond, maxLate},
 	eagerLane: {repair.Full, 20 * time.Millisecond, maxLate},
+	// A crowded index keeps likely noise for no longer than patience.
+	newRangeLane: {repair.Quick, patience * 3 / 4, maxLate},
 }
 
 const (
@@ -71,6 +76,9 @@ type job struct {
 	due    time.Duration
 }
 
+// first reports whether it is the search that a group's news gets first, which Full follows.
+func (j job) first() bool { return j.effort == repair.Quick && j.lane != newRangeLane }
+
 // schedule decides which group is searched next, and how hard.
 type schedule struct {
 	cfg    Config
@@ -92,7 +100,7 @@ func (s *schedule) add(g *group, l lane, now time.Duration) {
 	}
 	if newest := g.copies[len(g.copies)-1]; s.queues[l].push(now+lanes[l].wait, newest) {
 		newest.queued |= 1 << l
-	} else {
+	} else if l != newRangeLane {
 		s.cfg.Dropped()
 	}
 }
@@ -135,7 +143,7 @@ func (s *schedule) lag(l lane, now time.Duration) time.Duration {
 
 // next returns the most pressing search that is due. settled may take a copy out of a group whose finding is another's.
 func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool) {
-	for l := range laneCount {
+	for l := range newRangeLane {
 		effort := lanes[l].effort
 		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
 			c := s.index.at(t)
@@ -162,6 +170,24 @@ func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool)
 				}
 				return job{copy: c, lane: l, effort: effort, due: now - late}, true
 			}
+		}
+	}
+	return s.nextForNewRanges(now)
+}
+
+// nextForNewRanges counts no search as dropped, since nearly all are of noise, which overload skips.
+func (s *schedule) nextForNewRanges(now time.Duration) (job, bool) {
+	q := &s.queues[newRangeLane]
+	for t, late, ok := q.peek(now); ok; t, late, ok = q.peek(now) {
+		q.drop(s.index)
+		c := s.index.at(t)
+		if c == nil {
+			continue
+		}
+		c.queued &^= 1 << newRangeLane
+		if late <= lanes[newRangeLane].maxLate && c.group.forNewRanges < maxFulls && c.group.mayBeOfANewRange() {
+			c.group.forNewRanges++
+			return job{copy: c, lane: newRangeLane, effort: repair.Quick, due: now - late}, true
 		}
 	}
 	return job{}, false

@@ -147,18 +147,22 @@ func TestACleanCopyEndsTheSearchAndExplainsMisaddressedCopies(t *testing.T) {
 }
 
 func TestMostNoiseIsNeverSearched(t *testing.T) {
-	run(t, func(t *testing.T, r *rig) {
-		const frames = 500
-		for range frames {
-			data := r.random(format.Layout(frame.Lean).Size())
-			r.hear(1, data)
-			r.hear(2, data)
-		}
-		r.wait(2 * timing.Hold)
-		if r.searches["full"] > frames*3/10 || r.strays > frames*6/10 || len(r.delivered) > 0 {
-			t.Errorf("searches %v, %d strays", r.searches, r.strays)
-		}
-	})
+	const frames = 500
+	// While there is CPU to spare, each frame may go to its gatherer once, since it may be of a new range.
+	for level, mostStrays := range map[admit.Level]int{admit.Calm: frames, admit.Batch: frames * 6 / 10} {
+		run(t, func(t *testing.T, r *rig) {
+			r.setLevel(level)
+			for range frames {
+				data := r.random(format.Layout(frame.Lean).Size())
+				r.hear(1, data)
+				r.hear(2, data)
+			}
+			r.wait(2 * timing.Hold)
+			if r.searches["full"] > frames*3/10 || r.strays > mostStrays || len(r.delivered) > 0 || level > admit.Calm && r.searches["new_range"] > 0 {
+				t.Errorf("at level %v: searches %v, %d strays", level, r.searches, r.strays)
+			}
+		})
+	}
 }
 
 func TestNoTransmissionTakesMoreThanItsBudget(t *testing.T) {
@@ -168,7 +172,7 @@ func TestNoTransmissionTakesMoreThanItsBudget(t *testing.T) {
 			r.hear(station, r.garble(sent, 20, 50))
 			r.wait(250 * time.Millisecond)
 		}
-		if spent := 40*r.searches["quick"] + 400*r.searches["full"]; spent > 2000 || r.searches["full"] == 0 {
+		if spent := 40*(r.searches["quick"]+r.searches["new_range"]) + 400*r.searches["full"]; spent > 2000 || r.searches["full"] == 0 {
 			t.Errorf("searches: %v", r.searches)
 		}
 	})

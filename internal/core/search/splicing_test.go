@@ -46,7 +46,7 @@ func TestCopiesWhoseDamageLiesInDifferentChunksAreSpliced(t *testing.T) {
 				// Each size needs its tables, so a fleet has only one unusual uplink.
 				unusual := frame.Uplink{FOpts: r.random(r.IntN(16)), ADRACKReq: true}
 				for range 100 {
-					r.spliceOne(t, lengths[0], unusual)
+					r.spliceOne(t, hints.AddrBits, lengths[0], unusual)
 				}
 			})
 		})
@@ -56,12 +56,12 @@ func TestCopiesWhoseDamageLiesInDifferentChunksAreSpliced(t *testing.T) {
 	}
 }
 
-func (r *rig) spliceOne(t *testing.T, readingLen int, unusual frame.Uplink) {
+func (r *rig) spliceOne(t *testing.T, prefix frame.DevAddr, readingLen int, unusual frame.Uplink) {
 	p, u := []frame.Profile{frame.Lean, frame.Spread, frame.Strong, frame.Full, frame.Full}[r.IntN(5)], frame.Uplink{}
 	if p == frame.Full && r.IntN(2) == 0 {
 		u = unusual
 	}
-	addr := hints.AddrBits | frame.DevAddr(r.Uint32N(1<<25))
+	addr := prefix | frame.DevAddr(r.Uint32N(1<<25))
 	if r.IntN(4) == 0 { // it begins as a LoRaWAN frame does
 		addr = addr&^0xff | 0x40
 	}
@@ -86,6 +86,20 @@ func (r *rig) spliceOne(t *testing.T, readingLen int, unusual frame.Uplink) {
 		}
 	})
 	time.Sleep(time.Minute) // for which unusual sizes keep their room
+}
+
+func TestFramesOfARangeThatTheSearchDoesNotKnowAreRepaired(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		for other := frame.DevAddr(1); other < 1<<frame.PrefixBits; other++ {
+			prefix := hints.AddrBits ^ other<<(32-frame.PrefixBits)
+			r.spliceOne(t, prefix, format.ReadingLen(), frame.Uplink{})
+			sent := r.sendAny([]frame.Profile{frame.Lean, frame.Strong, frame.Full}[other%3], prefix|frame.DevAddr(r.Uint32N(1<<25)), format.ReadingLen(), frame.Uplink{})
+			at := r.IntN(len(sent))
+			lone := r.hear(1, r.garble(sent, at, at+1))
+			r.wait(time.Second)
+			r.recovered(t, sent, lone)
+		}
+	})
 }
 
 func forgetTables(readingLen int) {

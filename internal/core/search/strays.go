@@ -25,9 +25,9 @@ func channelOf(r record.Report) uint64 {
 // travels reports whether this node sends a copy on as a stray.
 func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign }
 
-// mayHaveLostItsTail reports whether a copy that looks foreign shows a meter's address. It may be just what
-// a sibling with a damaged address lacks. But in a large fleet most noise is so, and it travels only while there is CPU to spare.
-func (c *Copy) mayHaveLostItsTail() bool { return c.foreign() && !c.Request.Counters.Vacant() }
+// worthGathering reports whether a copy is sent on if it stays unexplained. One that looks foreign may have lost its tail, or be of a new range, and
+// be just what a sibling with a damaged address lacks. But most are noise, so they travel only while there is CPU to spare.
+func (p *Pool) worthGathering(c *Copy) bool { return c.travels() || c.foreign() && p.calm() }
 
 func (c *Copy) stray() *control.Stray {
 	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}

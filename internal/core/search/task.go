@@ -26,12 +26,12 @@ type task struct {
 // prepare fills an empty task. p.mu must be held.
 func (p *Pool) prepare(t *task, j job) {
 	g := j.copy.group
-	if j.effort == repair.Quick || g.prior == nil {
+	if j.first() || g.prior == nil {
 		g.prior = p.prior.Load()
 	}
 	t.job, t.prior = j, g.prior
 	t.match, t.blind, t.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
-	if j.effort == repair.Quick {
+	if j.first() {
 		t.noteSenders(g, !p.calm())
 	}
 	t.voters = slices.DeleteFunc(append(t.voters, g.copies...), func(c *Copy) bool { return !c.votes })

@@ -13,6 +13,14 @@ import (
 
 var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair.Deep: "deep"}
 
+// name is a search's in the metrics.
+func (j job) name() string {
+	if j.lane == newRangeLane {
+		return "new_range"
+	}
+	return effortNames[j.effort]
+}
+
 // Worker runs a pool's searches, on one goroutine.
 type Worker struct {
 	*Pool
@@ -77,7 +85,7 @@ func (w *Worker) searchNext() bool {
 	w.likely = w.search(w.effort)
 	took := w.now() - began
 	w.searched += min(took, longestSearch)
-	w.cfg.Searched(effortNames[w.effort], took)
+	w.cfg.Searched(w.name(), took)
 	return true
 }
 
@@ -113,7 +121,7 @@ func (w *Worker) giveBack() {
 		}
 		if t.putOff {
 			w.schedule.add(g, blindLane, w.now())
-		} else if t.effort == repair.Quick && g.worthSearching() {
+		} else if t.first() && g.worthSearching() {
 			w.schedule.after(t.job, t.likely, w.now())
 			if !t.likely && w.calm() {
 				w.sendEarly(g)
@@ -126,6 +134,13 @@ func (w *Worker) giveBack() {
 // whether the best is likely to hold.
 func (w *Worker) search(effort repair.Effort) (likely bool) {
 	layout, unsure := w.layout()
+	if w.lane == newRangeLane {
+		w.searchNewRanges(layout)
+		if unsure && otherCode(layout) != nil {
+			w.searchNewRanges(otherCode(layout))
+		}
+		return false
+	}
 	w.readAs(layout)
 	if effort == repair.Quick {
 		w.putOff = w.identify()
@@ -163,14 +178,36 @@ func (w *Worker) searchAs(layout *frame.Layout, effort repair.Effort) (likely bo
 	// Copies whose sender history would have known, and does not, are most often noise.
 	hints.Sparing = !w.calm() || !w.match.Certain() && w.historyKnowsBetter()
 	hints.Hurried = w.cfg.Level() >= admit.Defer
+	return w.propose(layout, w.searcher.Candidates(equations, w.copies, w.match, hints, effort))
+}
+
+// searchNewRanges looks for a frame whose prefix no meter has yet, so that it can be kept for its keys.
+func (w *Worker) searchNewRanges(layout *frame.Layout) {
+	w.readAs(layout)
+	equations, usual := w.equations(layout, w.copies[0].SF)
+	if !usual && !w.unusual.admit(equations, false, w.now()) {
+		return
+	}
+	fleet := w.hintsWith(w.task.prior)
+	for i := range w.copies {
+		w.copies[i].Counters = repair.NoMeters()
+	}
+	found := w.solver.Candidates(equations, w.copies, repair.Hints{DamagePrior: fleet.DamagePrior}, repair.Quick)
+	w.propose(layout, slices.DeleteFunc(found, func(c repair.Candidate) bool {
+		return !c.Likely || layout.Addr(c.Frame)&fleet.AddrMask == fleet.AddrBits
+	}))
+}
+
+// propose sends candidates to their shards, and reports whether any is likely to hold.
+func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (likely bool) {
 	w.request.Expected, w.reports = nil, w.reports[:0]
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.searcher.Candidates(equations, w.copies, w.match, hints, effort) {
+	for i, c := range candidates {
 		sent := &w.candidates[i]
-		sent.Frame, sent.Likely, sent.Sure, likely = c.Frame, c.Likely, c.Sure, likely || c.Likely
+		sent.Frame, sent.Likely, sent.Firm, sent.Sure, likely = c.Frame, c.Likely, c.Firm, c.Sure, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, w.cfg.Shards().OfAddr(layout.NwkAddr(c.Frame)))
 	}
 	if len(w.waiting) > 0 {

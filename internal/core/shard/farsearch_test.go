@@ -156,6 +156,57 @@ func TestALoneFarFrameIsPaidForByALaterLeaderOnceItsMeterIsSilent(t *testing.T) 
 	r.wantCounters(m, 5000)
 }
 
+// Its meter is not silent, and no later frame is near it.
+func TestAnUnpaidSearchOutlastsAnElectionAndAFullQueue(t *testing.T) {
+	for _, most := range []int{0, 2} {
+		r, spender := (&rig{t: t, limits: Limits{MostFarFrames: most}}).start(), newMeter(100, frame.Lean, 0)
+		r.put(spender)
+		r.spendFarBudget(spender)
+		r.remove(spender)
+		var fleet []meter
+		for i := range uint64(8) {
+			m := newMeter(1+i, frame.Lean, 0)
+			r.put(m)
+			r.offer(r.heard(m, 0, 0))
+			r.offer(r.heard(m, 5000, 0))
+			r.run(time.Minute)
+			r.wantCounters(m, 0)
+			fleet = append(fleet, m)
+		}
+		if most == 0 {
+			r.elect()
+		}
+		r.leader.Budget.SetRate(r.now, 30_000.0/12)
+		for range 600 {
+			r.wait(time.Second)
+		}
+		for _, m := range fleet {
+			r.wantCounters(m, 0, 5000)
+		}
+	}
+}
+
+func TestAnUnpaidSearchIsMadeAgainBehindManyNewerFrames(t *testing.T) {
+	r, m, spender := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(m)
+	r.put(spender)
+	r.spendFarBudget(spender)
+	r.remove(spender)
+	r.offer(r.heard(m, 5000, 0))
+	for fcnt := range uint32(40) {
+		r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
+	}
+	r.run(2 * time.Minute)
+	r.wantCounters(m)
+	r.leader.Budget.SetRate(r.now, 30_000.0/12)
+	r.run(10 * time.Minute)
+	r.wantCounters(m, 5000)
+	spent := r.leader.Budget.Totals().FailedTrials
+	if r.run(time.Minute); r.leader.Budget.Totals().FailedTrials > spent {
+		t.Error("the other frames are searched for ever")
+	}
+}
+
 func TestAMeterThatJumpsFarAndChangesItsProfileIsFound(t *testing.T) {
 	for _, jump := range []uint32{20_000, 1_000_000} {
 		r, m := newRig(t), newMeter(1, frame.Spread, 0)

@@ -17,7 +17,7 @@ import (
 
 // searched returns what the search makes of two damaged copies of a transmission, with which it has grouped a stranger's.
 func (r *rig) searched(m meter, fcnt uint32, sure bool) *control.Candidates {
-	request := &control.Candidates{Candidates: []*control.Candidate{{Frame: r.heard(m, fcnt, 0).Frame, Likely: true, Sure: sure}}}
+	request := &control.Candidates{Candidates: []*control.Candidate{{Frame: r.heard(m, fcnt, 0).Frame, Likely: sure, Firm: sure, Sure: sure}}}
 	for station, report := range []*api.Report{r.heard(newMeter(77, m.session.Profile, 0), 3, 1), r.heard(m, fcnt, 0), r.heard(m, fcnt, 0)} {
 		report.Frame[10+15*station] ^= 0x5a
 		request.Reports = record.AppendReport(request.Reports, report, uint64(station), 0)
@@ -153,7 +153,7 @@ func TestARebuiltFrameOfANewRangeIsKept(t *testing.T) {
 	r, other := newRig(t), newMeter(2, frame.Lean, 0)
 	other.DevAddr ^= 1 << 31
 	r.put(other)
-	knownbug.Expect(t, "rebuilt-new-range-lost", func() error { return r.rebuildBeforeKeys(true) })
+	r.must(r.rebuildBeforeKeys(true))
 }
 
 func TestAFindingFromAfterAnErasureCounts(t *testing.T) {

@@ -23,7 +23,7 @@ func (s *State) Level() entry.Level { return s.level }
 
 // Totals returns the shard's counts.
 func (s *State) Totals() *api.ShardTotals {
-	k := s.kept.Counts()
+	k := kept.Shown(&s.kept.View)
 	all := &api.ShardTotals{
 		Held:      uint64(s.held.Count()),
 		KeptAdded: k.Added, KeptWaiting: k.Waiting, KeptDelivered: k.Delivered, KeptDuplicates: k.Duplicates, KeptExpired: k.Expired, KeptDropped: k.Dropped,

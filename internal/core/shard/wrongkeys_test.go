@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -45,6 +46,24 @@ func TestAListWithWrongKeysLeavesEnoughForItsCorrectionAndForLaterLists(t *testi
 		r.put(sound)
 		r.offer(r.heard(sound, 0, 0))
 		r.wantCounters(sound, 0)
+	}
+}
+
+func TestAFewKeysThatAreStillWrongHoldUpNoFrameOfACorrectedList(t *testing.T) {
+	const meters, stillWrong = 90, 3
+	r := newRig(t)
+	r.leader.Budget = verify.NewBudget(r.now, 0)
+	r.leader.Budget.Open(384)
+	list := &control.Put{}
+	for i, m := range r.sendUnderWrongKeys(meters, 30) {
+		if i%(meters/stillWrong) == 1 {
+			m.NwkSKey = []byte("another mistake!")
+		}
+		list.Meters = append(list.Meters, m.Meter)
+	}
+	r.execute(&control.Command{Op: &control.Command_Put{Put: list}})
+	if r.run(time.Second); len(r.readings) != meters-stillWrong {
+		t.Errorf("%d readings came", len(r.readings))
 	}
 }
 

@@ -50,6 +50,7 @@ type Budget struct {
 	tagged  [bucketCount]bucket
 	plain   plainBuckets
 	surplus surplus
+	refuted refuted
 	totals  Totals
 	// part is how much of the opening balances the shard is due. It never rises, and the reserves shrink with it.
 	// The buckets' capacities do not, since only income fills them further.

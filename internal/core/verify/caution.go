@@ -27,16 +27,18 @@ func (p *plainBuckets) cautionDue() caution {
 	return caution(math.Pow(p.opening*cautionBelow/max(p.risk[imported].level, micRisk), 3))
 }
 
-// sitOut takes the imported ground from a frame's guesses, if it is that frame's turn.
-func (p *plainBuckets) sitOut(c *caution, guesses []guess, contested grounds) {
+// sitOut takes the imported ground from a frame's guesses, and reports true, if it is that frame's turn.
+func (p *plainBuckets) sitOut(c *caution, guesses []guess, contested grounds) bool {
 	const ground = grounds(1) << imported
 	if *c == 0 || contested&ground != 0 || !slices.ContainsFunc(guesses, func(g guess) bool { return g.grounds&ground != 0 }) {
-		return
+		return false
 	}
-	if *c = min(*c, p.cautionDue()); *c > 0 {
-		*c--
-		for i := range guesses {
-			guesses[i].grounds &^= ground
-		}
+	if *c = min(*c, p.cautionDue()); *c == 0 {
+		return false
 	}
+	*c--
+	for i := range guesses {
+		guesses[i].grounds &^= ground
+	}
+	return true
 }

@@ -33,6 +33,7 @@ type Resolution struct {
 	Unconfirmed []Match  // of each meter with plain frames that match and must wait, the highest
 	Unknown     []int    // the frames that no guess matched
 	Starved     bool     // some guesses could not be paid for, and are worth making later
+	SatOut      bool     // some plain frame was not believed for other frames' failures, whether it matches or not
 }
 
 // Resolver looks for the senders of the frames that wait at one address. It tries
@@ -107,6 +108,7 @@ func (s *Resolver) judge() *Resolution {
 			s.result.Unknown = append(s.result.Unknown, i)
 		}
 	}
+	s.budget.refuted.learn(s)
 	s.judgeTagged()
 	s.judgePlain()
 	slices.SortStableFunc(s.result.Proven, func(a, b Proven) int { return cmp.Compare(a.FCnt, b.FCnt) })
@@ -198,6 +200,10 @@ func (s *Resolver) try(i int) bool {
 		}
 		if !s.wide && c.distance >= nearAhead {
 			break
+		}
+		if s.budget.refuted.has(f, c.guess) {
+			s.record(i, c.guess)
+			continue
 		}
 		r := s.budget.windowPayer(s.now, f.Station, f.Layout, 1).try(f.Data, []Meter{{Session: session, Next: c.fcnt}}, Window)
 		if r.Starved {
@@ -301,7 +307,8 @@ func (s *Resolver) judgePlain() {
 		if !s.Unprompted {
 			contested |= 1 << imported
 		}
-		if p.sitOut(&p.afterPut, guesses, contested); !s.hasMatch(i) {
+		s.result.SatOut = p.sitOut(&p.afterPut, guesses, contested) || s.result.SatOut
+		if !s.hasMatch(i) {
 			if s.budget.charge(s.now, f, guesses, contested, &p.afterPut) > 0 && s.Unprompted {
 				p.putFailedAt = s.now
 			}

@@ -47,6 +47,32 @@ func TestARunIsSettledInAnyOrderAmongUnverifiedFrames(t *testing.T) {
 	})
 }
 
+func TestALookAtACrowdedAddressPaysOnlyForNewTrials(t *testing.T) {
+	b, l, sender := verify.NewBudget(0, 0), format.Layout(frame.Lean), meter(frame.Lean, 99, 1000)
+	meters := make([]verify.Meter, 20)
+	for i := range meters {
+		meters[i] = meter(frame.Lean, i, 1000)
+	}
+	var frames []verify.Frame
+	for i := range uint32(300) {
+		frames = append(frames, verify.Frame{Layout: l, Data: send(sender, 1000+i), Station: uint64(i), Meters: meters})
+	}
+	settle(b, frames)
+	if settle(b, frames); b.Totals().FailedTrials != 300*20 {
+		t.Errorf("%d trials were paid for", b.Totals().FailedTrials)
+	}
+	for _, mistake := range []func(*frame.Session){
+		func(s *frame.Session) { s.Usual.Port++ }, func(s *frame.Session) { s.Usual.ADR = !s.Usual.ADR }, func(s *frame.Session) { s.Profile = frame.Spread },
+	} {
+		*meters[0].Session = *sender.Session
+		mistake(meters[0].Session)
+		settle(b, frames)
+	}
+	if *meters[0].Session = *sender.Session; len(settle(b, frames).Proven) != len(frames) {
+		t.Error("a failure is remembered for a session that has been put right")
+	}
+}
+
 func TestWhatAFarSearchFindsNeedsASecondFrame(t *testing.T) {
 	const fcnt = 5_000_000
 	for _, p := range []frame.Profile{frame.Plain, frame.Lean} {

@@ -19,6 +19,7 @@ var refilled = [...]int{imported, expected, skipped, paired}
 func (b *Budget) ShareSurplus(now time.Duration) {
 	search, s, p := &b.tagged[searchBucket], &b.surplus, &b.plain
 	search.advance(now)
+	b.refuted.expire(now)
 	forPlain := min(search.spilt/2, mostSurplus-s.plain)
 	s.plain, s.far, search.spilt = s.plain+forPlain, min(s.far+search.spilt-forPlain, mostSurplus), 0
 	for s.plain >= micRisk {

@@ -55,7 +55,7 @@ func (g gap) size() int64 {
 }
 
 // Every meter loses a few frames for good, and a large fleet's would fill any table.
-// So past the usual size, a gap is kept only until its counters have been open for OpenFor.
+// So past the usual size, a gap is kept only until its counters have been open for OpenFor. Outages get twice that size.
 const (
 	// A gap that a frame has lately filled in part is wanted for fillingWanted, since the rest of the backlog may follow.
 	fillingWanted = 24 * time.Hour
@@ -184,6 +184,27 @@ func (gs *gaps) byWorth(a, b table.Row) int {
 	return cmp.Or(cmp.Compare(x.wantedUntil(), y.wantedUntil()), cmp.Compare(x.first(), y.first()))
 }
 
+// mayBeOutage reports whether a gap has a long run of counters, or may have the end of one that a page cut off.
+func (g gap) mayBeOutage() bool {
+	const long = 16
+	return g.size() >= long || g.isOpen(g.first()) || g.isOpen(g.end()-1)
+}
+
+// leastWorth returns which of some gaps gives way. A station's backlog may yet fill an outage's
+// counters, so while those are wanted they outlast single ones, which the air has most likely lost.
+func (gs *gaps) leastWorth(among []table.Row, now time.Duration, fourthLevel bool) table.Row {
+	rank := func(r table.Row) int {
+		switch g := gap(gs.At(r)); {
+		case !fourthLevel || g.wantedUntil() <= minutes(now):
+			return 0
+		case g.mayBeOutage():
+			return 2
+		}
+		return 1
+	}
+	return slices.MinFunc(among, func(a, b table.Row) int { return cmp.Or(rank(a)-rank(b), gs.byWorth(a, b)) })
+}
+
 // matching returns up to limit of a session's open counters that are low modulo wrap, newest first.
 func (gs *gaps) matching(of table.Row, low, wrap uint32, limit int) (open []uint32) {
 	for _, g := range slices.Backward(gs.inOrder(of)) {
@@ -217,7 +238,7 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		own = append(own, r)
 	}
 	if len(own) > s.limits.GapsOfOneSession {
-		drop(slices.MinFunc(own, gs.byWorth))
+		drop(gs.leastWorth(own, now, s.fourthLevel))
 	}
 
 	const looks = 8
@@ -227,6 +248,8 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		gs.hand = (gs.hand + 1) % table.Row(gs.Rows())
 		switch g := gap(gs.At(gs.hand)); {
 		case table.IsFree(g):
+		case s.fourthLevel && gs.Used() <= 2*usual && g.mayBeOutage():
+			wanted = append(wanted, gs.hand)
 		case g.wantedUntil() <= minutes(now):
 			drop(gs.hand)
 		default:
@@ -234,6 +257,6 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		}
 	}
 	if gs.Used() > most && len(wanted) > 0 {
-		drop(slices.MinFunc(wanted, gs.byWorth))
+		drop(gs.leastWorth(wanted, now, s.fourthLevel))
 	}
 }

@@ -48,6 +48,37 @@ func TestALostCounterStaysOpenForAWeekInALargeFleet(t *testing.T) {
 	}
 }
 
+// The meter sends every 10 s, so its single losses would need four times the pages that it may have.
+func TestSingleLossesGiveWayBeforeAnOutage(t *testing.T) {
+	for level, w := range map[int]*world{3: newThirdLevelWorld(Limits{}), 4: newWorld(Limits{})} {
+		r, outage := w.add(0), run{1000, 1283}
+		for fcnt := uint32(0); w.clock < OpenFor; fcnt++ {
+			if w.clock += 10 * time.Second; fcnt%50 != 7 && (fcnt < outage.from || fcnt >= outage.to) {
+				w.take(r, fcnt)
+			}
+		}
+		for fcnt := outage.from; fcnt < outage.to; fcnt++ {
+			if !w.take(r, fcnt) {
+				t.Errorf("at level %d, counter %d of the backlog is closed", level, fcnt)
+				break
+			}
+		}
+	}
+}
+
+func TestOldSingleLossesGiveWayBeforeAnOldOutage(t *testing.T) {
+	w := newWorld(Limits{UsualGaps: 8})
+	r := w.add(0)
+	for fcnt := uint32(100); w.clock < 10*OpenFor; fcnt++ {
+		if w.clock += 15 * time.Minute; fcnt%64 != 7 {
+			w.take(r, fcnt)
+		}
+	}
+	if w.Forgotten() == 0 || !w.take(r, 50) {
+		t.Errorf("%d counters were closed, and the outage's should not be among them", w.Forgotten())
+	}
+}
+
 func TestNeitherABacklogNorARetransmissionShowsAReset(t *testing.T) {
 	w := newWorld(Limits{Digests: 1, LatestDigests: 1})
 	imported, known := w.add(600), w.add(0)

@@ -40,10 +40,10 @@ func (v *View) endOf(i int) uint64 {
 	return v.end
 }
 
-// waitingIn returns how many of a stretch's frames wait.
+// waitingIn returns how many of a stretch's frames wait, of those that came intact.
 func (v *View) waitingIn(i int) uint64 {
 	from, to := max(v.first, v.stretches[i].offset), v.endOf(i)
-	return to - from - v.gone.count(from, to)
+	return to - from - v.gone.count(from, to) - v.rebuilt.count(from, to)
 }
 
 // ExpiresBy reports whether Expire may have work.
@@ -77,11 +77,14 @@ func (s *Store) expire(by, clock time.Duration) {
 	}
 	for _, offsets := range over {
 		for offset := offsets[0]; offset < offsets[1]; offset++ {
-			if s.Waits(offset) {
-				s.remove(offset)
-				s.counts.Expired++
+			if !s.Waits(offset) {
+				continue
+			}
+			if !s.rebuilt.Has(offset) {
 				s.expired.add(clock)
 			}
+			s.counts.giveUp(s.rebuilt.Has(offset))
+			s.remove(offset)
 		}
 	}
 	s.oldest = oldest

@@ -89,6 +89,13 @@ func New() *Store {
 // Counts returns the totals.
 func (v *View) Counts() Counts { return v.counts }
 
+// Shown returns the counts for users, in which a rebuilt frame counts only once its tag has held. Until then it may be no meter's.
+func Shown(v *View) Counts {
+	c, guesses := v.counts, v.rebuilt.count(v.first, v.end)
+	c.Added, c.Waiting = c.Added-guesses, c.Waiting-guesses
+	return c
+}
+
 // Floor returns the offset before which the feed may be trimmed.
 func (v *View) Floor() uint64 { return v.first }
 
@@ -164,9 +171,18 @@ func (s *Store) Resolve(offset uint64, receipt counters.Receipt) {
 
 // Erase ends the wait of a frame that has proved to be an erased meter's. It counts as expired.
 func (s *Store) Erase(offset uint64) {
+	s.counts.giveUp(s.rebuilt.Has(offset))
 	s.remove(offset)
-	s.counts.Expired++
 	s.counts.assertSum()
+}
+
+// giveUp counts a frame as expired, or as never added if it was rebuilt.
+func (c *Counts) giveUp(rebuilt bool) {
+	if rebuilt {
+		c.Added--
+	} else {
+		c.Expired++
+	}
 }
 
 // Move takes a frame to the feed's end, if it waits, so that the room before it can be given back. It keeps its time.

@@ -11,7 +11,7 @@ type Summary struct {
 	Expiry     Expiry
 	First, End uint64 // offsets in their feed; First is the Floor
 	Bytes      uint64 // from First on
-	// Oldest is how long any has waited.
+	// Oldest is how long any that came intact has waited.
 	Oldest time.Duration
 	// Heaviest is the station with the largest part of Bytes, which is HeaviestBytes.
 	Heaviest, HeaviestBytes uint64
@@ -82,7 +82,7 @@ func (v *View) expiry(clock time.Duration) Expiry {
 	e := Expiry{Expired: v.expired.sum(clock)}
 	for i, one := range v.stretches {
 		if clock-one.at >= For-WarnBefore+time.Second {
-			e.Expiring += v.waitingIn(i) - v.rebuilt.count(max(v.first, one.offset), v.endOf(i))
+			e.Expiring += v.waitingIn(i)
 		}
 	}
 	return e

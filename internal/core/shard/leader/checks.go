@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -271,7 +270,7 @@ func lastOf(reports []byte) (last record.Report) {
 	return last
 }
 
-// try writes the first candidate whose tag holds, if there is one. Otherwise it keeps the first that is sure.
+// try writes the first candidate whose tag holds, if there is one. Otherwise it may keep the best.
 func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 	newest := lastOf(request.Reports)
 	c.addrs, c.lows = c.addrs[:0], c.lows[:0]
@@ -306,8 +305,8 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			return true
 		}
 	}
-	if sure := slices.IndexFunc(request.Candidates, (*control.Candidate).GetSure); sure >= 0 {
-		c.retries.keepRebuilt(now, request.Candidates[sure].Frame, request.Reports)
+	if best := c.worthKeeping(request); best != nil {
+		c.retries.keepCandidate(now, best, request.Reports)
 	}
 	return false
 }

@@ -121,8 +121,11 @@ func newFarSearches() farSearches {
 
 func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCause) {
 	s, station, name, ofRetry := &k.far, r.Station(), nameOf(r), cause != onArrival
-	if cause == afterSaving && k.layoutOf(r).Profile() == frame.Plain {
+	if cause == afterSaving && (k.layoutOf(r).Profile() == frame.Plain || k.unpaid.spent[name]) {
 		return
+	}
+	if cause == afterPut {
+		delete(k.unpaid.spent, name)
 	}
 	here := s.byAddr[addr]
 	if here == nil {
@@ -142,7 +145,11 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCau
 	case at >= 0 && here.running[at].takeOver(name, cause):
 		return
 	case at >= 0 && (len(here.running[at].frames) == mostInASearch || !room.Allows(own.count)):
-		here.leftOut = here.leftOut || cause != afterSaving
+		if cause == afterSaving {
+			k.queueUnpaid(addr, 0)
+		} else {
+			here.leftOut = true
+		}
 		return
 	case cause == afterSaving && !room.Allows(own.count):
 		k.queueUnpaid(addr, 0)
@@ -285,10 +292,11 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 		result, paid = k.Budget.PayForStep(now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
 		if layout.Profile() != frame.Plain && !paid && !f.unpaid { // whatever the step has found
 			f.unpaid = true
+			delete(k.unpaid.spent, name)
 			k.queueUnpaid(one.addr, leastWanted+2*f.failed)
 		} else if others := len(one.frames)+len(here.running) > 2 || here.leftOut || f.FromSavings; others && paid && result.OK &&
 			meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
-			k.unpaid.queues[0].add(one.addr, 0, k.limits.MostFarFrames) // for the other frames, whose paid searches end here
+			k.unpaid.add(&k.unpaid.queues[0], one.addr, 0, k.limits.MostFarFrames) // for the other frames, whose paid searches end here
 		}
 	}
 	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
@@ -298,7 +306,9 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 		here.done = map[uint64]bool{}
 	}
 	if here.idleFrom = k.workedAt; !result.Starved {
-		here.done[name] = true
+		if here.done[name] = true; f.FromSavings && paid && !result.OK {
+			k.unpaid.noteSpent(name)
+		}
 	}
 	if result.OK { // the Retry begins the others again, if they are still needed
 		k.hints[one.addr] = append(k.hints[one.addr], hint{k.shard.Sessions.At(k.proof(result).Session).ID(), result.FCnt, paid})

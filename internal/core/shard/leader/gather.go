@@ -60,13 +60,13 @@ func (x *KeptIndex) cover(r *Retry, read KeptReader) {
 // choose returns the offsets of the waiting frames at as many of a Retry's
 // addresses as fit, and leaves it the others.
 func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
-	if r.tidy { // which gains nothing behind a frame that cannot be moved
-		for offset := r.first; r.unread == 0 && offset < r.end && len(offsets) < max(1, r.limits.MostGathered/4); offset++ {
-			if !r.gone.Has(offset) {
-				offsets = append(offsets, offset)
-			}
-		}
-		return offsets
+	switch {
+	case r.reviews > 0:
+		return r.waitingFrom(r.reviewFrom, r.reviews)
+	case r.tidy && r.unread > 0: // which gains nothing behind a frame that cannot be moved
+		return nil
+	case r.tidy:
+		return r.waitingFrom(r.first, max(1, r.limits.MostGathered/4))
 	}
 	counts := make(map[frame.DevAddr]int, len(r.addrs))
 	for _, addr := range r.addrs {
@@ -92,6 +92,16 @@ func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
 	}
 	for offset := range x.waitingAt(r, r.waiting) {
 		offsets = append(offsets, offset)
+	}
+	return offsets
+}
+
+// waitingFrom returns the offsets of the first frames that wait from one on.
+func (r *Retry) waitingFrom(from uint64, most int) (offsets []uint64) {
+	for offset := max(from, r.first); offset < r.end && len(offsets) < most; offset++ {
+		if !r.gone.Has(offset) {
+			offsets = append(offsets, offset)
+		}
 	}
 	return offsets
 }

@@ -67,6 +67,7 @@ func (k *retries) resume(t *term, now time.Duration) {
 		later: postponed{addrs: map[frame.DevAddr]postponedAddr{}},
 		far:   newFarSearches(), pages: map[frame.DevAddr]*pages{}, hints: map[frame.DevAddr][]hint{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
 	}
+	k.unpaid.review = review{wanted: t.shard.Kept.Counts().Waiting > 0, at: now + reviewAfter}
 	t.riskSavedAt = now - time.Second
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {
 		t.Budget.RestorePlain(risk, now, now+t.skew-at)
@@ -151,26 +152,6 @@ func (k *retries) keepWithin(limit uint64, r record.Report, sources []byte, next
 	return true
 }
 
-// keepRebuilt adds a frame that repair is sure of, and that no session has verified. From then on its trials are paid for as those
-// of a frame that came intact. Its reports are acknowledged already, so it cannot be refused, and it leaves half of the room to those that can.
-func (k *retries) keepRebuilt(now time.Duration, rebuilt, sources []byte) {
-	const key = math.MaxUint64 // a clean copy is still new
-	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, rebuilt, 0) || k.wasKept(now, rebuilt, key) {
-		return
-	}
-	layout := record.RebuiltLayout(k.shard.Format, rebuilt, sources)
-	r, next := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), entry.FollowsNothing
-	if copy(r.Frame(), rebuilt); !k.inFleet(r) {
-		return
-	}
-	if len(k.metersAt(layout, k.addrOf(r), anyMeter)) > 0 {
-		next = entry.FollowsSearch
-	}
-	if k.copies.Add(rebuilt, key, uint64(now/time.Minute)); !k.keepWithin(k.KeptRoom/2, r, sources, next) {
-		k.countDropped(r)
-	}
-}
-
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.
 func (k *retries) countDropped(r record.Report) {
 	const noMinute = math.MaxInt64 // not even the one before the first
@@ -223,8 +204,9 @@ func (t *term) hadRoomForAny() bool {
 	return t.shard.Level() >= entry.Fourth && t.shard.Kept.Bytes() < t.KeptRoom/othersPart/4
 }
 
+// busy leaves out a review, which can wait for the usual ticks.
 func (k *retries) busy() bool {
-	return k.retry != nil || k.taken < k.dueEnd() || k.unsorted() || len(k.far.turns) > 0
+	return k.retry != nil && k.retry.reviews == 0 || k.taken < k.dueEnd() || k.unsorted() || len(k.far.turns) > 0
 }
 
 // tick does the work that the time since the last call has earned.

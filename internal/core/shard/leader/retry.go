@@ -22,6 +22,9 @@ type Retry struct {
 	tidy   bool // it wants the oldest frames, whatever their addresses, to move them
 	limits Limits
 	sides  sides
+	// If reviews is set, it wants so many frames from an offset on, whatever their addresses.
+	reviews    int
+	reviewFrom uint64
 	// The frames that waited when it began.
 	first, end uint64
 	gone       kept.Offsets
@@ -45,6 +48,9 @@ type Retry struct {
 	paused  map[frame.DevAddr]time.Duration // how long those that were postponed have waited
 	covers  uint64                          // the due addresses before this position
 	current *attempt
+	// satOut has the addresses at which a plain frame did, and believed counts the others at which one was delivered.
+	satOut   []frame.DevAddr
+	believed int
 	// overtaken has the addresses of sessions that were put after it began, as far as position scanned.
 	overtaken map[frame.DevAddr]bool
 	scanned   uint64
@@ -88,6 +94,9 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 			k.noteUnread(r)
 		case r.sides.data != nil:
 			k.reportSides(&r.sides)
+		case r.reviews > 0:
+			used += len(r.frames)
+			k.reviewFrames(now, r)
 		case r.current != nil && k.hasMoved(r.current):
 			r.frames, r.current = append(r.current.frames, r.frames...), nil
 		case r.current != nil:
@@ -119,6 +128,11 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 
 func (k *retries) beginRetry(now time.Duration) {
 	if now < k.retryFrom {
+		return
+	}
+	if r := k.unpaid.nextReview(now, k.limits); r != nil {
+		r.covers = k.taken
+		k.gather(r)
 		return
 	}
 	store := k.shard.Kept
@@ -169,6 +183,12 @@ func (k *retries) endRetry(now time.Duration) {
 	// The pause keeps the search of the index, at about 5 ns a frame, to a small part of a core.
 	const pause, pausePerFrame = 50 * time.Millisecond, 100 * time.Nanosecond
 	r := k.retry
+	// Those of a list that is mostly right get the same look again. Each round has under half of the last one's.
+	if r.believed > len(r.satOut) {
+		for _, addr := range r.satOut {
+			k.markDue(addr, kept.Put|kept.Changed)
+		}
+	}
 	if len(r.rest) > 0 {
 		k.gather(&Retry{addrs: r.rest, why: r.why, paused: r.paused, covers: r.covers})
 		return
@@ -281,6 +301,11 @@ func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 	}
 	if plain {
 		k.step(entry.Step{Code: entry.PlainDelivered, Number: uint64(addr)})
+	}
+	if result.SatOut {
+		r.satOut = append(r.satOut, addr)
+	} else if plain {
+		r.believed++
 	}
 	k.noteUnconfirmed(addr, result.Unconfirmed)
 	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {

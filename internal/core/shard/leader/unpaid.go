@@ -12,7 +12,7 @@ import (
 // So its address is searched again, and paid for, once the budget has saved enough.
 //
 // An address joins the queue before the outcome of an unpaid trial is known, or because its meter is silent. So the frames that match
-// nothing are searched again just as the others are, and pay for them. An election loses the queue, but not the silences.
+// nothing are searched again just as the others are, and pay for them. A new leader has no queue, so it reviews all the frames that wait.
 
 const (
 	// A search is expected to take at least leastWanted trials, and is begun once mostWanted are saved, however many it may take.
@@ -26,14 +26,27 @@ type unpaid struct {
 	// The first queue is for meters that are silent, have yet to be heard, or have just been found. Most frames in the second are strangers'.
 	queues [2]unpaidQueue
 	begun  []frame.DevAddr // the last that were made due
+	review review
+	// spent names the frames whose last search was from savings, and went all the way.
+	spent map[uint64]bool
 }
+
+// review is a pass over the frames that wait, for addresses that the queues may lack.
+type review struct {
+	wanted, running bool
+	from            uint64        // an offset
+	at              time.Duration // when it may read its next frames
+}
+
+// reviewAfter leaves a new leader time for more pressing work.
+const reviewAfter = 10 * time.Second
 
 type unpaidQueue struct {
 	addrs  []frame.DevAddr
 	wanted map[frame.DevAddr]int // the trials to save up for each
 }
 
-// queueUnpaid puts an address in its queue, unless that is full, and adds to the trials that it wants.
+// queueUnpaid puts an address in its queue, and adds to the trials that it wants.
 func (k *retries) queueUnpaid(addr frame.DevAddr, trials int) {
 	q := &k.unpaid.queues[1]
 	for r := range k.shard.Sessions.Find(addr) {
@@ -41,20 +54,56 @@ func (k *retries) queueUnpaid(addr frame.DevAddr, trials int) {
 			q = &k.unpaid.queues[0]
 		}
 	}
-	q.add(addr, trials, k.limits.MostFarFrames)
+	k.unpaid.add(q, addr, trials, k.limits.MostFarFrames)
 }
 
-func (q *unpaidQueue) add(addr frame.DevAddr, trials, most int) {
+// add leaves an address to a review if the queue is full.
+func (u *unpaid) add(q *unpaidQueue, addr frame.DevAddr, trials, most int) {
 	if len(q.addrs) == 0 {
 		q.wanted = map[frame.DevAddr]int{}
 	}
 	if q.wanted[addr] == 0 {
 		if len(q.addrs) >= most {
+			u.review.wanted = true
 			return
 		}
 		q.addrs = append(q.addrs, addr)
 	}
 	q.wanted[addr] = min(max(q.wanted[addr]+trials, leastWanted), mostWanted)
+}
+
+// nextReview returns a Retry for a review's next frames, or nil unless it is time and the queues have room for them.
+func (u *unpaid) nextReview(now time.Duration, limits Limits) *Retry {
+	v := &u.review
+	if !v.wanted && !v.running || now < v.at || max(len(u.queues[0].addrs), len(u.queues[1].addrs)) > limits.MostFarFrames/2 {
+		return nil
+	}
+	if !v.running {
+		*v = review{running: true}
+	}
+	return &Retry{reviewFrom: v.from, reviews: max(1, min(limits.MostFarFrames, limits.MostGathered)/16)}
+}
+
+// reviewFrames queues the addresses of a Retry's frames, and ends it. A plain frame gets no search
+// from savings. Nor is one that was rebuilt worth it, since nearly all that have waited in vain are wrong.
+func (k *retries) reviewFrames(now time.Duration, r *Retry) {
+	v := &k.unpaid.review
+	v.running, v.at = r.failed || len(r.frames) == r.reviews, now+briefPause
+	for _, f := range r.frames {
+		if v.from = f.offset + 1; len(f.sources) == 0 && k.layoutOf(f.report).Profile() != frame.Plain && k.shard.Sessions.AnyAt(f.addr) {
+			k.queueUnpaid(f.addr, 0)
+		}
+	}
+	k.endRetry(now)
+}
+
+// noteSpent makes room for the frames that wait behind one. To forget it costs only another search.
+func (u *unpaid) noteSpent(name uint64) {
+	const most = 1 << 16
+	if u.spent == nil || len(u.spent) == most {
+		u.spent = map[uint64]bool{}
+	}
+	u.spent[name] = true
 }
 
 // searchUnpaid makes as many addresses due as the budget can pay for, once the last ones have had their searches.

@@ -100,6 +100,7 @@ func (u *unread) rereadDue(now time.Duration) bool { return u.count > 0 && now >
 func (k *retries) noteUnread(r *Retry) {
 	if r.mended || r.unread == 0 && k.unread.count > 0 {
 		k.later.wakeDamaged()
+		k.unpaid.review.wanted = true
 	}
 	if k.unread.count = r.unread; r.unread == 0 {
 		return

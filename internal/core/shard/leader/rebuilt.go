@@ -1,0 +1,63 @@
+package leader
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// A candidate that no session verifies is either wrong, or has come before its keys. Those that are probably right are kept.
+
+// worthKeeping returns the best of some candidates, or nil if all are too likely to be wrong.
+func (t *term) worthKeeping(request *control.Candidates) *control.Candidate {
+	ofNewcomer := func(c *control.Candidate) bool { return c.Likely && t.suggestsNewSession(c.Frame, request.Reports) }
+	for _, good := range [...]func(*control.Candidate) bool{(*control.Candidate).GetSure, (*control.Candidate).GetFirm, ofNewcomer} {
+		if at := slices.IndexFunc(request.Candidates, good); at >= 0 {
+			return request.Candidates[at]
+		}
+	}
+	return nil
+}
+
+// suggestsNewSession reports whether a rebuilt frame has one of a session's first counters, or an address that
+// was heard as it is and has no meter. A wrong one seldom has either.
+func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
+	const firstCounters = 4
+	layout := record.RebuiltLayout(t.shard.Format, rebuilt, sources)
+	if addr := layout.NwkAddr(rebuilt); !t.shard.Sessions.AnyAtNwkAddr(addr) {
+		for r := range record.Reports(sources) {
+			if len(r.Frame()) == len(rebuilt) && layout.NwkAddr(r.Frame()) == addr {
+				return true
+			}
+		}
+	}
+	return layout.Counter(rebuilt) < firstCounters
+}
+
+// keepCandidate adds one to the kept frames. From then on its trials are paid for as those of a frame that came intact.
+// Its reports are acknowledged already, so it cannot be refused. It leaves half of the room to frames that can.
+func (k *retries) keepCandidate(now time.Duration, c *control.Candidate, sources []byte) {
+	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, c.Frame, 0) {
+		return
+	}
+	layout := record.RebuiltLayout(k.shard.Format, c.Frame, sources)
+	addr, next := layout.Addr(c.Frame), entry.FollowsNothing
+	if c.Sure && len(k.metersAt(layout, addr, anyMeter)) > 0 {
+		next = entry.FollowsSearch
+	}
+	key := math.MaxUint64 - uint64(next) // a clean copy is still new, and so is one that has earned a search
+	if k.wasKept(now, c.Frame, key) {
+		return
+	}
+	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2
+	if copy(r.Frame(), c.Frame); !k.inFleet(r) {
+		limit = k.KeptRoom / othersPart
+	}
+	if k.copies.Add(c.Frame, key, uint64(now/time.Minute)); !k.keepWithin(limit, r, sources, next) {
+		k.countDropped(r)
+	}
+}
