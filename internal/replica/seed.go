@@ -3,15 +3,18 @@ package replica
 import (
 	"context"
 
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // Copy has the group's goroutine capture an image of the machine, and gives it to use. No checkpoint
 // or snapshot is made until use returns.
 func (g *Group) Copy(ctx context.Context, capture func() Image, use func(Image) error) error {
-	if !g.process.Wait(ctx, g.busy, loop.Forever) {
-		return ctx.Err()
+	for !g.process.Wait(ctx, g.busy, retryInterval) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if g.ctx.Err() != nil { // a group that has stopped stays busy for good
+			return errStopped
+		}
 	}
 	defer g.busy.Release()
 	var image Image
