@@ -20,5 +20,7 @@ The time for a lost reading did not change beyond chance on the normal day, and 
 
 **What remains.** Such a frame has seven equations fewer, and no counter to go by, so fewer are found. That is part of [`L10-unsure-repair-before-keys`](bug-L10-damaged-before-keys.md).
 
+A node that is overloaded still loses them, since the CPU for searching noise would be taken from the fleet's own repairs. `TestFramesOfANewRangeAreRepairedInAnOverload` is the expected failure.
+
 **Tests.** `TestFramesOfARangeThatTheSearchDoesNotKnowAreRepaired` and `TestARebuiltFrameOfANewRangeIsKept`.
 `TestMostNoiseIsNeverSearched` keeps its limit on Full searches. Its limit on strays now holds for a busy node, and a calm one may send each frame once.
