@@ -159,21 +159,18 @@ func removeLeftoverFeeds(set *Set) {
 // historyRoom is the bytes of history that a shard may keep.
 type historyRoom struct{ readings, verdicts uint64 }
 
-// historyParts gives each live shard an equal part of the node's history. Sealed shards
-// have the oldest, so they share only what the live ones have yet to fill.
+// historyParts returns the room of each live shard, and of each sealed one.
 func historyParts(env *env, shards []*Shard) (live, sealed historyRoom) {
-	readings, verdicts := env.disk.Load().HistoryRoom(env.HistoryBytes)
-	live = historyRoom{env.shardsPart(readings), env.shardsPart(verdicts)}
-	var count uint64
+	var readings, verdicts space.FeedSizes
 	for _, s := range shards {
 		if s.Children() != nil {
-			count++
+			readings.Sealed, verdicts.Sealed = append(readings.Sealed, s.Readings.Bytes()), append(verdicts.Sealed, s.Verdicts.Bytes())
 		} else {
-			readings -= min(readings, s.Readings.Bytes(), live.readings)
-			verdicts -= min(verdicts, s.Verdicts.Bytes(), live.verdicts)
+			readings.Live, verdicts.Live = append(readings.Live, s.Readings.Bytes()), append(verdicts.Live, s.Verdicts.Bytes())
 		}
 	}
-	return live, historyRoom{readings / max(count, 1), verdicts / max(count, 1)}
+	r, v := env.disk.Load().ShareHistory(env.HistoryBytes, readings, verdicts)
+	return historyRoom{r.Live, v.Live}, historyRoom{r.Sealed, v.Sealed}
 }
 
 func (s *Shard) partOf(live, sealed historyRoom) historyRoom {
