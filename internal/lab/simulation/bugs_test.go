@@ -108,6 +108,7 @@ var bugs = []bug{
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
 	{"a load that the system refuses counts as damage", "TestTheSameRefusalAtEveryNodesStartLosesNothing", []edit{{"replica/load.go", "case vfs.Refused(why):", "case false:"}}},
 	{"a read that fails counts as the end of the log", "TestARefusedReadOfTheLogCutsNothing", []edit{{"replica/wal/segment.go", "return errors.Is(err, io.EOF) ||", "return err != nil ||"}}},
+	{"a split goes on without a file that the system withholds", "TestTheSameRefusalAtEveryNodesSplitLosesNothing", []edit{{"store/vfs/insist.go", "!errors.Is(err, syscall.EMFILE) && ", ""}}},
 	{"a replica is dropped though its successors are damaged", "TestAFormerMemberKeepsTheLastGoodCopy", []edit{{"server/steering/drop.go", "damaged || r.GetDamaged()", "false"}}},
 	{"a snapshot deletes what its sender has lost", "TestASnapshotTakesAwayNoUnconfirmedReading", []edit{{"store/feed/image.go", "f.open.first() > needed", "needed == 1<<63"}}},
 	{"a slow backup lacks the frames that were delivered meanwhile", "TestASlowBackupHasTheFramesWhoseKeysComeMeanwhile", []edit{{"server/hosted/export.go", "defer s.kept.HoldTrim()()", ""}}},

@@ -78,6 +78,8 @@ type life struct {
 	opened    chan struct{}
 	node      *node.Node // nil until it is opened
 	handlers  map[string]func(*call) error
+	// wasRefused says that its disk has refused it something as it ran, for which it may exit.
+	wasRefused bool
 	// shards are the replicas that have applied an entry in it.
 	shards []*hosted.Shard
 	// numbers has their shards, and forgotten how many counters each had last closed for want of room.
@@ -125,8 +127,10 @@ func (m *machine) fault(op fake.Op, path string) error {
 	if under := func(dir string) bool { return dir != "" && strings.HasPrefix(path, dir) }; m.life != nil && m.life.node != nil {
 		switch {
 		case op == fake.Delete && under(m.undeletable), op == fake.Read && under(m.unreadable) && m.c.chance(0.5):
+			m.life.wasRefused = true
 			return syscall.EIO
 		case op == fake.Look && under(m.unreadable) && m.c.chance(0.5):
+			m.life.wasRefused = true
 			return syscall.EMFILE
 		}
 	}
@@ -181,7 +185,7 @@ func (m *machine) start() {
 		if l.gone {
 			return
 		}
-		if vfs.Refused(err) && (m.refusing == "" && m.passing < 0 || m.undeletable+m.unreadable != "") {
+		if vfs.Refused(err) && (m.refusing == "" && m.passing < 0 || l.wasRefused) {
 			m.undeletable, m.unreadable = "", ""
 			c.note("node %d exits: %v", m.id, err)
 			c.see("node: exits, since its disk refuses it")

@@ -1,6 +1,13 @@
 package simulation
 
-import "testing"
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
 
 // An error that shows no damage must cost no data, even if every node meets it.
 
@@ -14,5 +21,36 @@ func TestARefusedReadOfTheLogCutsNothing(t *testing.T) {
 		if n := c.times("log is older") + c.times("log is damaged"); n > 0 {
 			c.fail("a sound log was given up %d times", n)
 		}
+	})
+}
+
+func TestTheSameRefusalAtEveryNodesSplitLosesNothing(t *testing.T) {
+	scenario(t, 50, func(s *shape) {
+		threeNodes(s)
+		s.fleetSize, s.damaged, s.diskBytes = 300, 0, 256<<20
+	}, func(c *cluster) {
+		k := c.keepFrames(1800)
+		for _, m := range c.active() { // so that none has them in memory
+			m.shutDown()
+			m.start()
+			c.settle()
+		}
+		c.withoutMajority(func() {
+			for _, m := range c.active() {
+				var until time.Duration // from the first touch of a child's files, since a split waits for any earlier refusal
+				m.disk.Fault = func(op fake.Op, path string) error {
+					if until == 0 && strings.HasPrefix(path, dataDir+"/feeds/2") {
+						until = c.Now() + time.Second
+					}
+					if c.Now() < until && op == fake.Look && strings.HasPrefix(path, dataDir+"/feeds/0/kept") {
+						return syscall.EMFILE
+					}
+					return nil
+				}
+			}
+			c.askForSplit(0)
+			c.wait(8 * time.Second)
+		})
+		c.do("their keys", func() { k.importRightly(k.residents) })
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // handDown fills a new replica of a child, which does not run yet, within the entry that has sealed this shard.
@@ -19,7 +20,7 @@ func (s *Shard) handDown(half shard.Half, child *Shard) error {
 	first := &summary{totals: child.state.Totals()} // what leaves the parent's totals must show at once
 	child.summarizeOverdue(first)
 	child.summary.Store(first)
-	return errors.Join(err, child.kept.Inherit(s.kept), child.tombstones.Inherit(s.env.FS, s.tombstones))
+	return errors.Join(err, child.kept.Inherit(s.kept), vfs.Insist(s.env.Process, func() error { return child.tombstones.Inherit(s.env.FS, s.tombstones) }))
 }
 
 // sideBySide is a state's table.Workers.

@@ -21,11 +21,14 @@ func (f *Feed) Inherit(parent *Feed) (failure error) {
 
 	for start := first; start < written; start += f.SegmentBlocks {
 		segment := start / f.SegmentBlocks
-		failure = errors.Join(failure, f.files.inherited.Share(f.FS, parent.files.path(segment), f.files.path(segment)), f.files.measure(start))
+		failure = errors.Join(failure,
+			vfs.Insist(f.Process, func() error { return f.files.inherited.Share(f.FS, parent.files.path(segment), f.files.path(segment)) }),
+			vfs.Insist(f.Process, func() error { return f.files.measure(start) }))
 	}
 	var tail []*page
 	for reader, number := parent.NewReader(), written; number < sealed; number++ {
-		if b, err := reader.sealed(number); err == nil {
+		var b block
+		if err := vfs.Insist(f.Process, func() (err error) { b, err = reader.sealed(number); return err }); err == nil {
 			tail = append(tail, &page{block: copyOf(b)})
 		} else {
 			tail, written, failure = nil, number+1, errors.Join(failure, err)
