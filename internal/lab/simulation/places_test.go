@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/hosted"
 )
@@ -10,6 +12,11 @@ import (
 func (c *cluster) excuseLostPlaces(in hosted.Inspection, admitted bool) {
 	if c.limits.UsualGaps+c.limits.GapsOfOneSession == 0 {
 		return
+	}
+	if children := in.State.Children(); children != nil && admitted {
+		c.replicas.forgottenAtSeal = append(c.replicas.forgottenAtSeal, children...)
+	} else if i := slices.Index(c.replicas.forgottenAtSeal, uint32(in.Shard)); i >= 0 {
+		admitted, c.replicas.forgottenAtSeal = true, slices.Delete(c.replicas.forgottenAtSeal, i, i+1)
 	}
 	sure := uint64(ringCounters)
 	if c.level != 0 {

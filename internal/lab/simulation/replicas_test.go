@@ -33,6 +33,8 @@ type replicas struct {
 	needs  map[int]needs
 	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
 	forgotten uint64
+	// forgottenAtSeal has the children whose parent closed some in its last entry, until their own first.
+	forgottenAtSeal []uint32
 	// behind is the most that any shard's clock has lagged the calendar, as it does while its nodes are stopped.
 	behind time.Duration
 	// harmed says that some disk has rotted or been filled, so that its feeds may lack something.

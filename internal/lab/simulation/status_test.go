@@ -113,7 +113,7 @@ func TestTheTimeForWhichAllNodesWereDownCountsAsAWait(t *testing.T) {
 func TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate(t *testing.T) {
 	var late uint64
 	c := newCluster(1)
-	c.shape.nodes, c.shape.shards, c.shape.damaged = 3, 3, 0.5
+	c.nodes, c.shards, c.damaged = 3, 3, 0.5
 	err := c.run(func() {
 		c.wait(timing.Deadline)
 		c.withoutMajority(func() {
