@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(11), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(18), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -217,6 +217,48 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			t.Errorf("if the old session's readings %v come after the rejoin, %d are missing, want %d", c.backlog, got, c.want)
 		}
 	}
+	enable := func(m meter, next uint32) {
+		row := m.joined()
+		row.InUse, row.NextFcnt = true, next
+		must(s.admin.PutMeters(s.ctx, row))
+	}
+	for _, c := range []struct {
+		name    string
+		enable  func(old, rejoined meter)
+		backlog []uint32
+		want    int
+	}{
+		{"its old keys", func(old, _ meter) { enable(old, 0) }, []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9}, 0},
+		{"a raised counter", func(old, _ meter) { enable(old, rounds) }, []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9}, 0},
+		{"two frames lost", func(old, _ meter) { enable(old, 0) }, []uint32{9, 1, 2, 3, 4, 5, 6}, 2},
+		{"new keys", func(_, rejoined meter) { enable(rejoined, 0) }, []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9}, 0},
+		{"no backlog", func(old, _ meter) { enable(old, 0) }, nil, 8},
+	} {
+		if got := newlyMissing(func(old, rejoined meter) {
+			s.delivered(delivered)
+			for range 2 {
+				must(s.admin.DisableMeters(s.ctx, old.eui))
+			}
+			c.enable(old, rejoined)
+			send(old, 0, c.backlog...)
+		}); got != c.want {
+			t.Errorf("if a disabled meter returns with %s, %d are missing, want %d", c.name, got, c.want)
+		}
+	}
+	knownbug.Expect(t, "U7-backlog-after-a-second-put", func() error {
+		if got := newlyMissing(func(old, rejoined meter) {
+			s.delivered(delivered)
+			put(rejoined, 0, false)
+			mended := old.joined()
+			mended.Type = new("mended")
+			must(s.admin.PutMeters(s.ctx, mended))
+			send(rejoined, 4, 0, 1, 2, 3, 4, 5)
+			send(old, 0, 1, 2, 3)
+		}); got > 0 {
+			return fmt.Errorf("every reading came, and %d are missing", got)
+		}
+		return nil
+	})
 	knownbug.Expect(t, "U7-rejoin-changes-interval", func() error {
 		if got := newlyMissing(func(_, rejoined meter) {
 			s.delivered(delivered)

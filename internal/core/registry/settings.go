@@ -113,6 +113,22 @@ func changeFrom(was *api.SessionInfo, m *api.Meter) *control.SettingsChange {
 	return c
 }
 
+// changeToFollow is changeFrom for a pending session, which follows only the settings that it shared with the current
+// one. A reading has proved its header and length right for its own frames, which may be older than the current session.
+func changeToFollow(pending, was *api.SessionInfo, m *api.Meter) *control.SettingsChange {
+	c := changeFrom(was, m)
+	if c == nil || pending == nil {
+		return nil
+	}
+	own, heard := changeFrom(pending, complete(&api.Meter{}, was).Meter), pending.LastDay > 0
+	c.Header, c.Length = c.Header && !own.GetHeader() && !heard, c.Length && !own.GetLength() && !heard
+	c.Type, c.Interval = c.Type && !own.GetType(), c.Interval && !own.GetInterval()
+	if !c.Header && !c.Type && !c.Length && !c.Interval {
+		return nil
+	}
+	return c
+}
+
 func putCommand(meters []completed) *control.Command {
 	put := &control.Put{}
 	for _, m := range meters {

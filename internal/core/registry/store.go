@@ -189,7 +189,7 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 		case c.replaces && (!m.Pending || was == nil):
 			k.settings[m.DevEui] = settingsOf(m) // for its next session in this call
 			if offered != nil && isLive(row) {
-				if change := changeFrom(was, m); change != nil {
+				if change := changeToFollow(k.rows[nameOf(offered)], was, m); change != nil {
 					change.Ref, changes = offered, append(changes, change)
 				}
 			}

@@ -71,3 +71,17 @@ func TestOfTwoSessionsThatArePutAtOnceOneIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAPendingSessionKeepsAHeaderThatIsItsOwnOrHasBeenHeard(t *testing.T) {
+	for _, port := range []uint32{1, 7} {
+		c, g := newCluster(3)
+		mustPut(t, g, onPort(offered(2), 1), onPort(joined(1, 1), port))
+		if port == 1 {
+			c.hear(t, g, offered(2), 1, 0)
+		}
+		mustPut(t, g, with(onPort(joined(1, 1), 9), &api.Meter{Type: new("new")}))
+		if s := sessionsOf(t, g, 1)[1]; c.hear(t, g, offered(2), 1, 1) != 1 || s.Type != "new" {
+			t.Errorf("beside port %d, it has become %v", port, s)
+		}
+	}
+}

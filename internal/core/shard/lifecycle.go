@@ -119,7 +119,11 @@ func (l *lifecycle) handOver(ended table.Row) {
 }
 
 func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twinRows) {
-	l.accounts.Schedule.StopExpecting(r, l.nowMs)
+	if l.fourth() { // its meter may return, and its backlog with it
+		l.accounts.Schedule.Retire(r, l.nowMs, l.nowMs)
+	} else {
+		l.accounts.Schedule.StopExpecting(r, l.nowMs)
+	}
 	switch {
 	case l.sessions.At(r).Is(record.Ended):
 		return nil
@@ -150,6 +154,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		if !l.third() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
 			l.counters.Free(r)
 			l.dormant.Drop(r)
+			l.accounts.Schedule.StopExpecting(r, 0)
 			l.accounts.Ledgers.Free(r)
 			l.sessions.Free(r, l.tombstones)
 		}

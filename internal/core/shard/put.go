@@ -20,6 +20,7 @@ type past struct {
 	record.Origin
 	row          table.Row // of its own session, if that is stored
 	stored, live bool
+	succeeds     bool // it inherits another session's silence
 	// Other meters' sessions.
 	liveOthers, endedOthers []table.Row
 	// A tombstone that is in memory, at recentRow, and one from the archive, where it stays for good.
@@ -53,6 +54,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := l.pastOf(m, archived)
+		p.succeeds = l.fourth() && i < len(put.Silences) && put.Silences[i].GetHeritable()
 		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
 		keep.Interval = !l.third() || p.live && !flagged(put.SetInterval, i)
 		twin := l.level > entry.First && len(p.liveOthers) > 0
@@ -73,7 +75,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			return sessions.ErrTooManyKinds
 		case m.GetIntervalS() > 0 && !m.Pending: // a pending session may never be used
 			r, _ := l.sessions.RowOf(p.Origin)
-			if l.fourth() && i < len(put.Silences) && put.Silences[i].GetHeritable() {
+			if p.succeeds {
 				l.accounts.Schedule.Inherit(r, put.Silences[i].SinceUnixMs, l.nowMs, put.Silences[i].LastStation)
 			}
 			l.accounts.Schedule.Expect(r, l.nowMs, flagged(put.Replaces, i))
@@ -123,7 +125,10 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	if p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
 		l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	}
-	l.start(r, m, kind, keep.Header)
+	next := l.sessions.At(r).Next()
+	if l.start(r, m, kind, keep.Header); !p.live {
+		l.accounts.Schedule.Return(r, l.sessions.At(r).Next()-next, l.nowMs, !m.Pending && !p.succeeds)
+	}
 	if len(p.liveOthers) > 0 {
 		l.sessions.NoteTwin(r)
 	}

@@ -28,6 +28,9 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 			}
 			l.joinPast(r, &p)
 			l.start(r, m, l.sessions.At(r).Kind(), true)
+			if l.sessions.IntervalMs(l.sessions.At(r)) == 0 { // an ended session can lose its kind
+				l.accounts.Schedule.StopExpecting(r, 0)
+			}
 			return true
 		}) {
 			woken, replaced.Refs = append(woken, ref), append(replaced.Refs, ref)

@@ -9,7 +9,7 @@ import (
 // The readings that were overdue when a session was replaced count as unheard, often in its successor's shard. A station's
 // backlog may still bring them. Shards send each other nothing, so this one counts them as belated, and a sum over all takes them off.
 
-// isRetired reports whether a beat is that of a replaced session. It owes nothing, and counts the readings that may yet be belated.
+// isRetired reports whether a beat is that of a replaced or ended session. It owes nothing, and counts the readings that may yet be belated.
 func (b beat) isRetired() bool { return b != nil && b.is(beatExact) && !b.is(beatKnown) }
 
 // belated has accounts of its own, with those as the unheard readings, and with the ones that a restore has learnt of as the delivered.
@@ -38,7 +38,7 @@ func (a account) belatedTally() *api.Tally {
 	return &api.Tally{Belated: a.get(unheardAt), Witnessed: a.get(deliveredAt)}
 }
 
-// Retire is StopExpecting for a session that is being replaced. Its successor counts the readings that were due after untilMs.
+// Retire is StopExpecting for a session that is being replaced or ended. Its successor counts the readings that were due after untilMs.
 func (s *Schedule) Retire(r table.Row, untilMs, nowMs int64) {
 	b := s.of(r)
 	if !b.isSet() {
@@ -49,6 +49,21 @@ func (s *Schedule) Retire(r table.Row, untilMs, nowMs int64) {
 	s.StopExpecting(r, untilMs)
 	if known && nowMs > 0 && overdue > 0 {
 		s.edit(r).set(sinceMs, station, beatExact|uint16(min(overdue, mostOwed)))
+	}
+}
+
+// Return must follow the put of a session that had ended, which has passed some counters. If it is to go on with its own silence,
+// the readings that it left unheard are overdue again, but for those that now count as lost. So its backlog, or a gap, counts only once.
+func (s *Schedule) Return(r table.Row, passed uint32, nowMs int64, goesOn bool) {
+	b, m := s.of(r), record.Session(s.sessions.Rows.At(r))
+	if !b.isRetired() {
+		return
+	}
+	o, left := s.silenceOrigin(m, b, nowMs), uint32(le.Uint16(b[6:])&mostOwed)
+	silenceMs := max(nowMs-b.unixMs(nowMs)-int64(min(left, passed))*o.stepMs, 0)
+	if s.StopExpecting(r, 0); goesOn && o.stepMs > 0 && nowMs > 0 {
+		s.belated.add(o, unheardAt, uint64(left))
+		s.Inherit(r, nowMs-min(silenceMs, lagMs+int64(left-min(left, passed)+1)*o.stepMs), nowMs, o.station) // none was due while it had ended
 	}
 }
 

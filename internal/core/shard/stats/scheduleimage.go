@@ -27,7 +27,7 @@ func (s *Schedule) hasInterval(r table.Row, replaced bool) bool {
 		return false
 	}
 	m := record.Session(s.sessions.Rows.At(r))
-	return m.Live() && m.Is(record.Superseded) == replaced && s.sessions.IntervalMs(m) > 0
+	return replaced && m.Is(record.Ended) || m.Live() && m.Is(record.Superseded) == replaced && s.sessions.IntervalMs(m) > 0
 }
 
 func (s *Schedule) check() error {
