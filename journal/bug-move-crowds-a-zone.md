@@ -10,4 +10,4 @@
 
 **Test.** `TestAMoveKeepsAVoterInEachZone`. `TestRandomFaults/restored` draws zones, to show that every move ends.
 
-**What is left.** `status` judges zones by the placement. It does not warn while a newcomer from another zone stands in for a dead voter.
+**What is left.** `status` judges zones by the placement. It does not warn while a newcomer from another zone stands in for a dead voter. That breaks no promise, since a node has already failed then, and `status` says that another failure may stop service.

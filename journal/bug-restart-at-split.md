@@ -13,5 +13,9 @@ The suggested fix was to trust the child of any intact parent. But a parent can 
 
 **Test.** `TestAProcessRestartsAtASplitAndAnotherNodeIsLost`. `TestAMarkFromBeforeASplitIsJudgedByTheChildren` and `TestOnlyAMarkOfTheEntrysTermPassesToAChild` guard its safety.
 
-**What is left.** A node that fails just before the entry, and is away for so long that it needs the parent's snapshot, gets no marks for the children. A snapshot does not say which term the entry had.
-If another node is lost before it has caught up, they wait (`TestANodeThatMissedASplitStandsInAtOnce`, an expected failure). So they do if it restarts a second time between catching up and applying the entry, or a third time before it has caught up.
+**A node that needs the parent's snapshot** got no marks at first, since a snapshot does not say which term the entry had. But a machine that has reached its mark's term unsealed shows that the entry came later. So the children now get marks as the snapshot is installed,
+if a leader's roster has confirmed the parent's. A replica that is only being dropped gives none, since the split may be still to come, on another machine. `TestANodeThatMissedASplitStandsInAtOnce` shows the wait, and without those conditions
+`TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot` fails.
+
+**What is left.** After a restore or an accepted loss, such a child starts again as overruled, which voids a mark (`TestANodeThatMissedASplitStandsInAfterAnAcceptedLoss`, an expected failure). The children also wait if the node skips before its replay has reached the mark's term,
+or restarts a second time between catching up and applying the entry, or a third time before it has caught up.

@@ -6,7 +6,7 @@ Both are open, and lose nothing. **Found** by the release checks, whose testers 
 
 - At format level 2 no fix exists. A commit needs the returning node to store the entry. Any node may still go back to a release that reads no record with a gap, and that release would drop a log which does not join its checkpoint, with acknowledged entries in it.
   So the node must first have all earlier entries, which takes as long as the link needs. A cluster of 94be405 at level 3 skips throughout its upgrade.
-- While a shard's split is under way, a member that skipped the entry could not build the children, whose first state might then be on one disk. Sending the children's checkpoints first might end that. It was not built, since a mistake would lose a shard.
+- While a shard's split is under way, a member that skipped the entry could not build the children, whose first state might then be on one disk. Allowing the skip was tried, and broke no test of splits. But it cannot shorten the wait, since a sealed parent takes no reports, and it is the children that lack a second replica. Sending the children's checkpoints first might end that. It was not built, since a mistake would lose a shard.
 
 **T5: a node is lost with its gap open, as the one that it stood in for returns.** One verdict took 14.6 s. If the second skipped too, only the leader would be whole, and the loss of its disk would stop the group for good.
 The planted bug "a skip past what is backed" is that fix, and shows it. A sound one must join one log from the pieces on three replicas, and was not built.

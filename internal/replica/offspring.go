@@ -83,12 +83,15 @@ func (g *Group) runFrom(birth consensus.Birth, stored consensus.Stored) {
 }
 
 // MissBirth says that this replica will never apply the entry that begins a group, though
-// its machine is from before that. It must be called on the group's goroutine.
-func (g *Group) MissBirth(id GroupID) {
+// its machine is from before that. passed says that a snapshot is taking it past the entry. It must be called on the group's goroutine.
+func (g *Group) MissBirth(id GroupID, passed bool) {
 	h := g.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if g.core != nil && g.core.MayBeget() && h.running()[id] == nil && h.resting[id] == nil {
+		if passed {
+			h.markBirth(id, g.core.MissedMark())
+		}
 		h.resting[id] = new(consensus.MissedBirth())
 		h.bury(id, h.resting[id])
 	}

@@ -2,42 +2,86 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-// A snapshot takes the returning node past the entry, so its replicas of the children get no marks.
-func TestANodeThatMissedASplitStandsInAtOnce(t *testing.T) {
-	var replicas []*api.ReplicaStatus
-	c := newCluster(1)
-	shortLog(&c.shape)
-	c.keepVote = timing.MarksLast
-	err := c.run(func() {
-		leader, lost, behind := c.trio()
-		c.splitUntil(ordered, 1)
-		behind.kill()
-		c.mustRunTo(splitIsDone, 1)
-		c.wait(20 * time.Second)
-		c.withoutMajority(func() {
-			lost.kill()
-			behind.start()
-			c.wait(timing.Deadline)
-			replicas = c.statusOf(leader).GetReplicas()
-		})
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "T4", func() error {
-		for _, r := range replicas {
+// missASplit has a node fail just before the entry, and return as another is lost. A snapshot then takes it past the entry.
+// It returns why a group still waits after the deadline, if one does.
+func (c *cluster) missASplit() (waits error) {
+	leader, lost, behind := c.trio()
+	c.splitUntil(ordered, 1)
+	behind.kill()
+	c.mustRunTo(splitIsDone, 1)
+	c.wait(20 * time.Second)
+	c.withoutMajority(func() {
+		lost.kill()
+		behind.start()
+		c.wait(timing.Deadline)
+		if waiting := c.history.Pending().Unacked; float64(waiting) > 3*c.rate {
+			waits = fmt.Errorf("%d reports wait", waiting)
+		}
+		for _, r := range c.statusOf(leader).GetReplicas() {
 			if r.Leader == 0 {
-				return errors.New(r.Waiting)
+				waits = errors.New(r.Waiting)
 			}
 		}
-		return nil
+	})
+	return waits
+}
+
+func keepsVotesOnAShortLog(s *shape) { shortLog(s); s.keepVote = timing.MarksLast }
+
+func TestANodeThatMissedASplitStandsInAtOnce(t *testing.T) {
+	scenario(t, 25, keepsVotesOnAShortLog, func(c *cluster) { c.check(c.missASplit()) })
+}
+
+// It began the children on another machine, so no roster of theirs names that life.
+func TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot(t *testing.T) {
+	scenario(t, 50, keepsVotesOnAShortLog, func(c *cluster) {
+		_, moved, _ := c.trio()
+		moved.move()
+		moved.start()
+		c.settle()
+		c.splitUntil(splitIsDone, 1)
+		c.wait(20 * time.Second)
+		moved.moveBack(true)
+		moved.start()
+		child := uint32(c.shardMap().Live()[0])
+		if !c.Run(patience, func() bool { return len(moved.marks[child]) > 0 }) {
+			c.fail("stuck: the child does not start")
+		}
+		if m, err := consensus.ParseMark(moved.marks[child]); err == nil && m.Last.Index == 0 {
+			c.fail("lost: a child that has forgotten its log has a mark")
+		}
+	})
+}
+
+func TestANodeThatMissedASplitStandsInAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1)
+	keepsVotesOnAShortLog(&c.shape)
+	knownbug.Expect(t, "T4", func() (waits error) {
+		if err := c.run(func() {
+			c.withoutMajority(func() {
+				for _, m := range c.machines {
+					m.unplug()
+				}
+				c.machine(1).start()
+				c.machine(2).start()
+				c.wait(3 * time.Second)
+				c.acceptLoss()
+				c.wait(5 * time.Second)
+			})
+			waits = c.missASplit()
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return waits
 	})
 }

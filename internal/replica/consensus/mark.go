@@ -89,6 +89,8 @@ type memory struct {
 	inherited bool
 	// recalled is the term in which that mark was proven, unless it has been given up.
 	recalled uint64
+	// confirmed says that a leader's roster has shown no life elsewhere from then until this one.
+	confirmed bool
 }
 
 // recall compares the disk with the mark that an earlier process left, if any.
@@ -130,7 +132,11 @@ func (c *Core) postdatesMark(a admission) bool { return a.node == c.opts.ID && a
 // leader has told it, it is all that a witness need know. So the lives that ended before they caught up need no names any more.
 func (c *Core) extendProof(r *roster) {
 	for _, a := range r.admissions() {
-		if c.postdatesMark(a) && a.term <= r.told && a.life != lifeOf(c.boot) {
+		switch {
+		case !c.postdatesMark(a) || a.term > r.told:
+		case a.life == lifeOf(c.boot):
+			c.confirmed = true
+		default:
 			c.mark.proven = a.term
 			c.mark.roster.retire(c.opts.ID, a.term)
 			c.renewMark()

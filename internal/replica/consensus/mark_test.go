@@ -95,3 +95,24 @@ func TestOnlyAMarkOfTheEntrysTermPassesToAChild(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedChildIsMarkedOnlyIfNoLifeCanHaveBegunIt(t *testing.T) {
+	const later = 1 << lineageShift
+	for name, c := range map[string]struct {
+		applied, fencedAt uint64
+		memory
+		want bool
+	}{
+		"a confirmed mark":           {7, 9, memory{recalled: 7, confirmed: true}, true},
+		"no restart":                 {7, 7, memory{}, true},
+		"no mark, or one given up":   {7, 9, memory{confirmed: true}, false},
+		"a mark that is in doubt":    {7, 9, memory{recalled: 7}, false},
+		"a mark from past the entry": {7, 9, memory{recalled: 8, confirmed: true}, false},
+		"another lineage":            {later + 7, later + 7, memory{}, false},
+	} {
+		core := Core{boot: 3, fencedAt: c.fencedAt, applied: EntryID{c.applied, 40}, memory: c.memory}
+		if core.Term = c.fencedAt; (core.MissedMark() != nil) != c.want {
+			t.Errorf("%s: the child has a mark: %t", name, !c.want)
+		}
+	}
+}

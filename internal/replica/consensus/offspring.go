@@ -67,6 +67,18 @@ func (c *Core) Born(b Birth) {
 // member that has fallen behind, and must not count as blank beside one that has lost its disk.
 func MissedBirth() Stored { return Stored{Promises: Promises{Floor: EntryID{1, 1}}} }
 
+// MissedMark returns the mark of such a replica, or nil unless no life of this one can have been the first in the child. It is for
+// the moment before a snapshot takes the machine past the entry, after which no life can be. A machine that has reached some life's
+// term without the entry shows that the entry came after that life's start. In a later lineage, the child starts again as overruled.
+func (c *Core) MissedMark() *Mark {
+	sinceMark := c.confirmed && c.recalled != 0 && c.Point().Applied.Term >= c.recalled
+	if !c.witnessed() && !sinceMark || Lineage(c.Term) != 0 {
+		return nil
+	}
+	missed := MissedBirth()
+	return &Mark{Promises: missed.Promises, proven: missed.Floor.Term, lives: [markedLives]life{lifeOf(c.boot)}, roster: unwitting(missed.Floor.Term)}
+}
+
 // Announce tells the followers what is committed, ahead of an entry that takes long to apply. It is for
 // Env.Apply. A heartbeat would not do for the follower whose acknowledgement is still on its way.
 func (c *Core) Announce() {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,5 +59,29 @@ func TestALogIsAppliedToItsVeryEnd(t *testing.T) {
 			t.Fatal(err)
 		}
 		return lost
+	})
+}
+
+// The two survivors have every entry between them, and a vouch would join their logs.
+func TestAnAcceptedLossKeepsTheEntriesAfterAGap(t *testing.T) {
+	knownbug.Expect(t, "accept-loss-drops-entries-after-gap", func() error {
+		w := newWorld(1, newToy)
+		w.keepVote = timing.MarksLast
+		err := w.play(3, trio, func() {
+			w.settle()
+			a, b, c := w.leaveGap()
+			for _, n := range w.nodes {
+				n.crash()
+			}
+			w.snapshotTakes, a.disk = 0, disk{}
+			w.start(b, c)
+			w.wait(time.Second)
+			w.force(b)
+			w.awaitAck(verdictLimit)
+		})
+		if err != nil && !strings.Contains(err.Error(), "lost: reading") {
+			t.Fatalf("it failed in another way: %v", err)
+		}
+		return err
 	})
 }

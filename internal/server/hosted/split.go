@@ -73,11 +73,13 @@ func (s *Shard) showChildren() {
 	}
 }
 
-// missSplit says that this replica, which is from before its split, will never apply that.
-func (s *Shard) missSplit(children []uint32) {
+// missSplit says that a snapshot takes this replica past its split.
+func (s *Shard) missSplit(children []uint32) { s.missBirths(children, true) }
+
+func (s *Shard) missBirths(children []uint32, passed bool) {
 	if s.Replica != nil && s.state.Children() == nil { // a Restorer has no replica
 		for _, child := range children {
-			s.Replica.MissBirth(replica.GroupID(child))
+			s.Replica.MissBirth(replica.GroupID(child), passed)
 		}
 	}
 }
@@ -105,7 +107,7 @@ func (set *Set) MayStart(number int, urgent bool) bool {
 // abandonSplit is for a replica that is about to be dropped.
 func (s *Shard) abandonSplit() {
 	if children := s.env.Router.Map().Children(s.number); children != nil {
-		s.Replica.Do(func() { s.missSplit(shardmap.Numbers(children)) }) // it runs before the group stops
+		s.Replica.Do(func() { s.missBirths(shardmap.Numbers(children), false) }) // it runs before the group stops
 	}
 }
 

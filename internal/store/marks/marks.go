@@ -4,7 +4,7 @@
 //
 // They are in a file of shared memory, in slots of 256 bytes:
 //
-//	slot 0      | version (1) | the kernel's id of this boot |
+//	slot 0      | version (1) | the kernel's id of this boot | from byte 128, the machine's uptime at the last renewal, in ns (8) |
 //	slot 1 + N  | length (1) | group N's mark |
 //
 // A slot lies within one page, so a killed process has written all of it or none.
@@ -12,12 +12,14 @@ package marks
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -34,6 +36,7 @@ const (
 
 	version   = 1
 	slotBytes = 256
+	uptimeAt  = 128
 	pattern   = "reweave-%s.marks"
 )
 
@@ -71,6 +74,7 @@ func Open(path string) (*File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	f := &File{file: file, closed: make(chan struct{})}
+	f.stamp()
 	go f.renew()
 	return f, nil
 }
@@ -79,23 +83,45 @@ func Open(path string) (*File, error) {
 func sweep(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, fmt.Sprintf(pattern, "*"))) // the pattern is valid
 	for _, path := range paths {
-		if info, err := os.Lstat(path); err == nil && time.Since(info.ModTime()).Abs() > Lasts {
+		if info, err := os.Lstat(path); err == nil && time.Since(info.ModTime()).Abs() > Lasts && (!info.Mode().IsRegular() || !renewedLately(path)) {
 			_ = os.Remove(path)
 		}
 	}
 }
 
+// renewedLately goes by the machine's uptime, which a step of the time of day leaves alone. The last release does not note it.
+func renewedLately(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var renewed time.Duration
+	err = binary.Read(io.NewSectionReader(file, uptimeAt, 8), binary.LittleEndian, &renewed)
+	return err == nil && renewed != 0 && (uptime()-renewed).Abs() <= Lasts
+}
+
+// uptime is 0 where it is not known.
+func uptime() time.Duration {
+	var seconds float64
+	text, _ := os.ReadFile("/proc/uptime")
+	_, _ = fmt.Sscan(string(text), &seconds)
+	return time.Duration(seconds * float64(time.Second))
+}
+
 // renew keeps an idle node's marks from lapsing.
 func (f *File) renew() {
 	for {
-		f.write([]byte{version}, 0)
 		select {
 		case <-f.closed:
 			return
 		case <-time.After(Lasts / 20):
+			f.stamp()
 		}
 	}
 }
+
+func (f *File) stamp() { f.write(binary.LittleEndian.AppendUint64(nil, uint64(uptime())), uptimeAt) }
 
 // Load returns a group's mark, or nil.
 func (f *File) Load(group uint32) []byte {

@@ -2,6 +2,8 @@ package marks
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -42,12 +44,10 @@ func TestMarksOutliveTheProcess(t *testing.T) {
 }
 
 func TestMarksThatMayBeOldAreNotUsed(t *testing.T) {
-	stamp := func(age time.Duration) func(string) error {
-		return func(path string) error { return os.Chtimes(path, time.Time{}, time.Now().Add(-age)) }
-	}
 	for name, spoil := range map[string]func(path string) error{
-		"lapsed":              stamp(Lasts + time.Minute),
-		"clock stepped back":  stamp(-Lasts - time.Minute),
+		"lapsed":              stamp(Lasts+time.Minute, uptime()-Lasts-time.Minute),
+		"lapsed, no uptime":   stamp(Lasts+time.Minute, 0),
+		"ahead, no uptime":    stamp(-Lasts-time.Minute, 0),
 		"writable for others": func(path string) error { return os.Chmod(path, 0o666) },
 		"a link": func(path string) error {
 			must(t, os.Rename(path, path+".copy"))
@@ -86,4 +86,29 @@ func FuzzLoad(f *testing.F) {
 			t.Fatalf("%q gave %q", slot, mark)
 		}
 	})
+}
+
+// stamp sets a file's age by the time of day, and the uptime of its last renewal.
+func stamp(age, renewed time.Duration) func(path string) error {
+	return func(path string) error {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		binary.LittleEndian.PutUint64(content[uptimeAt:], uint64(renewed))
+		return errors.Join(os.WriteFile(path, content, 0), os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+	}
+}
+
+func TestMarksOutlastAStepOfTheTimeOfDay(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		path := left(t)
+		must(t, os.Chtimes(path, time.Time{}, time.Now().Add(step)))
+		f, err := Open(path)
+		must(t, err)
+		if f.Load(40) == nil {
+			t.Errorf("a step of %v voided the mark", step)
+		}
+		must(t, f.Close())
+	}
 }
