@@ -17,7 +17,7 @@ type refuted struct {
 }
 
 const (
-	// Those of a look are remembered if there are leastRefuted. The most take about 9 MB.
+	// Those of all looks are remembered once one has starved, or has had leastRefuted. The most take about 9 MB.
 	leastRefuted, mostRefuted = 1 << 12, 1 << 18
 	// refutedFor outlasts the longest pause between two looks.
 	refutedFor = 2 * savingTime
@@ -55,10 +55,12 @@ func (r *refuted) learn(s *Resolver) {
 	for _, i := range s.result.Unknown {
 		count += len(tagged(i))
 	}
-	if count < leastRefuted {
+	if count >= leastRefuted || s.result.Starved {
+		r.usedAt = s.now
+	} else if r.trials == nil {
 		return
 	}
-	if r.usedAt = s.now; r.trials == nil || len(r.trials) == mostRefuted && count < mostRefuted {
+	if r.trials == nil || len(r.trials) == mostRefuted && count < mostRefuted {
 		r.trials = map[uint64]struct{}{}
 	}
 	for _, i := range s.result.Unknown {

@@ -3,6 +3,7 @@ package verify_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -71,6 +72,22 @@ func TestALookAtACrowdedAddressPaysOnlyForNewTrials(t *testing.T) {
 	if *meters[0].Session = *sender.Session; len(settle(b, frames).Proven) != len(frames) {
 		t.Error("a failure is remembered for a session that has been put right")
 	}
+}
+
+func TestLooksThatStarveGetFurtherEachTime(t *testing.T) {
+	b, l, m := verify.NewBudget(0, 0), format.Layout(frame.Lean), meter(frame.Lean, 1, 1000)
+	b.Open(1 << 20) // which leaves next to nothing
+	b.SetRate(0, 10)
+	var frames []verify.Frame
+	for i := range 500 {
+		frames = append(frames, verify.Frame{Layout: l, Data: send(meter(frame.Lean, 500-i, 0), 1000), Meters: []verify.Meter{m}})
+	}
+	for now := time.Duration(0); now < time.Minute; now += time.Second {
+		if result, _ := b.NewResolver(frames, nil).Step(now, 1<<30); len(result.Proven) == 1 {
+			return
+		}
+	}
+	t.Errorf("the last frame was never tried, after %+v", b.Totals())
 }
 
 func TestWhatAFarSearchFindsNeedsASecondFrame(t *testing.T) {
