@@ -15,6 +15,9 @@ The capacities stay, since income alone fills them. With 1,024 shards a new buck
 **The same mistake in the income.** Each shard earned by the highest of its share of 30,000, its sessions, and half of its readings in 200 ms. A shard that chance had given more earned more, and the others no less.
 With 27M meters and 60,000 readings a second, that made 0.00102 a year in 48 shards, and 0.00111 in 1,024. Each count now has three standard deviations taken off. The figures are sums over the Poisson distribution, in the test below.
 
+A tester, which was a model, then checked the sum on bb23cacf. It saw that replaced and pending sessions earned too, so that one rejoin of 27M meters in a year gave 0.00102. A meter now earns once (`shard.TestAMeterEarnsOnceWhateverItsSessions`).
+For that, a replica passes over its directory once, when it first leads. The tester also found that [a restore refills `plain`'s buckets](bug-restore-refills-plain.md).
+
 **The cost.** After a start, a cluster of over 48 shards has the savings of 48 until income fills its buckets. One that earns by its readings earns a little less: 8% less at 300,000 a second in 48 shards. Nothing stored has changed.
 
 **The tests.** `verify.TestAStartAddsNoMoreRiskWithManyShards`, `verify.TestTheSmallestShardCanPayForEveryKindOfTrialAsItStarts` and `hosted.TestTheCapHoldsWithAnyNumberOfShards`.

@@ -14,8 +14,8 @@ const (
 )
 
 // earningRate returns the transmissions a second that a shard's budget is for.
-func earningRate(oneIn int, sessions uint64, delivering float64) float64 {
-	return max(surely(sessions)/readingEvery.Seconds(), leastTraffic/float64(oneIn), delivering/2)
+func earningRate(oneIn int, meters uint64, delivering float64) float64 {
+	return max(surely(meters)/readingEvery.Seconds(), leastTraffic/float64(oneIn), delivering/2)
 }
 
 // surely takes off a shard's count what chance may have added. Otherwise the shards that have more than their

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/space"
@@ -71,7 +72,7 @@ func (s *Shard) summarize() {
 		if newSecond {
 			now.worst = s.term.leader.Worst()
 		}
-		rate = earningRate(s.oneIn(), now.totals.Sessions, delivering)
+		rate = earningRate(s.oneIn(), shard.Meters(s.state), delivering)
 		now.commitWait = s.term.commitWait(now.at)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())

@@ -29,8 +29,11 @@ type Directory struct {
 	firstLevel bool
 	// keepsStruck says that a struck session stays listed until its row is freed, since an erasure needs its address.
 	keepsStruck bool
-	listed      []listing   // scratch
-	listedRows  []table.Row // scratch
+	// dividers is their number, once counted is set. It is not stored.
+	dividers   uint64
+	counted    bool
+	listed     []listing   // scratch
+	listedRows []table.Row // scratch
 }
 
 // NewDirectory returns an empty one, at the first level.
@@ -98,6 +101,24 @@ type roll struct {
 // dividerOf is never all zeros, which is a free row.
 func dividerOf(eui uint64) listing { return listingOf(&control.SessionRef{DevEui: eui, ShortId: 1}) }
 
+func (s *Directory) isDivider(r table.Row) bool {
+	row := s.rows.At(r)
+	return listing(row) == dividerOf(table.First8Bytes(row))
+}
+
+// Pending returns how many meters have a pending session. It must not be called before the table is loaded.
+func (s *Directory) Pending() uint64 {
+	if !s.counted {
+		s.dividers, s.counted = 0, true
+		for r := range table.Row(s.rows.Rows()) {
+			if s.isDivider(r) {
+				s.dividers++
+			}
+		}
+	}
+	return s.dividers
+}
+
 // rollOf returns a roll whose memory lasts until the next call.
 func (s *Directory) rollOf(eui uint64) (r roll) {
 	all, struck := s.listings(eui), 0
@@ -115,8 +136,12 @@ func (s *Directory) setRoll(eui uint64, r roll) {
 	all := append(r.struck, r.confirmed...)
 	if len(r.pending) > 0 {
 		all = append(append(all, dividerOf(eui)), r.pending...)
+		s.dividers++
 	}
 	rows := s.listingRows(eui)
+	if !s.firstLevel && slices.ContainsFunc(rows, s.isDivider) {
+		s.dividers--
+	}
 	if len(all) > len(rows) {
 		for _, l := range all[len(rows):] {
 			s.rows.Add(l[:])
