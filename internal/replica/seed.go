@@ -25,6 +25,16 @@ func (g *Group) Copy(ctx context.Context, capture func() Image, use func(Image) 
 	return use(image)
 }
 
+// WatchLog is for a Copy that is about to begin, since no group's log can be trimmed past this one's last checkpoint. The result reports
+// whether the copy must end, for the log to stay within its share of the disk. One that began just before a checkpoint still gets half of that.
+func (g *Group) WatchLog() (overdue func() bool) {
+	_, began := g.host.log.Bounds()
+	return func() bool {
+		_, head := g.host.log.Bounds()
+		return head > max(g.needs.Load()+g.host.logShare(), began+g.host.logShare()/2)
+	}
+}
+
 // Busy reports whether a copy, a checkpoint or a snapshot is under way, for which Drop would wait.
 func (g *Group) Busy() bool { return len(g.busy) == 0 }
 

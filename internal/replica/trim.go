@@ -21,6 +21,8 @@ const (
 
 func segmentSize(diskBytes int64) int64 { return min(max(diskBytes/128, 64<<10), 16<<20) }
 
+func (h *Host) logShare() uint64 { return uint64(h.cfg.DiskBytes / 8) }
+
 func (h *Host) checkpointBytes() (total int64) {
 	if h.cfg.SideBytes != nil {
 		total = h.cfg.SideBytes()
@@ -59,7 +61,7 @@ func (t *trimmer) target(head uint64) uint64 {
 	const relaxed = 5 // cycles
 	state, growth := uint64(t.checkpointBytes()), t.lately(head)
 	thrifty := min(max(state/2, min(state, relaxed*growth)), t.replayCost.inTime(soundShare))
-	return min(max(minLogBytes, growth, thrifty), uint64(t.cfg.DiskBytes/8))
+	return min(max(minLogBytes, growth, thrifty), t.logShare())
 }
 
 // lately returns how much the log has been growing in a minCycle.

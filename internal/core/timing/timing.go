@@ -151,4 +151,6 @@ const (
 	OutOfTouch = time.Second
 	// DiskRead is how long it waits for one read.
 	DiskRead = 3 * time.Second
+	// DiskHung is far longer than a read or a write takes on a disk that is only slow.
+	DiskHung = 10 * time.Second
 )

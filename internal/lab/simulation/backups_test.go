@@ -3,11 +3,16 @@ package simulation
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
@@ -108,5 +113,39 @@ func TestASlowBackupDropsNoVoter(t *testing.T) {
 		c.addNode()
 		c.drainNode(c.machine(1))
 		c.watchVoters(20 * time.Second)
+	})
+}
+
+// trickle is a backup's stream, just fast enough not to count as stalled.
+type trickle struct {
+	control.Backup_ExportServer
+	life *life
+	ctx  context.Context
+}
+
+func (s trickle) Context() context.Context { return s.ctx }
+
+func (s trickle) Send(*control.Chunk) error {
+	loop.Sleep(s.ctx, s.life, 25*time.Second)
+	return s.ctx.Err()
+}
+
+func TestABackupEndsBeforeTheLogOutgrowsItsShare(t *testing.T) {
+	scenario(t, 50, fillsFiles(3), func(c *cluster) {
+		m := c.leader()
+		l := m.life
+		c.archive.stalled = true
+		c.await("several chunks of readings", patience, func() bool { return l.shards[0].Readings.End() > 6000 })
+		ctx, cancel := context.WithCancel(c.ctx)
+		var err error
+		l.Go(func() {
+			defer cancel()
+			err = l.node.Backup().Export(&control.ExportRequest{}, trickle{life: l, ctx: ctx})
+		})
+		c.await("the end of the export", 20*time.Second, func() bool { return ctx.Err() != nil })
+		if status.Code(err) != codes.ResourceExhausted {
+			c.fail("the export ended with %v", err)
+		}
+		c.await("the shard to be free for a checkpoint", 2*time.Second, func() bool { return !l.shards[0].Replica.Busy() })
 	})
 }

@@ -1,8 +1,12 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 func TestANodeThatCannotReadItsFeedsStopsLeading(t *testing.T) {
@@ -20,5 +24,30 @@ func TestANodeThatCannotReadItsFeedsStopsLeading(t *testing.T) {
 		})
 		leader.writeOnly = ""
 		c.await("the mending", patience, func() bool { return !c.replicaOn(leader, 0).GetDamaged() })
+	})
+}
+
+func TestANodeWhoseReadsHangStopsLeading(t *testing.T) {
+	scenario(t, 50, fillsFiles(3), func(c *cluster) {
+		leader := c.leader()
+		behind := c.other(leader)
+		c.archive.stalled = true
+		behind.shutDown()
+		c.awaitReadingFiles(leader, 6)
+		c.clients.After(0, c.stopFleet) // under load its feeds would back up, which ends its leading too
+		c.wait(10 * time.Second)
+		mended := c.Now() + 30*time.Second
+		leader.disk.Fault = func(op fake.Op, path string) error {
+			if op == fake.Read && strings.HasPrefix(path, dataDir+"/feeds") && c.Now() < mended {
+				loop.Sleep(c.ctx, leader.life, mended-c.Now())
+			}
+			return nil
+		}
+		behind.start()
+		c.await("another leader, and a snapshot", 25*time.Second, func() bool {
+			r := c.replicaOn(behind, 0)
+			return r.GetReady() && r.Leader != leader.id && c.alerts(leader, "A read from the disk")
+		})
+		c.await("the end of the alert", patience, func() bool { return !c.alerts(leader, "A read from the disk") })
 	})
 }

@@ -189,3 +189,16 @@ func TestAQuietLogIsSlowForJustAsLongAsItsDisk(t *testing.T) {
 		t.Errorf("after the probes, %d records are replayed, of %d", len(replayed), len(r.records))
 	}
 }
+
+func TestAnIOErrorInReadingBackEndsTheProcess(t *testing.T) {
+	r := newRig(t)
+	l := r.mustOpen(t)
+	defer l.Close()
+	r.Fault = func(op fake.Op, _ string) error { return map[fake.Op]error{fake.Read: syscall.EIO}[op] }
+	defer func() {
+		if err, _ := recover().(error); !errors.Is(err, syscall.EIO) {
+			t.Errorf("it ended with %v", err)
+		}
+	}()
+	_, _ = l.Read(r.records[0].at)
+}

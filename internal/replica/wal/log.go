@@ -178,7 +178,9 @@ func (l *Log) Read(at uint64) ([]byte, error) {
 	l.mu.Unlock()
 	// If the file is reused meanwhile, the CRC fails.
 	offset, room := int64(at-s.start), int64(end-at)
-	return s.readRecord(io.NewSectionReader(s.seal.ReaderAt(s.file), offset, room), offset, room, nil)
+	payload, err := s.readRecord(io.NewSectionReader(s.seal.ReaderAt(s.file), offset, room), offset, room, nil)
+	panicIfFailed(err)
+	return payload, err
 }
 
 // segmentAfter returns the index of the first that starts beyond a position. It needs l.mu.

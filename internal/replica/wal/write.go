@@ -165,6 +165,14 @@ func (l *Log) roll(c cut) error {
 	return nil
 }
 
+// panicIfFailed ends the process for the errors that waiting does not mend. A node that
+// has gone is replaced at once, and holds no file open on a disk that must be checked.
+func panicIfFailed(err error) {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		panic(fmt.Errorf("the disk has failed: %w", err))
+	}
+}
+
 // retry repeats a write until it works, as it will once a full disk has room.
 func (l *Log) retry(write func() error) bool {
 	for failed := false; ; failed = true {
@@ -172,11 +180,7 @@ func (l *Log) retry(write func() error) bool {
 		if err == nil && !failed {
 			return true
 		}
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
-			// Waiting does not mend these. A node that has gone is replaced at once,
-			// and holds no file open on a disk that must be checked.
-			panic(fmt.Errorf("the disk has failed: %w", err))
-		}
+		panicIfFailed(err)
 		l.mu.Lock()
 		l.stats.Stalled = err
 		if err != nil {

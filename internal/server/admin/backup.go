@@ -16,7 +16,8 @@ import (
 const (
 	chunkBytes = 256 << 10
 	// exportPatience ends an export that neither reads nor sends, since it keeps its shard from a checkpoint.
-	exportPatience = 30 * time.Second
+	exportPatience = time.Minute
+	exportWatch    = 250 * time.Millisecond
 )
 
 // Export is for the leader, which alone is sure to have all that was acknowledged.
@@ -29,6 +30,7 @@ func (b BackupService) Export(r *control.ExportRequest, stream control.Backup_Ex
 		return status.Errorf(codes.Unavailable, "node %d does not lead shard %d, or lacks some of its readings", b.ID, r.Shard)
 	}
 	out, done := &chunkSender{stream: stream}, make(chan struct{})
+	overdue := s.Replica.WatchLog()
 	var whole bool
 	var failed error
 	b.Process.Go(func() {
@@ -36,11 +38,17 @@ func (b BackupService) Export(r *control.ExportRequest, stream control.Backup_Ex
 		whole, failed = s.Export(stream.Context(), bufio.NewWriterSize(out, chunkBytes), func() { out.steps.Add(1) })
 	})
 	// Only the end of this call ends a Send that waits.
-	for steps := uint64(0); !b.Process.Wait(stream.Context(), done, exportPatience); {
-		if out.steps.Load() == steps {
+	for steps, steppedAt := uint64(0), b.Process.Now(); !b.Process.Wait(stream.Context(), done, exportWatch); {
+		if now := out.steps.Load(); now != steps {
+			steps, steppedAt = now, b.Process.Now()
+		}
+		if stream.Context().Err() != nil || b.Process.Now()-steppedAt >= exportPatience {
 			return status.Errorf(codes.Unavailable, "the export of shard %d has stalled", r.Shard)
 		}
-		steps = out.steps.Load()
+		if overdue() {
+			return status.Errorf(codes.ResourceExhausted, "the backup is too slow: node %d cannot trim its log meanwhile, which has passed an eighth of its disk. "+
+				"Back up over a faster link, or once the consumers have confirmed their readings", b.ID)
+		}
 	}
 	if !r.Sealed && s.Children() != nil {
 		return errJustSplit(codes.Aborted, r.Shard)

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // Alerts says what is wrong with a node's replicas.
@@ -21,11 +22,16 @@ func Alerts(set *Set) []string {
 	return slices.Concat(diskAlerts(set), damageAlerts(set), keptAlerts(set), twinAlerts(set))
 }
 
-// hungAfter is far longer than a write takes on a disk that is only slow.
-const hungAfter = 10 * time.Second
+// ReadsHang reports whether the disk has left a read of some feed unanswered. Such a node should lead no more than an Unreadable one.
+func ReadsHang(set *Set) bool {
+	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Readings.Hung() || s.Verdicts.Hung() || s.kept.Hung() })
+}
 
 // diskAlerts says what is wrong with the disk, and who is the cause.
 func diskAlerts(set *Set) (alerts []string) {
+	if ReadsHang(set) {
+		alerts = append(alerts, fmt.Sprintf("A read from the disk has had no answer for over %v. Mend the disk, or replace the node.", timing.DiskHung))
+	}
 	d, shards := set.env.disk.Load(), set.Shards()
 	var kept uint64 // about, of unconfirmed readings
 	tables := set.env.copyBytes.Load()
@@ -42,7 +48,7 @@ func diskAlerts(set *Set) (alerts []string) {
 	if stuck != nil {
 		alerts = append(alerts, fmt.Sprintf("Writes to the disk are failing: %v.", stuck))
 	}
-	if wait := set.env.Host.Health().UnsyncedFor; stuck == nil && wait >= hungAfter {
+	if wait := set.env.Host.Health().UnsyncedFor; stuck == nil && wait >= timing.DiskHung {
 		alerts = append(alerts, fmt.Sprintf("The disk hangs: a write has waited for %v. Mend the disk, or replace the node.", wait.Truncate(time.Second)))
 	}
 	if !d.Filling && kept <= d.Free {

@@ -156,7 +156,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
 		Busy: w.Intake.Level() == admit.Refuse, Stations: w.Intake.Streams(),
 		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), ReplicasReady: w.replicasReady(top),
-		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
+		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas) || hosted.ReadsHang(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
 	}
 	for _, group := range live {

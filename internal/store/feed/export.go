@@ -75,7 +75,7 @@ func (e Excerpt) soundBlock(reader *Reader, number uint64) (block, error) {
 // recut gives emit the sealed blocks that appending the records of an excerpt would make, and
 // returns the open one. A block that is lost is given as zeros, as in Send.
 func (im Image) recut(e Excerpt, emit func(block) error) (open block, whole bool, err error) {
-	reader, whole := im.feed.NewReader(), true
+	reader, whole := im.feed.copyingReader(), true
 	var filling block // nil at the start, and after damage
 	seal := func() error {
 		full := filling
@@ -105,7 +105,7 @@ func (im Image) recut(e Excerpt, emit func(block) error) (open block, whole bool
 			whole = false
 		}
 		wanted := b.records().from(min(max(e.From, b.first()), b.end()))
-		if filling == nil {
+		if filling == nil || filling.count() == 0 { // amid damage, the first blocks may lie wholly before the excerpt
 			filling = openBlock(buf, wanted.First)
 		}
 		for offset, record := range wanted.All() {
@@ -138,10 +138,12 @@ func (im Image) blockOf(reader *Reader, offset uint64) uint64 {
 		guess := (low + high) / 2
 		number := guess
 		b, err := reader.block(number)
-		for ; err != nil && number+1 < high; b, err = reader.block(number) {
+		for ; err != nil && !errors.Is(err, ErrStuck) && number+1 < high; b, err = reader.block(number) {
 			number++
 		}
 		switch {
+		case errors.Is(err, ErrStuck):
+			return low
 		case err == nil && b.end() <= offset:
 			low = number + 1
 		case err == nil && b.first() <= offset:

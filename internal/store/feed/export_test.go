@@ -2,10 +2,12 @@ package feed
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
@@ -116,4 +118,41 @@ func TestAnExportOfAFeedThatHasLostItsStartIsNotWhole(t *testing.T) {
 			t.Errorf("an export from %d is whole: %v, %v", from, whole, err)
 		}
 	}
+}
+
+// The search for the offset ends at the first damaged block, which lies wholly before it.
+func TestAnExportThatBeginsAmidDamageKeepsTheOffsets(t *testing.T) {
+	sound := replicaIn(t, t.TempDir(), func(files) {})
+	middle := sound.written / 2
+	f := replicaIn(t, t.TempDir(), func(d files) { spoilBlock(t, d, middle-1); spoilBlock(t, d, middle) })
+	b, err := sound.NewReader().block(middle)
+	must(t, err)
+	var wire bytes.Buffer
+	_, err = f.Capture().Export(&wire, Excerpt{From: b.end() - 1, Fetch: sound.Blocks, Progress: func() {}})
+	must(t, err)
+	restored := New(t.TempDir(), Options{})
+	defer restored.Close()
+	install, err := restored.Receive(&wire)
+	must(t, err)
+	install()
+	expect(t, restored, b.end()-1, someSegments)
+}
+
+func TestNoCopyWaitsForADiskThatHangs(t *testing.T) {
+	simulate(t, 1, func(p loop.Process, _ *rand.Rand) {
+		disk := fake.New(1)
+		t, f := seeded(1), packedOn(disk, p)
+		defer f.Close()
+		fill(f, 250)
+		checkpoint(t, f)
+		disk.Delay = func(op fake.Op, _ int) time.Duration { return map[fake.Op]time.Duration{fake.Read: time.Minute}[op] }
+		_, exported := f.Capture().Export(io.Discard, Excerpt{Progress: func() {}})
+		if sent := f.Capture().Send(io.Discard, 0); !errors.Is(exported, ErrStuck) || !errors.Is(sent, ErrStuck) || !f.Hung() {
+			t.Fatalf("an export gave %v, a snapshot %v, and the feed counts as hung: %t", exported, sent, f.Hung())
+		}
+		disk.Delay = nil
+		if loop.Sleep(context.Background(), p, time.Minute); f.Hung() {
+			t.Fatalf("it counts as hung after its reads have ended")
+		}
+	})
 }

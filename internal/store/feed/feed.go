@@ -90,7 +90,8 @@ type Feed struct {
 	toMend       map[uint64]mendingStage // the first blocks of the segments that Mend should check
 	lostBefore   uint64                  // the end of the newest damaged segment that no replica has
 	start        startState
-	extending    int // calls of Extend, which write segments before first
+	extending    int             // calls of Extend, which write segments before first
+	reading      []time.Duration // when the reads that wait for the disk began, in awake time and in order
 }
 
 // page is a block in memory. Its published records never change, so readers use

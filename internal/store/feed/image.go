@@ -181,7 +181,7 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	if err := binary.Write(w, binary.LittleEndian, from); err != nil {
 		return err
 	}
-	reader := f.NewReader()
+	reader := f.copyingReader()
 	for number := from; number < im.sealed; number++ {
 		b, err := reader.block(number)
 		if errors.Is(err, ErrCorrupt) && f.resistsMending(number) { // or else the shard would be lost with it

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -15,7 +16,7 @@ import (
 // ErrExpired reports an offset that is no longer kept.
 var ErrExpired = errors.New("offset is no longer kept")
 
-// ErrStuck reports a read for a consumer that the disk has not answered within timing.DiskRead.
+// ErrStuck reports a read that the disk has not answered in time.
 var ErrStuck = errors.New("the disk does not answer")
 
 // mostRefused reads may fail in a search for a consumer. A disk that fails them all would take minutes to go through, and another replica is sound.
@@ -39,6 +40,23 @@ type Reader struct {
 func (f *Feed) NewReader() *Reader { return &Reader{feed: f} }
 
 func (f *Feed) impatientReader() *Reader { return &Reader{feed: f, patience: timing.DiskRead} }
+
+// copyingReader is for an image, whose shard makes no checkpoint and no other copy meanwhile.
+func (f *Feed) copyingReader() *Reader { return &Reader{feed: f, patience: timing.DiskHung} }
+
+// Hung reports whether some read has been waiting for the disk for timing.DiskHung.
+func (f *Feed) Hung() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.reading) > 0 && f.Process.Awake()-f.reading[0] >= timing.DiskHung
+}
+
+func (f *Feed) endRead(began time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := slices.Index(f.reading, began)
+	f.reading = slices.Delete(f.reading, i, i+1)
+}
 
 // Read returns records from an offset on, at most a block of them, and none at
 // or past the end. They are valid until the next call.
@@ -188,10 +206,12 @@ func (r *Reader) read(number uint64) (block, error) {
 		return b, nil
 	}
 	r.feed.mu.Lock()
-	written := r.feed.written
+	written, began := r.feed.written, r.feed.Process.Awake()
+	r.feed.reading = append(r.feed.reading, began)
 	r.feed.mu.Unlock()
 	var err error
 	load := func() {
+		defer r.feed.endRead(began)
 		err = files.read(number, w)
 		w.endAt(max(written, number+1)) // the rest of a pack may be from before a crash
 	}
