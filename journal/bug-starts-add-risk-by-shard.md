@@ -18,6 +18,9 @@ With 27M meters and 60,000 readings a second, that made 0.00102 a year in 48 sha
 A tester, which was a model, then checked the sum on bb23cacf. It saw that replaced and pending sessions earned too, so that one rejoin of 27M meters in a year gave 0.00102. A meter now earns once (`shard.TestAMeterEarnsOnceWhateverItsSessions`).
 For that, a replica passes over its directory once, when it first leads. The tester also found that [a restore refills `plain`'s buckets](bug-restore-refills-plain.md).
 
+A paused leader also filled its buckets while its successor earned, by up to five minutes of income each time. Income now ends a second after a leader last renewed it (`verify.TestALeaderThatIsPausedStopsEarning`).
+At most that second can be earned twice, and the sum's margin is over 12,000 seconds of the whole cluster's income.
+
 **The cost.** After a start, a cluster of over 48 shards has the savings of 48 until income fills its buckets. One that earns by its readings earns a little less: 8% less at 300,000 a second in 48 shards. Nothing stored has changed.
 
 **The tests.** `verify.TestAStartAddsNoMoreRiskWithManyShards`, `verify.TestTheSmallestShardCanPayForEveryKindOfTrialAsItStarts` and `hosted.TestTheCapHoldsWithAnyNumberOfShards`.

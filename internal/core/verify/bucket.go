@@ -27,6 +27,7 @@ type bucket struct {
 	rate    float64 // income a second
 	level   float64
 	at      time.Duration // when level was last brought up to date
+	until   time.Duration // when its income ends
 	// overflow, if set, gets the income that comes while this bucket is full.
 	overflow *bucket
 	// spilt is the income that it has had no room for, since that was last taken.
@@ -40,7 +41,7 @@ type bucket struct {
 }
 
 func newBucket(now time.Duration, opening float64) bucket {
-	return bucket{opening: opening, level: opening, at: now, debts: map[Station]float64{}}
+	return bucket{opening: opening, level: opening, at: now, until: math.MaxInt64, debts: map[Station]float64{}}
 }
 
 func (p *bucket) capacity() float64 { return p.opening + p.rate*savingTime.Seconds() }
@@ -54,7 +55,7 @@ func (p *bucket) advance(now time.Duration) {
 	if now <= p.at {
 		return
 	}
-	income, capacity := p.rate*(now-p.at).Seconds(), p.capacity()
+	income, capacity := p.rate*max(0, min(now, p.until)-p.at).Seconds(), p.capacity()
 	if p.overflow != nil {
 		p.overflow.receive(min(income, max(0, p.level+income-capacity)))
 	}

@@ -82,6 +82,16 @@ func (b *Budget) SetRate(now time.Duration, perSecond float64) {
 	}
 }
 
+// Earn is SetRate for a limited time. So a leader that is paused earns nothing beside its successor.
+func (b *Budget) Earn(now time.Duration, perSecond float64, lasts time.Duration) {
+	b.SetRate(now, perSecond)
+	for _, buckets := range [...][]bucket{b.tagged[:], b.plain.risk[:]} {
+		for i := range buckets {
+			buckets[i].until = now + lasts
+		}
+	}
+}
+
 // Totals returns the counts since NewBudget.
 func (b *Budget) Totals() Totals { return b.totals }
 

@@ -42,6 +42,23 @@ func TestALeaderThatWasPausedKeepsNoSurplusOfThatTime(t *testing.T) {
 	}
 }
 
+func TestALeaderThatIsPausedStopsEarning(t *testing.T) {
+	b, earned := NewBudget(0, 0), 0.0
+	for i := range b.tagged {
+		b.tagged[i].level = 0
+	}
+	b.Earn(0, 2500, time.Second)
+	b.ShareSurplus(time.Minute)
+	b.Earn(time.Minute, 2500, time.Second)
+	b.Earn(time.Minute+time.Second/2, 2500, time.Second)
+	for i := range b.tagged {
+		earned += b.tagged[i].level
+	}
+	if seconds := earned / (0.8 * 2500 * RiskPerTransmission); math.Abs(seconds-1.5) > 1e-6 {
+		t.Errorf("it has earned for %v s", seconds)
+	}
+}
+
 func TestAStartAddsNoMoreRiskWithManyShards(t *testing.T) {
 	for first := 1; first <= 1024; first++ {
 		for shards := first; shards <= 1024; shards *= 2 {

@@ -13,6 +13,9 @@ const (
 	leastTraffic = 30_000
 )
 
+// earnsFor is how long a leader earns after its last summary. That covers a few which it was too busy for.
+const earnsFor = 5 * diskEvery
+
 // earningRate returns the transmissions a second that a shard's budget is for.
 func earningRate(oneIn int, meters uint64, delivering float64) float64 {
 	return max(surely(meters)/readingEvery.Seconds(), leastTraffic/float64(oneIn), delivering/2)

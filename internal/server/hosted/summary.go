@@ -92,7 +92,7 @@ func (s *Shard) summarize() {
 	now.forgetErasures = s.spentErasures(now)
 	s.summary.Store(now)
 	s.budget.SetPart(s.oneIn())
-	s.budget.SetRate(env.Process.Now(), rate)
+	s.budget.Earn(env.Process.Now(), rate, earnsFor)
 	totals := s.budget.Totals()
 	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
 	env.micTrials.Add(totals.PlainFailedTrials - s.reported.PlainFailedTrials)
