@@ -10,3 +10,5 @@
 Having the witnesses store the jump was rejected: a table that had only looked at a cluster from an older backup would then lose its place in a newer one. The node's empty batch must still jump, since readers find an undone split by that.
 
 **The test.** `tail.TestACursorJumpsOnlyWithARecord`.
+
+**What stays.** A reader that first meets a shard in the lost restore has no earlier cursor to keep, and is still refused, as a later tester showed. That breaks no promise: its whole era is lost, and docs/api.md says what to do then. To store no cursor instead would let it miss records that expire before its next run.

@@ -186,3 +186,20 @@ func TestARestoreLeavesTheCollectedShare(t *testing.T) {
 		t.Errorf("the report says:\n%s", said)
 	}
 }
+
+func TestARestoreFindsTheRowsOfShardsThatHaveNoCursor(t *testing.T) {
+	t.Parallel()
+	const meters = 100
+	c, db, backup := startCluster(t), startPostgres(t), filepath.Join(t.TempDir(), "backup")
+	c.register(meters)
+	c.reweave("backup", backup)
+	c.reweave("cluster", "split")
+	forwarder := c.forward("postgres", db.url)
+	c.sendRound(meters, 1)
+	await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM reweave_readings") == meters })
+	forwarder.Kill()
+	db.count("WITH gone AS (DELETE FROM reweave_readings_cursors WHERE shard IN (SELECT shard FROM reweave_readings) RETURNING 1) SELECT count(*) FROM gone")
+	if said := run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url); !strings.Contains(said, "100 later readings") {
+		t.Errorf("restore said:\n%s", said)
+	}
+}

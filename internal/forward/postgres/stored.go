@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
@@ -83,22 +84,32 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 // Consumer returns "", since a table does not record its forwarder's name.
 func (*Stored) Consumer() string { return "" }
 
-// Samples gives one reading's place and address in each era of each shard, or the shard's cursor if the table has none left.
+// Samples gives one reading's place and address in each era of each shard, and the shard's cursor if the table has none
+// left of that era. It goes by the rows, since cursors may have been deleted.
 func (s *Stored) Samples(ctx context.Context) (samples []*api.Reading, _ error) {
-	for number, cursor := range s.cursors {
-		for from := uint64(0); from < cursor; {
-			sample, hex := &api.Reading{Shard: &number, Offset: cursor}, "0"
-			err := s.conn.QueryRow(ctx, "SELECT feed_offset, dev_addr FROM "+s.table.readings.Sanitize()+
-				" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset LIMIT 1", number, from).Scan(&sample.Offset, &hex)
-			if err != nil && !errors.Is(err, pgx.ErrNoRows) {
-				return nil, err
-			}
-			addr, err := strconv.ParseUint(hex, 16, 32)
-			if err != nil {
-				return nil, err
-			}
-			sample.DevAddr = uint32(addr)
-			samples, from = append(samples, sample), (sample.Offset>>api.EraShift+1)<<api.EraShift
+	unsampled := maps.Clone(s.cursors)
+	for number, from := uint32(0), uint64(0); ; {
+		sample, hex := new(api.Reading), ""
+		err := s.conn.QueryRow(ctx, "SELECT shard, feed_offset, dev_addr FROM "+s.table.readings.Sanitize()+
+			" WHERE (shard, feed_offset) >= ($1, $2) ORDER BY shard, feed_offset LIMIT 1", number, from).Scan(&number, &sample.Offset, &hex)
+		if errors.Is(err, pgx.ErrNoRows) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		addr, err := strconv.ParseUint(hex, 16, 32)
+		if err != nil {
+			return nil, err
+		}
+		sample.Shard, sample.DevAddr = new(number), uint32(addr)
+		samples, from = append(samples, sample), (sample.Offset>>api.EraShift+1)<<api.EraShift
+		if unsampled[number] <= from {
+			delete(unsampled, number)
+		}
+	}
+	for number, cursor := range unsampled {
+		if cursor > 0 {
+			samples = append(samples, &api.Reading{Shard: &number, Offset: cursor})
 		}
 	}
 	return samples, nil
