@@ -15,3 +15,5 @@ The segments keep their format, and 94be405 ignores the file. It costs one small
 
 **What stays open.** A clock that is wrong until a reboot, or still wrong after one when the report is sent. No fix exists. Take a gateway whose clock was a day behind and whose power was off for an hour,
 and one whose clock was right and whose power was off for 25 hours. They start with the same disk and the same clock, but their reports differ in age by a day. `TestReportsOfARunWhoseClockWasWrongAreDatedRight` is the expected failure.
+
+By a tester's reading, a jump can also misdate reports if the disk fails to read or write that file, or if 94be405 has used the spool in between and reused a segment's number. None of these was run or mended.

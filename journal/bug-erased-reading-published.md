@@ -8,6 +8,6 @@
 
 **Fix.** It [gives them back](bug-unsent-listed-in-doubt.md) at each failure, and fetches them afresh.
 
-It still keeps a refused reading behind which the broker has taken later ones, and those that wait behind its pace, for minutes in a backlog. It reads those again once they are 5 s old, as [the network server's forwarder](bug-erased-reading-sent-to-server.md) does. So a backlog is read twice.
+It still keeps a refused reading behind which the broker has taken later ones, and those that wait behind its pace, for minutes in a backlog. It reads those again once they are 5 s old, as [the network server's forwarder](bug-erased-reading-sent-to-server.md) does. So a backlog is read twice. A tester found that this slows it by 4% at a round trip of 60 ms to the cluster, and by 20% at 200 ms.
 
 **Tests.** `TestAForwarderThatLosesItsBrokerGivesBackTheUnsentAndCanBeReplaced` and `TestAReadingThatIsErasedBehindThePaceIsNotPublished`.

@@ -9,8 +9,10 @@
 **Fix.** Each transaction checks whether the partitions have changed, which also covers those that an owner or another forwarder attached. If so, it waits for the table's readers to end, or for 5 s in which none of them waits for a lock.
 Waiting for their end alone, or locking the table, would let a dump hold up readings for hours. The manual's query now uses `REPEATABLE READ`, whose snapshot comes before the planning.
 
-**Cost.** One small query in each transaction. While a long query runs, a new partition or a new connection delays readings by 5 s.
+**Cost.** One small query in each transaction. A query that is older than a partition delays readings by 5 s, or for as long as it waits for a lock.
+
+**What the first form broke.** Another tester, also a model, found on 67c6166e that a blocked query stopped a restarted forwarder though no partition was new. A new connection had waited for every reader. It now waits only for those whose `xmin` is no later than a partition's.
 
 **What is left.** The forwarder cannot see a standby's queries, or tell a query that has been planning for 5 s from one that is running. Those need the manual's isolation level, which is safe without any wait.
 
-**Test.** `TestAJobThatIsBeingPlannedMissesNoRowOfANewPartition`.
+**Tests.** `TestAJobThatIsBeingPlannedMissesNoRowOfANewPartition` and `TestAQueryThatKnowsEveryPartitionHoldsUpNoNewConnection`.

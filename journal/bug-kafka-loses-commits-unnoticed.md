@@ -7,7 +7,8 @@
 **Cause.** A connection read the cursors only when it opened.
 
 **Fix.** It remembers where its last record lies in the cursor topic. It opens anew if the next one lands no later, before it commits that, or if the topic ends sooner after 5 s of quiet.
+Another tester pointed out that this would double readings if only the cursors were lost. So if every partition of readings still has what the connection wrote, it just writes its cursors again.
 
 **What is left.** If Kafka loses a part of a transaction, it has broken the guarantee on which the forwarder's rests. Readings are then missing or doubled, as for any producer.
 
-**Test.** `TestACommitNoticesThatEarlierOnesWereLost`, with staged answers.
+**Tests.** `TestACommitNoticesThatEarlierOnesWereLost` and `TestCursorsThatWereLostWithoutTheirReadingsAreWrittenAgain`, with staged losses.

@@ -31,7 +31,9 @@ func connectTable(t *testing.T, url string) (commit func(*api.ReadingBatch) erro
 	}
 	t.Cleanup(func() { conn.Close(context.Background()) })
 	return func(b *api.ReadingBatch) error {
-		_, err := conn.Commit(t.Context(), cursors, []*api.ReadingBatch{b})
+		ctx, cancel := context.WithTimeout(t.Context(), await.Patience)
+		defer cancel()
+		_, err := conn.Commit(ctx, cursors, []*api.ReadingBatch{b})
 		return err
 	}
 }
@@ -254,4 +256,51 @@ func TestAChangedPasswordFileIsReadAtTheNextConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn.Close(t.Context())
+}
+
+func TestAQueryThatKnowsEveryPartitionHoldsUpNoNewConnection(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	db.exec(secondTables + "CREATE TABLE rest PARTITION OF reweave_readings DEFAULT; CREATE TABLE gate ()")
+	check(db.with(func(ctx context.Context, keeper *pgx.Conn) error {
+		must(must(keeper.Begin(ctx)).Exec(ctx, "LOCK gate"))
+		go db.count("SELECT count(*) FROM reweave_readings, gate")
+		db.awaitCount(t, 1, "pg_locks WHERE NOT granted")
+		if err := connectTable(t, db.url)(batchAt(0)); err != nil {
+			t.Error(err)
+		}
+		return nil
+	}))
+}
+
+// The long query is blocked by the time of the second connection, which would therefore wait without end.
+func TestAForwarderThatReconnectsDoesNotWaitForTheSameQueriesAgain(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	connectTable(t, db.url)
+	db.exec("CREATE TABLE gate ()")
+	ctx, cancel := context.WithTimeout(t.Context(), await.Patience)
+	defer cancel()
+	table, heard := must(postgres.New(db.url, "reweave_readings")), readingAt(0).TimeUnixMs
+	store := func(offset uint64) error {
+		conn, cursors, err := table.Open(ctx, forward.Source{Cluster: "c"}, nil)
+		check(err)
+		defer conn.Close(ctx)
+		_, err = conn.Commit(ctx, cursors, []*api.ReadingBatch{{Readings: []*api.Reading{{Offset: offset, TimeUnixMs: heard}}}})
+		return err
+	}
+	if err := db.with(func(_ context.Context, keeper *pgx.Conn) error {
+		must(must(keeper.Begin(ctx)).Exec(ctx, "LOCK gate"))
+		dump := must(pgx.Connect(ctx, db.url))
+		must(dump.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM reweave_readings"))
+		check(store(0))
+		go func() {
+			defer dump.Close(ctx)
+			_, _ = dump.Exec(ctx, "SELECT FROM gate") // until the test ends
+		}()
+		db.awaitCount(t, 1, "pg_locks WHERE NOT granted")
+		return store(1)
+	}); err != nil {
+		t.Error(err)
+	}
 }

@@ -40,9 +40,37 @@ var errRewound = errors.New("the topic's cursors have gone back")
 func (c *connection) checkNotRewound(ctx context.Context) error {
 	ends, err := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.cursors)
 	if end, found := ends.Lookup(c.cursors, 0); err == nil && found && end.Err == nil && end.Offset < c.cursorsEnd {
-		return errRewound
+		if c.lacksReadings(ctx) {
+			return errRewound
+		}
+		return c.transact(ctx, c.positionRecord())
 	}
 	return nil
+}
+
+// noteEnds takes a transaction's records before its commit. If only the cursors have gone back, its position mends them.
+func (c *connection) noteEnds(ctx context.Context, records []*kgo.Record) error {
+	last := len(records) - 1
+	for _, r := range records[:last] {
+		c.readingsLost = c.readingsLost || r.Offset < c.readingsEnds[r.Partition]
+		c.readingsEnds[r.Partition] = r.Offset + 1
+	}
+	if records[last].Offset < c.cursorsEnd && c.lacksReadings(ctx) {
+		return errRewound
+	}
+	c.cursorsEnd = records[last].Offset + 1
+	return nil
+}
+
+// lacksReadings reports whether the topic may have lost some that this connection wrote.
+func (c *connection) lacksReadings(ctx context.Context) bool {
+	ends, _ := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings) // a partition that fails is not found
+	for partition, written := range c.readingsEnds {
+		if end, found := ends.Lookup(c.readings, partition); !found || end.Err != nil || end.Offset < written {
+			return true
+		}
+	}
+	return c.readingsLost
 }
 
 // Skip implements forward.StoreConn.

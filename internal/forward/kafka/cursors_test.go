@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/forward"
 )
 
-// The broker answers as one whose log has been cut back to its start.
+// The broker answers as one whose logs have all been cut back to their starts.
 func TestACommitNoticesThatEarlierOnesWereLost(t *testing.T) {
 	broker := kfake.MustCluster(kfake.NumBrokers(1))
 	defer broker.Close()
@@ -30,7 +30,14 @@ func TestACommitNoticesThatEarlierOnesWereLost(t *testing.T) {
 	}
 	broker.ControlKey(int16(kmsg.ListOffsets), func(r kmsg.Request) (kmsg.Response, error, bool) {
 		ends := r.ResponseKind().(*kmsg.ListOffsetsResponse)
-		ends.Topics = []kmsg.ListOffsetsResponseTopic{{Topic: topic.cursors, Partitions: []kmsg.ListOffsetsResponseTopicPartition{{}}}}
+		broker.KeepControl()
+		for _, asked := range r.(*kmsg.ListOffsetsRequest).Topics {
+			empty := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
+			for _, p := range asked.Partitions {
+				empty.Partitions = append(empty.Partitions, kmsg.ListOffsetsResponseTopicPartition{Partition: p.Partition})
+			}
+			ends.Topics = append(ends.Topics, empty)
+		}
 		return ends, nil, true
 	})
 	broker.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
@@ -46,6 +53,26 @@ func TestACommitNoticesThatEarlierOnesWereLost(t *testing.T) {
 	for _, group := range groups[:2] {
 		if _, err := conn.Commit(t.Context(), cursors, group); !strings.Contains(fmt.Sprint(err), "gone back") {
 			t.Errorf("a commit of %d batches gave %v", len(group), err)
+		}
+	}
+}
+
+// Opening anew would write the readings twice. The connection is made to remember more than the cursors' topic has.
+func TestCursorsThatWereLostWithoutTheirReadingsAreWrittenAgain(t *testing.T) {
+	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	defer broker.Close()
+	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+	conn, cursors, err := topic.Open(t.Context(), forward.Source{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close(t.Context())
+	one := []*api.ReadingBatch{{Readings: []*api.Reading{{}}}}
+	for _, group := range [][]*api.ReadingBatch{one, nil, one} {
+		c := conn.(*connection)
+		c.cursorsEnd = 100
+		if _, err := c.Commit(t.Context(), cursors, group); err != nil || c.cursorsEnd >= 100 {
+			t.Fatalf("a commit of %d batches left the cursors' end at %d: %v", len(group), c.cursorsEnd, err)
 		}
 	}
 }

@@ -83,7 +83,9 @@ type connection struct {
 	producer *kgo.Client
 	position position
 	// cursorsEnd follows the last record that this connection wrote to the cursors' topic.
-	cursorsEnd int64
+	cursorsEnd   int64
+	readingsEnds map[int32]int64 // the same, by partition
+	readingsLost bool
 }
 
 // Open implements forward.Store.
@@ -92,7 +94,7 @@ func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Topic: t, producer: producer}
+	c := &connection{Topic: t, producer: producer, readingsEnds: map[int32]int64{}}
 	err = c.makeTopics(ctx)
 	if err == nil {
 		err = c.resume(ctx, from, initial)
@@ -120,11 +122,9 @@ func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error
 	if err := c.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
 		return err
 	}
-	at := records[len(records)-1].Offset
-	if at < c.cursorsEnd {
-		return errRewound // and no position passes over the readings that were lost
+	if err := c.noteEnds(ctx, records); err != nil {
+		return err // and no position passes over the readings that were lost
 	}
-	c.cursorsEnd = at + 1
 	return c.producer.EndTransaction(ctx, kgo.TryCommit)
 }
 

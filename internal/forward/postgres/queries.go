@@ -17,10 +17,13 @@ const (
 	askEvery        = 50 * time.Millisecond
 
 	partitionsQuery = `SELECT coalesce(sum(hashtextextended(inhrelid || ':' || xmin, 0))::text, '') FROM pg_inherits WHERE inhparent = to_regclass($1)`
-	// readersQuery gives the other transactions that read a table, among those of $2 unless that is null, and whether any waits to read another.
-	readersQuery = `WITH reads AS (SELECT * FROM pg_locks WHERE mode = 'AccessShareLock' AND pid <> pg_backend_pid()
-	AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND coalesce(virtualtransaction = ANY ($2::text[]), true))
-SELECT array_agg(virtualtransaction), count(*) FILTER (WHERE pid IN (SELECT pid FROM reads WHERE NOT granted)) > 0 FROM reads WHERE granted AND relation = to_regclass($1)`
+	// readersQuery gives the other transactions that read a table and may be older than one of its partitions, among those of $2 unless
+	// that is null, and the processes of those that wait to read another. A query has an xmin from its parsing on. Ages count back from this
+	// transaction, so a partition's is a little below zero if it is newer, and far below if the ids have wrapped around.
+	readersQuery = `WITH reads AS (SELECT * FROM pg_locks WHERE mode = 'AccessShareLock' AND pid <> pg_backend_pid() AND coalesce(virtualtransaction = ANY ($2::text[]), true))
+SELECT array_agg(virtualtransaction), array_agg(pid) FILTER (WHERE pid IN (SELECT pid FROM reads WHERE NOT granted))
+FROM reads JOIN pg_stat_activity USING (pid) WHERE granted AND relation = to_regclass($1) AND datname = current_database()
+AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = to_regclass($1) AND age(pg_inherits.xmin) BETWEEN -10000000 AND age(backend_xmin))`
 )
 
 // awaitEarlierQueries comes between a transaction's rows and its commit. If the partitions have changed, whoever
@@ -31,13 +34,13 @@ func (c *connection) awaitEarlierQueries(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	var readers []string
+	var blocked []int32
 	for since := time.Now(); time.Since(since) < longestPlanning; time.Sleep(askEvery) {
-		var blocked bool
 		if err := tx.QueryRow(ctx, readersQuery, c.readings.Sanitize(), readers).Scan(&readers, &blocked); err != nil {
-			return fmt.Errorf("waiting for queries that may not know of a new partition: %w", err)
+			return fmt.Errorf("readings wait for the queries of the pids %v, which are blocked by locks and may not know of a new partition: %w", blocked, err)
 		} else if len(readers) == 0 {
 			break
-		} else if blocked {
+		} else if len(blocked) > 0 {
 			since = time.Now()
 		}
 	}

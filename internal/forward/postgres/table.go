@@ -58,6 +58,9 @@ type Table struct {
 	readings, cursors pgx.Identifier
 	// lastStamp outlives a connection, since a job may have seen rows that a failover then lost.
 	lastStamp atomic.Pointer[time.Time]
+	// partitions are those that all queries are taken to know, as partitionsQuery sums them up. If each
+	// connection waited anew, with the cursors locked, forwarders would keep timing each other out.
+	partitions string
 }
 
 // PostgreSQL cuts names at 63 bytes, and the cursor table's is 8 longer.
@@ -97,7 +100,6 @@ type connection struct {
 	keepsStamps  bool                 // in the cursor table
 	spellings    map[string]string    // of meters' types
 	complainedAt map[string]time.Time // of a table's missing columns
-	partitions   string               // those that all queries are taken to know, as partitionsQuery sums them up
 }
 
 // toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.

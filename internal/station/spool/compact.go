@@ -6,20 +6,21 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // compact rewrites one segment without its settled reports, once room is getting short.
 // Otherwise a few refused reports in each would fill the spool with acknowledged ones.
-func (s *Spool) compact() error {
+func (s *Spool) compact(now time.Time) error {
 	if s.used <= s.limit/2 {
 		return nil
 	}
-	i := slices.IndexFunc(s.segments, (*segment).isSparse)
+	i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.isSparse() && !now.Before(g.compactAt) })
 	if i < 0 || s.active != nil && i == len(s.segments)-1 {
 		return nil
 	}
 	g := s.segments[i]
-	g.settledCount = 0 // so that a failure holds up no other segment
+	g.compactAt, g.compactRest = now.Add(g.compactRest), longer(g.compactRest)
 	data, err := os.ReadFile(g.path)
 	records, _ := scan(data)
 	if err != nil || len(records) < g.records { // the next read may give them all
@@ -35,6 +36,7 @@ func (s *Spool) compact() error {
 	}
 	s.used += onDisk(int64(len(rest))) - onDisk(g.bytes)
 	g.bytes, g.records, g.read, g.settled = int64(len(rest)), len(records), 0, big.Int{}
+	g.settledCount, g.compactRest = 0, 0
 	return nil
 }
 

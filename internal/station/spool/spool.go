@@ -82,9 +82,11 @@ type segment struct {
 	parked            big.Int
 	firstID           uint64
 
-	deferredAt time.Time     // zero unless it waits behind the others
-	readAt     time.Time     // after a failed read, when to try again
-	rest       time.Duration // after the next one
+	deferredAt  time.Time     // zero unless it waits behind the others
+	readAt      time.Time     // after a failed read, when to try again
+	rest        time.Duration // after the next one
+	compactAt   time.Time     // these two are the same for compacting
+	compactRest time.Duration
 
 	made     time.Time // zero if an earlier run made it
 	progress bool      // some report in it has been settled
@@ -161,6 +163,8 @@ func (s *Spool) inherit() error {
 	}
 	return nil
 }
+
+func longer(rest time.Duration) time.Duration { return min(2*rest+time.Second, longestRest) }
 
 func onDisk(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes * blockBytes }
 
@@ -302,7 +306,7 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 	g.held, g.heldBacklog, g.read = g.held+len(entries), g.heldBacklog+len(entries), max(g.read, len(records))
 	g.records = max(g.records, len(records))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		g.readAt, g.rest = now.Add(g.rest), min(2*g.rest+time.Second, longestRest)
+		g.readAt, g.rest = now.Add(g.rest), longer(g.rest)
 		return entries, err
 	}
 	g.unread, g.parked, g.deferredAt, g.rest = false, big.Int{}, time.Time{}, 0
@@ -352,7 +356,7 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 	if len(toSync) > 0 {
 		toSync = append(toSync, s.dir)
 	}
-	return toSync, errors.Join(err, s.compact())
+	return toSync, errors.Join(err, s.compact(now))
 }
 
 // Sync makes the paths from Tidy survive a power cut. It can take long on

@@ -340,3 +340,24 @@ func TestAcknowledgedReportsKeepNoRoomFromAFewThatWait(t *testing.T) {
 		t.Errorf("%d waiting reports outlived a crash: %v", len(waiting), err)
 	}
 }
+
+func TestACompactionThatFailsIsTriedAgain(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 8*blockBytes, start)
+	defer crash(s)
+	for n := range uint32(100) {
+		if entries, _ := appendAll(s, []*api.Report{numbered(n)}, start); n > 0 {
+			s.Settle(entries[0].Handle)
+		}
+	}
+	s.seal()
+	if err := os.Mkdir(filepath.Join(dir, "draft"), 0o700); err != nil { // which the failure clears away
+		t.Fatal(err)
+	}
+	if _, err := s.Tidy(start); err == nil {
+		t.Fatal("the first try did not fail")
+	}
+	if _, err := s.Tidy(start.Add(time.Minute)); err != nil || s.Used() != blockBytes {
+		t.Errorf("one report takes %d bytes: %v", s.Used(), err)
+	}
+}
