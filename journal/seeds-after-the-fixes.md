@@ -1,0 +1,34 @@
+# New seeds after the fixes
+
+A model ran 15,751 single-fault and 15,875 overlapping runs of the whole-node simulation, while fixes were still landing. In all, 46 failed.
+From bb23cacf on, the runs also had backups, refused reads and deletes, equal FOpts, equal damage and radio loss.
+
+| commit | first seed | single | overlapping | failed |
+|---|---|---|---|---|
+| 001dc447 | 73000000 | 1,895 | 1,843 | 6 |
+| 3a8a4c8c | 73010000 | 2,399 | 2,394 | 9 |
+| 608b5cd7 | 73020000 | 2,299 | 2,354 | 5 |
+| f2543603 | 73030000 | 2,045 | 1,996 | 7 |
+| bb23cacf | 73040000 | 1,706 | 1,740 | 11 |
+| 7ca4e8d1 | 73050000 | 1,996 | 2,124 | 7 |
+| b1a7f7f6 | 73060000 | 1,893 | 1,878 | 0 |
+| 4a60c31f | 73070000 | 1,249 | 1,280 | 1 |
+| c889cefa | 73080000 | 269 | 266 | 0 |
+
+An `o` marks an overlapping run.
+
+| cause | seeds |
+|---|---|
+| A backlog was [taken for a restart](bug-young-synced-restart-unnoticed.md), and its counters were closed. The nine of 3a8a4c8c pass with that closing taken out, and the others had the same verdict. | 73001299, 73001749, 73001859, 73001573o, 73001645o, 73010087, 73010191, 73011029, 73011042, 73011934, 73011076o, 73011627o, 73011900o, 73012076o, 73020108, 73020554, 73020939o, 73022288o, 73030162, 73031269, 73030298o, 73031459o, 73031959o |
+| A pending session [took another's header](bug-pending-follows-wrong-header.md). | 73031386o, 73031646o, 73041385o |
+| An erased meter's frame was [rebuilt from another shard's copy](bug-erased-frame-rebuilt-again.md). | 73000901 |
+| Kept frames [at a crowded address](bug-crowded-address-repeats-trials.md) took minutes. | 73040450 |
+| An open was [refused at a split](bug-refused-open-at-a-split.md). | 73041279 |
+| A kept frame came 12.8 s after its keys, while half of one node's opens of its feeds failed. | 73070733 |
+| An export waited for ever on a group that had stopped. The first was traced, and the others ended alike. | 73040276o, 73041360o, 73041663o, 73050240o |
+| The model missed places that were lost during a first import, or in a sealing entry. | 73040127, 73041110, 73041647, 73040821o, 73051596, 73051639, 73050493o, 73050926o, 73051453o |
+| The model missed that two leaps can come with no entry between them. | 73021772o |
+| The harness did not expect a node to exit just after its disk's refusals had ended. | 73051293o |
+| **Not traced.** It looked like the pending session's header, but passed in a dozen repeats, whose steps came at other times. So a seed does not quite always give the same run. | 73040842o |
+
+The planted bugs were each hunted until three seeds had caught them, on 5a188c3c. The hardest took 139 seeds of both kinds for that, so a hunt may now take 1,000.
