@@ -10,7 +10,7 @@
 - The round went on at 60% of the pace of its last second. In that second it lives on the server's saved allowance, so this could be 90% of the limit.
 - The test allowed one refused join in all. A round tries the limit again after about 16 s, and a slow run lasted that long.
 
-**The fix.** A join's refusal takes back the pace that the round has gained, and the round waits a second longer than the join. The pace is a mean over 3 s. A round under a limit is somewhat slower for that.
+**The fix.** A join's refusal takes back the pace that the round has gained in its first try, and the round waits a second longer than the join. The pace is a mean over 3 s. A round under a limit is somewhat slower for that.
 The test now forbids two refusals of joins within 14 s, which is longer than its whole run on a quiet machine. The run that failed would still fail.
 
 **The tests.** `TestARoundGivesWayToAJoinThatItHasCrowdedOut` and `TestARoundThatHasTriedTheLimitStaysUnderItForLong`, on a simulated clock.

@@ -92,12 +92,13 @@ func (p *pacer) limited(by cause, retryAfter time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	least, pause := slowest, max(retryAfter, leastPause)
+	least, pause, slows := slowest, max(retryAfter, leastPause), true
 	if by != byRound {
-		// The join must be the first to ask again. Joins may pass the limit by themselves, so they take back only what the round has gained.
-		least, pause = p.slowedTo, pause+leastPause
+		// The join must be the first to ask again. Joins may pass the limit by themselves, so they take back only what the round has gained,
+		// and only in its first try, which is the steep one. Otherwise they could keep it slow for ever.
+		least, pause, slows = p.slowedTo, pause+leastPause, p.slowedTo < p.most && p.hold == firstHold
 	}
-	if now.After(p.pausedTo) && least < p.most {
+	if slows && now.After(p.pausedTo) {
 		p.fade(now)
 		p.slowedTo, p.hold = max(least, keptShare*min(p.paceAt(now), p.reached)), min(holdGrowth*p.hold, longestHold)
 		if now.Sub(p.slowedAt) > forgetAfter {

@@ -66,3 +66,26 @@ func TestARoundThatHasTriedTheLimitStaysUnderItForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinsThatAreRefusedNowAndThenKeepNoRoundSlow(t *testing.T) {
+	for _, refusals := range []int{1, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			const most = 100
+			p := newPacer(most)
+			for range refusals {
+				p.wait(t.Context())
+				time.Sleep(time.Millisecond)
+				p.limited(byRound, time.Second)
+			}
+			for range 24 {
+				for burst := time.Now().Add(10 * time.Second); time.Now().Before(burst); p.answered() {
+					p.wait(t.Context())
+				}
+				p.limited(byEvent, time.Second)
+			}
+			if p.perSecond() < most {
+				t.Errorf("four minutes after %d refusals, the round asks for %d devices a second", refusals, p.perSecond())
+			}
+		})
+	}
+}
