@@ -12,3 +12,5 @@ Both are open, and lose nothing. **Found** by the release checks, whose testers 
 The planted bug "a skip past what is backed" is that fix, and shows it. A sound one must join one log from the pieces on three replicas, and was not built.
 
 **Test.** `TestANodeThatMayNotSkipStandsInAtOnce` and `TestANodeStandsInAtOnceForOneWithAGap` are expected failures.
+
+The script for T3 no longer runs. It begins with a rolling upgrade from d50e014, whose nodes this release does not join. The expected failure stands in for it.

@@ -220,8 +220,20 @@ func TestLostReadingsFailTheRun(t *testing.T) {
 	again := log[0]
 	again.At, again.FCnt = 3*time.Second, again.FCnt+50
 	log = append(log, again)
-	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster,
+	traffic, removed := FromLog(fleet, log, 0), make(chan struct{})
+	traffic.Log = func(yield func(sim.Transmission) bool) {
+		for i, sent := range log {
+			if i == len(log)-1 {
+				<-removed // however long that takes on a busy machine
+			}
+			if !yield(sent) {
+				return
+			}
+		}
+	}
+	r, err := Run(t.Context(), Config{Traffic: traffic, Local: cluster,
 		During: func(ctx context.Context, _ time.Time, fleet sim.Fleet) error {
+			defer close(removed)
 			_, err := admin.RemoveMeters(ctx, uint64(fleet.EUI(again.Meter)))
 			return err
 		}})
