@@ -6,11 +6,13 @@
 
 **Cause.** [L1's fix](bug-L1-backlog-too-old.md) gave every gap a week, and dropped the oldest when there was no room. It also took out the promise that single lost counters give way first, and the words "however late".
 
-**Fix.** When a session or the table is at its limit, gaps that are over a week old go first, then those of single losses, and last those of outages. Among the old ones, outages get twice the room. The promise has its earlier words again.
-A gap counts as an outage if it has 16 counters, or one at its edge, where a page may have cut a run.
+**Fix.** When a session or the table is at its limit, the gaps of single losses go before those of outages. Among those over a week old, outages get twice the room. The promise has its earlier words again.
+An outage is eight counters in a row, even if a page has cut them.
+
+**Wrong guess.** The first form counted a page's open counters, as 94be405 did. A tester, also a model, showed on e7e23713 that at 12% loss most pages then passed for outages, and the real one still went first.
 
 The old gaps still have far less room than the table's limit, as on 94be405, which dropped an outage's after seven days at the same size.
 
 **Cost.** Up to 5 bytes more for each session. It is a rule of level 4.
 
-**Tests.** `counters.TestSingleLossesGiveWayBeforeAnOutage` and `counters.TestOldSingleLossesGiveWayBeforeAnOldOutage`.
+**Tests.** `counters.TestManySingleLossesAreNoOutage`, `counters.TestSingleLossesGiveWayBeforeAnOutage` and `counters.TestOldSingleLossesGiveWayBeforeAnOldOutage`.

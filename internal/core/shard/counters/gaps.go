@@ -2,6 +2,7 @@ package counters
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -184,25 +185,33 @@ func (gs *gaps) byWorth(a, b table.Row) int {
 	return cmp.Or(cmp.Compare(x.wantedUntil(), y.wantedUntil()), cmp.Compare(x.first(), y.first()))
 }
 
-// mayBeOutage reports whether a gap has a long run of counters, or may have the end of one that a page cut off.
-func (g gap) mayBeOutage() bool {
-	const long = 16
-	return g.size() >= long || g.isOpen(g.first()) || g.isOpen(g.end()-1)
+// hasOutage reports whether a gap has any part of a run of counters that is too long for chance. A page may have cut that run.
+func (gs *gaps) hasOutage(g gap) bool {
+	const long = 8
+	length, first := 0, int64(g.first())
+	for fcnt := max(0, first-long+1); fcnt < min(first+pageCounters+2*long, math.MaxUint32); fcnt++ {
+		if length++; !g.isOpen(uint32(fcnt)) && (fcnt >= first && fcnt < int64(g.end()) || !gs.adjoins(g, uint32(fcnt))) {
+			length = 0
+		} else if length == long {
+			return true
+		}
+	}
+	return false
+}
+
+// adjoins reports whether a counter outside a gap is open, and so is the gap's nearest.
+func (gs *gaps) adjoins(g gap, fcnt uint32) bool {
+	return g.isOpen(min(max(fcnt, g.first()), g.end()-1)) && gs.isOpen(g.session(), fcnt)
 }
 
 // leastWorth returns which of some gaps gives way. A station's backlog may yet fill an outage's
-// counters, so while those are wanted they outlast single ones, which the air has most likely lost.
-func (gs *gaps) leastWorth(among []table.Row, now time.Duration, fourthLevel bool) table.Row {
-	rank := func(r table.Row) int {
-		switch g := gap(gs.At(r)); {
-		case !fourthLevel || g.wantedUntil() <= minutes(now):
-			return 0
-		case g.mayBeOutage():
-			return 2
-		}
-		return 1
+// counters, so those outlast single ones, which the air has most likely lost.
+func (gs *gaps) leastWorth(among []table.Row, fourthLevel bool) table.Row {
+	if fourthLevel {
+		slices.SortStableFunc(among, gs.byWorth)
+		return among[max(0, slices.IndexFunc(among, func(r table.Row) bool { return !gs.hasOutage(gs.At(r)) }))]
 	}
-	return slices.MinFunc(among, func(a, b table.Row) int { return cmp.Or(rank(a)-rank(b), gs.byWorth(a, b)) })
+	return slices.MinFunc(among, gs.byWorth)
 }
 
 // matching returns up to limit of a session's open counters that are low modulo wrap, newest first.
@@ -238,7 +247,7 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		own = append(own, r)
 	}
 	if len(own) > s.limits.GapsOfOneSession {
-		drop(gs.leastWorth(own, now, s.fourthLevel))
+		drop(gs.leastWorth(own, s.fourthLevel))
 	}
 
 	const looks = 8
@@ -248,15 +257,13 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		gs.hand = (gs.hand + 1) % table.Row(gs.Rows())
 		switch g := gap(gs.At(gs.hand)); {
 		case table.IsFree(g):
-		case s.fourthLevel && gs.Used() <= 2*usual && g.mayBeOutage():
-			wanted = append(wanted, gs.hand)
-		case g.wantedUntil() <= minutes(now):
+		case g.wantedUntil() <= minutes(now) && (!s.fourthLevel || gs.Used() > 2*usual || !gs.hasOutage(g)):
 			drop(gs.hand)
 		default:
 			wanted = append(wanted, gs.hand)
 		}
 	}
 	if gs.Used() > most && len(wanted) > 0 {
-		drop(gs.leastWorth(wanted, now, s.fourthLevel))
+		drop(gs.leastWorth(wanted, s.fourthLevel))
 	}
 }

@@ -66,6 +66,24 @@ func TestSingleLossesGiveWayBeforeAnOutage(t *testing.T) {
 	}
 }
 
+func TestManySingleLossesAreNoOutage(t *testing.T) {
+	for _, outage := range []run{{1000, 1100}, {1019, 1029}, {1000, 3000}} {
+		w, rng := newWorld(Limits{}), rand.New(rand.NewPCG(1, 2))
+		r := w.add(0)
+		for fcnt := uint32(0); w.clock < 2*OpenFor; fcnt++ {
+			if w.clock += 10 * time.Second; rng.IntN(5) > 0 && (fcnt < outage.from || fcnt >= outage.to) {
+				w.take(r, fcnt)
+			}
+		}
+		for fcnt := outage.from; fcnt < outage.to; fcnt++ {
+			if !w.take(r, fcnt) {
+				t.Errorf("counter %d of the backlog %v is closed", fcnt, outage)
+				break
+			}
+		}
+	}
+}
+
 func TestOldSingleLossesGiveWayBeforeAnOldOutage(t *testing.T) {
 	w := newWorld(Limits{UsualGaps: 8})
 	r := w.add(0)
