@@ -2,7 +2,6 @@ package counters
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -188,20 +187,27 @@ func (gs *gaps) byWorth(a, b table.Row) int {
 // hasOutage reports whether a gap has any part of a run of counters that is too long for chance. A page may have cut that run.
 func (gs *gaps) hasOutage(g gap) bool {
 	const long = 8
-	length, first := 0, int64(g.first())
-	for fcnt := max(0, first-long+1); fcnt < min(first+pageCounters+2*long, math.MaxUint32); fcnt++ {
-		if length++; !g.isOpen(uint32(fcnt)) && (fcnt >= first && fcnt < int64(g.end()) || !gs.adjoins(g, uint32(fcnt))) {
-			length = 0
-		} else if length == long {
+	for at := 16; at+8 <= gapBytes; at += 4 { // words that overlap
+		word := le.Uint64(g[at:])
+		for range long - 1 {
+			word &= word >> 1
+		}
+		if word != 0 || g.tail() >= long {
+			return true
+		}
+	}
+	stretch := func(from, step int64) (n int) {
+		for ; n < long && from >= 0 && (g.isOpen(uint32(from)) || gs.isOpen(g.session(), uint32(from))); from += step {
+			n++
+		}
+		return n
+	}
+	for _, edge := range [...]uint32{g.first(), g.end() - 1} {
+		if g.isOpen(edge) && stretch(int64(edge), -1)+stretch(int64(edge)+1, 1) >= long {
 			return true
 		}
 	}
 	return false
-}
-
-// adjoins reports whether a counter outside a gap is open, and so is the gap's nearest.
-func (gs *gaps) adjoins(g gap, fcnt uint32) bool {
-	return g.isOpen(min(max(fcnt, g.first()), g.end()-1)) && gs.isOpen(g.session(), fcnt)
 }
 
 // leastWorth returns which of some gaps gives way. A station's backlog may yet fill an outage's
