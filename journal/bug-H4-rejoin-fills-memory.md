@@ -10,6 +10,8 @@
 
 **Cost.** Puts that would add no session are refused as well. Frames expire if nobody adds memory within 72 hours, so the sizing table still has its column for a rejoin.
 
-**What remains.** Unused counters take their memory as frames get lost, and that is not refused. A node with only one replica refuses only the puts that it gets itself.
+**A node with one replica** could not say in its beacon that it was full. The beacon now has a flag for that, which `TestNoSessionIsAddedWhileASingleReplicaFillsANodesMemory` needs.
+
+**No promise is broken by what remains.** Unused counters take their memory as frames get lost, and that is not refused. Their table has a limit for each session, and the sizing counts them.
 
 **Test.** `TestNoSessionIsAddedWhileANodesMemoryIsFull`, in the simulation.

@@ -9,7 +9,9 @@
 **Fix.** Readings are counted era by era. An era's first offset is a multiple of 2^27, so the count in each later era is known too.
 A shard that an earlier restore undid is no longer read from its start, which would have refused a sound topic once its old records had gone.
 
-**Left.** Nothing says where an era before the cursor's ended, so the deletion of only its last readings does not show. A consumer that is no witness can still get a repeat: one that stores nothing cannot be asked,
-and `restore` takes one database and one topic.
+**Open, as `U6-end-of-an-era-deleted`.** The deletion of only the last readings of an era before the cursor's does not show. A table whose era ended at offset 10, and one whose row 11 was deleted, have the same rows and cursor, so no restore can tell them apart.
+Only a new format of the forwarders' cursors could, for the eras after it. `TestTheLossOfAnEarlierErasLastReadingsShows` shows it.
+
+A consumer that is no witness can still get a repeat. That breaks no promise, since the manual protects only the table and the topic that `restore` is given.
 
 **Test.** `TestMissingReadingsShowEvenWhereOffsetsJump`.

@@ -10,6 +10,7 @@
 `accept-loss`, and every later change, first revokes what the file bars and the cluster does not, and the nodes that the cluster has forgotten. A revoked id is not given out.
 A lone voter takes such a revocation outside the log, as it already took a replacement.
 
-**Left.** A change that was made with another credential file is in that file's record, and is repeated only at its next change. One that a program made through the API is in none. `accept-loss` and the manual say to repeat those.
+**Open, as `loss-undoes-others-revocations`.** A change that was made with another credential file is in that file's record, and is repeated only at its next change. One that a program made through the API is in none. `accept-loss` and the manual say to repeat those.
+No fix can find them: the survivor's disk and this admin's files are the same whether or not the change was made. To refuse a revocation while a node is down would be worse. `TestAnAcceptedLossRevivesNoCredentialThatAProgramRevoked` shows it.
 
 **Test.** `TestAnAcceptedLossRevivesNoCredentialAndNoID`.

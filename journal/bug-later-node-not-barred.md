@@ -10,6 +10,6 @@
 
 The same mistake had a mirror. A cluster that was restored twice over bars the ids from 101 for good, and a restore of its first backup gives them out again. A list of barred nodes now says nothing about a later restore's.
 
-**Left.** An agent or client of 94be405 knows only the ids.
+**Part of L12.** An agent or client of 94be405 knows only the ids, until it is upgraded.
 
 **Tests.** `TestARestoreBarsEveryEarlierNodeAndNoLaterOne` and `TestTheNodesOfTwoRestoresRefuseEachOther`.

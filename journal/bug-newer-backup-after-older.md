@@ -14,6 +14,7 @@ That cannot be the default. The first restored cluster may have delivered some o
 
 **Cost.** A table does not record its forwarder's name. So if it has been pruned of a shard's last reading, and another consumer had not confirmed that, a second restore is refused although the table is sound.
 
-**Left.** A reader that is no witness, and went on in the older backup's cluster, is still taken to have had the newer one's readings if the witness has them. Nothing records what it had.
+**Open, as `reader-skips-newer-backup`.** A reader that is no witness, and went on in the older backup's cluster, is taken to have had the newer one's readings if the witness has them.
+No fix is possible. Of two such readers, one read them before the site was lost and one did not. Both come with the same cursor, and the first must not get what the second needs. `TestAReaderThatIsNoWitnessGetsANewerBackupsReadings` shows it.
 
 **Tests.** `TestANewerBackupAfterAnOlderOneLosesNoReading`, with PostgreSQL and Kafka, and `TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore`.

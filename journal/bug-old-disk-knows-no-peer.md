@@ -10,4 +10,5 @@
 
 **Test.** `TestANodeWhosePeersHaveAllLeftRejoins`.
 
-**What is left.** Its credential must name one present node, which `credential renew` sees to.
+**With an old credential.** It may name no present node. So once a node has heard no peer, and is dialled by one that it does not know, it answers the next caller as an [empty node](bug-wiped-node-never-rejoins.md) does, and is sent the topology.
+That caller has to dial again. `TestANodeOnItsOldDiskRejoinsThoughItKnowsNoPeer` shows it on real nodes.

@@ -12,4 +12,11 @@ The version does not jump at the accepted loss itself. Until something has chang
 
 **Test.** `TestAnOverruledNodeBringsBackNoTopology`.
 
-**What is left.** After a second accepted loss, or one in a restored cluster, the order rests on the clocks: the survivor's must not be behind the lost nodes' last change. If a lost side that had been forced before goes on serving and changes its topology later, its topology wins. A shard that only lost nodes held and split is unknown to the survivor's topology when they return; that was not tried.
+A metadata group that began again on other nodes still took the time in seconds, which in a restored cluster was no jump at all. It now takes milliseconds too, as `TestARegrownMetadataGroupOutranksTheChangesThatItMissed` shows.
+
+**Open, as `second-loss-overruled`.** After a second accepted loss, or one in a restored cluster, the order rests on the clocks: the survivor's must not be behind the lost nodes' last change. If a lost side that had been forced before goes on serving and changes its topology later, its topology wins too.
+No choice of version mends that, since the survivor's state is the same whatever version the lost side has reached, and the last release's clients go by the version alone. `TestAnOverruledNodeBringsBackNoTopologyAfterASecondLoss` shows it.
+
+**Open, as `lost-nodes-return-split`.** Lost nodes may return with a shard that only they held, and had split without the survivor's knowledge. The shard is sealed, and the survivor's topology has no children for it.
+On four real nodes, its meters' reports were then never acknowledged, `tail` ended with "there is no shard 11", and `status` said that every shard took reports. Nothing was deleted.
+The children cannot simply be taken in, since the survivor's side may have given their numbers to other shards. No fix was tried. `TestLostNodesReturnWithASplitThatTheSurvivorMissed` shows it.

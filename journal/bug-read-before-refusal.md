@@ -8,6 +8,8 @@
 
 **Fix.** The role and the revocations are checked when a unary call's headers come, and a refusal is logged there. Streams were already checked at that point.
 
-**Left.** A holder can still leave unfinished the calls that its role allows. An allowed call that is too large, or does not parse, is still not logged.
+**The log.** An allowed call that was too large, or did not parse, was not logged either. It now has the outcome `Unread`, which `TestACallWhoseRequestCannotBeReadIsLogged` shows.
+
+**No promise is broken by what remains.** A holder can still leave unfinished the calls that its role allows. The manual promises no limit on those, and revoking the holder ends them.
 
 **Test.** `TestACallIsRefusedBeforeItsRequestIsRead`.

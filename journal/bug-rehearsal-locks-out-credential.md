@@ -9,6 +9,6 @@
 **Fix.** A client cannot tell a rehearsal from a real restore, but it knows where it was sent. If it was given servers, and a restored cluster there has no address of the credential's own,
 its word holds for that process only. A real restore is reached at the credential's addresses, and its word is saved as before. A flag for rehearsals was not added: it would protect only those who remember it.
 
-**Left.** A rehearsal at the live nodes' own names, on a network of its own, is still believed. The error now names the file to delete.
+**No promise is broken by what remains.** A rehearsal at the live nodes' own names, on a network of its own, is still believed, since to its client it is a real restore in every way. The manual says so, and says to rehearse with the credential that the restore writes. The error names the file to delete.
 
 **Test.** `TestTheNodesOfTwoRestoresRefuseEachOther`.

@@ -15,7 +15,9 @@ and does not start if its credential and its data are of different ones. `cluste
 | New ids for each restore | The manual promises that they begin at 101, and users' scripts go by that |
 | Only revoking by time of issue | A renewal escapes it, the earlier nodes would still accept the later ones, and it cannot tell that a data directory is the rehearsal's |
 
-**Left.** Two restores that 94be405 made still accept each other. `credential issue node` asks no cluster, so its certificate names no restore and is judged by its time of issue alone, until it is renewed.
-Two restores that are run side by side in the same second get the same name.
+**Open, as `unnamed-restores-mix`.** Nodes of two restores still accept each other if their certificates do not tell them apart. That is so if 94be405 made both restores, if the two ran side by side in one second,
+or if both sides' credentials come from `credential issue node` and have not been renewed. That command has only the authority, which every restore shares, and must work while the cluster is down.
+So the certificate that it makes for a rehearsal's node is like the one for a real node, which must be accepted, and no check of certificates can mend this. Naming the restore in the peers' protocol could mend that last case, and was not tried.
+`TestTheNodesOfTwoRestoresRefuseEachOtherWithReissuedCredentials` shows it.
 
 **Tests.** `TestTheNodesOfTwoRestoresRefuseEachOther`, `TestARestoreBarsEveryEarlierNodeAndNoLaterOne` and `TestARenewedNodeStaysInItsRestore`.

@@ -11,6 +11,6 @@
 A first design refused for every group with no data in reach. That would have locked the operator in: such a group begins again only on three nodes that answer, and getting those takes a replacement.
 So it does not count while fewer than three nodes answer, or while the metadata group has a single voter, which it has only after an accepted loss.
 
-**Left.** The check is in the command. A program that calls `ChangeTopology` itself is not checked.
+**The same through the API.** The check was at first only in the commands. `ChangeTopology` now makes it too, also for a node that still answers, and refuses with `UNAVAILABLE` so that clients wait out an election. It can take a second more. `TestNoCallBarsANodeThatAGroupNeeds` shows that.
 
 **Test.** `TestANodeIsKeptWhileAGroupNeedsIt`.

@@ -8,6 +8,6 @@
 
 **Fix.** In a restored cluster, `Confirm` and `Settle` pass over shards that do not exist. In any other that is still an error.
 
-**Left.** A cluster that 94be405 restored does not know that it was restored.
+**A restore by 94be405** has no name, but shows in the topology's version, which it set to the time. The calls now go by that, and so also pass over shards once an accepted loss has overruled a topology. `TestARestoreByTheLastReleaseShows` tests the sign.
 
 **Test.** `TestARestoredClusterTakesTheLostOnesPlace`.

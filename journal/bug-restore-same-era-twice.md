@@ -11,4 +11,5 @@ The search for the witness's last reading of the backup also took the offset of 
 
 **Test.** `TestTwoRestoresOfOneBackupAreToldApart` with PostgreSQL, and `TestACursorOfAnotherHistoryInTheBackupsOwnEraGoesOn`.
 
-**What is left.** About once in 500 the other salt is so little above the backup's that the refusal still gives a wrong count.
+**The count.** It was still wrong if the other salt was only a little above the backup's, or if the witness had readings of both histories. Readings are now counted by their bases, and not by their eras. `TestMissingReadingsShowEvenWhereOffsetsJump` has cases for that.
+A witness that has also lost the very first reading of the second history is rightly refused, though with too high a count.

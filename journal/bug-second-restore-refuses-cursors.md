@@ -8,6 +8,6 @@
 
 **Fix.** It makes a second fork well below the cursor, and does both for every era in which the witness has a reading, so a third restore knows the first one's cursors too.
 
-**Left.** With no witness, a restore cannot know of an earlier one. It refuses that one's cursors, which is the safe answer.
+**No promise is broken by what remains.** With no witness, a restore cannot know of an earlier one. It refuses that one's cursors, as the manual says of any cursor whose whole era was lost. The rare one that it takes is [L19](bug-L19-cursor-of-another-history.md).
 
 **Test.** `TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore`.

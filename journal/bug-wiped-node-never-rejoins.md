@@ -8,6 +8,9 @@
 
 **Fix.** It listens meanwhile, and a peer that dials it sends its topology. Rewriting the credential's addresses would not have done: that file is often read-only, and is often lost with the disk.
 
-**Left.** The node must know its port, from `--listen` or because all of its credential's addresses have the same. An agent or consumer that restarts still knows only its credential's addresses, so the manual says to renew the credentials before the last of those goes.
+**Open, as `wiped-node-knows-no-port`.** The node must know its port, from `--listen` or because all of its credential's addresses have the same. A credential does not say which of them is its holder's, so two nodes that need different ports can have the same files,
+and to take all the ports would keep other nodes on that machine from starting. `TestAnEmptyNodeJoinsThoughItKnowsNoPeerNorItsOwnPort` shows it.
+
+An agent or consumer that restarts knows only its credential's addresses. That breaks no promise, since the manual says to renew the credentials before the last of those goes.
 
 **Test.** `TestAnEmptyNodeJoinsThoughItsCredentialNamesNoPeer`.

@@ -1347,7 +1347,9 @@ type Erase struct {
 	// Those of their sessions that are in this shard.
 	Sessions []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// From the fourth level on: it is refused as the erasure would be, and otherwise does nothing.
-	OnlyCheck     bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
+	OnlyCheck bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
+	// With only_check: the result's refs are these meters' ended sessions, which takes a pass over all rows.
+	FindEnded     []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1403,13 @@ func (x *Erase) GetOnlyCheck() bool {
 		return x.OnlyCheck
 	}
 	return false
+}
+
+func (x *Erase) GetFindEnded() []uint64 {
+	if x != nil {
+		return x.FindEnded
+	}
+	return nil
 }
 
 // Aged says before which positions a shard's history has passed its age.
@@ -2277,12 +2286,14 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"}\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\x9c\x01\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
 	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
 	"\n" +
-	"only_check\x18\x03 \x01(\bR\tonlyCheck\">\n" +
+	"only_check\x18\x03 \x01(\bR\tonlyCheck\x12\x1d\n" +
+	"\n" +
+	"find_ended\x18\x04 \x03(\x06R\tfindEnded\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"y\n" +

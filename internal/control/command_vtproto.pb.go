@@ -1592,6 +1592,15 @@ func (m *Erase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FindEnded) > 0 {
+		for iNdEx := len(m.FindEnded) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FindEnded[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FindEnded)*8))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.OnlyCheck {
 		i--
 		if m.OnlyCheck {
@@ -3160,6 +3169,9 @@ func (m *Erase) SizeVT() (n int) {
 	}
 	if m.OnlyCheck {
 		n += 2
+	}
+	if len(m.FindEnded) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FindEnded)*8)) + len(m.FindEnded)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6856,6 +6868,58 @@ func (m *Erase) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyCheck = bool(v != 0)
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FindEnded = append(m.FindEnded, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FindEnded) == 0 {
+					m.FindEnded = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FindEnded = append(m.FindEnded, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindEnded", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -853,6 +853,8 @@ type Beacon struct {
 	// The peers that it hears itself, by whether they are fit to lead.
 	HearsFit   []uint32 `protobuf:"varint,22,rep,packed,name=hears_fit,json=hearsFit,proto3" json:"hears_fit,omitempty"`
 	HearsUnfit []uint32 `protobuf:"varint,23,rep,packed,name=hears_unfit,json=hearsUnfit,proto3" json:"hears_unfit,omitempty"`
+	// Its memory has no room for more sessions, which most_replicas cannot say of a single replica.
+	MemoryFull bool `protobuf:"varint,24,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
 	// How many of the stations' lots it would close, since it is overloaded.
 	CloseLots     uint32 `protobuf:"varint,30,opt,name=close_lots,json=closeLots,proto3" json:"close_lots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -992,6 +994,13 @@ func (x *Beacon) GetHearsUnfit() []uint32 {
 		return x.HearsUnfit
 	}
 	return nil
+}
+
+func (x *Beacon) GetMemoryFull() bool {
+	if x != nil {
+		return x.MemoryFull
+	}
+	return false
 }
 
 func (x *Beacon) GetCloseLots() uint32 {
@@ -1615,7 +1624,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xf8\x03\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x99\x04\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1634,7 +1643,9 @@ const file_peer_proto_rawDesc = "" +
 	"\rmost_replicas\x18\x15 \x01(\rR\fmostReplicas\x12\x1b\n" +
 	"\thears_fit\x18\x16 \x03(\rR\bhearsFit\x12\x1f\n" +
 	"\vhears_unfit\x18\x17 \x03(\rR\n" +
-	"hearsUnfit\x12\x1d\n" +
+	"hearsUnfit\x12\x1f\n" +
+	"\vmemory_full\x18\x18 \x01(\bR\n" +
+	"memoryFull\x12\x1d\n" +
 	"\n" +
 	"close_lots\x18\x1e \x01(\rR\tcloseLots\"J\n" +
 	"\x04Lead\x12\x14\n" +

@@ -3,52 +3,54 @@ package forward
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // ErrIncomplete marks a store that no longer has some of the readings that its cursor has passed.
 var ErrIncomplete = errors.New("they were deleted or skipped, or the forwarder began later")
 
-// Tally counts the readings of one shard that a store has, by era. Offsets jump only between eras, so a gap within one shows.
-type Tally map[uint64]eraTally
+// Tally counts the readings of one shard that a store has, by the nearest offset at which a history may have begun. Offsets jump only to those, so any other gap shows.
+type Tally map[uint64]baseTally
 
-type eraTally struct{ first, end, found uint64 }
+type baseTally struct{ first, end, found uint64 }
 
 // Add counts a reading. They may come in any order.
 func (t Tally) Add(offset uint64) {
-	era, seen := t[offset>>api.EraShift]
+	base := numbering.BaseNear(offset)
+	near, seen := t[base]
 	if !seen {
-		era.first = offset
+		near.first = offset
 	}
-	t[offset>>api.EraShift] = eraTally{min(era.first, offset), max(era.end, offset+1), era.found + 1}
+	t[base] = baseTally{min(near.first, offset), max(near.end, offset+1), near.found + 1}
 }
 
 // CheckComplete fails if readings are missing between an offset, before which none was added, and the store's cursor.
-// Nothing says where an era before the cursor's ended, so the loss of its last readings does not show.
+// Nothing says where a history before the cursor's ended, so the loss of its last readings does not show.
 func (t Tally) CheckComplete(store string, from, cursor uint64) error {
 	if cursor <= from {
 		return nil
 	}
-	lacking := func(era eraTally) uint64 {
-		start := from
-		if api.Jumps(from, era.first) {
-			start = numbering.BaseNear(era.first)
+	var missing uint64
+	pass := func(near baseTally) {
+		if numbering.BeginsAnew(from, near.first) {
+			from = numbering.BaseNear(near.first)
 		}
-		return era.end - min(start+era.found, era.end)
+		missing += near.end - min(from+near.found, near.end)
+		from = near.end
 	}
-	last, seen := t[cursor>>api.EraShift]
+	for _, base := range slices.Sorted(maps.Keys(t)) {
+		if base < numbering.BaseNear(cursor) {
+			pass(t[base])
+		}
+	}
+	last, seen := t[numbering.BaseNear(cursor)]
 	if !seen {
 		last.first = cursor
 	}
-	missing := lacking(eraTally{last.first, cursor, last.found})
-	for number, era := range t {
-		if number < cursor>>api.EraShift {
-			missing += lacking(era)
-		}
-	}
-	if missing > 0 {
+	if pass(baseTally{last.first, cursor, last.found}); missing > 0 {
 		return fmt.Errorf("the %s lacks %d of the readings after the backup: %w", store, missing, ErrIncomplete)
 	}
 	return nil

@@ -37,7 +37,17 @@ type auditLog struct {
 	seen   map[[2]string]bool // the serial and method of this minute's polls
 }
 
+type arrivedKey struct{}
+
+// expect logs a unary call if it ends before it reaches the interceptors, as it does when its request is too large, does not parse or never comes.
+func (a *auditLog) expect(ctx context.Context, method string) context.Context {
+	return context.WithValue(ctx, arrivedKey{}, context.AfterFunc(ctx, func() { a.record(ctx, method, nil, "Unread") }))
+}
+
 func (a *auditLog) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if arrived, ok := ctx.Value(arrivedKey{}).(func() bool); ok {
+		arrived()
+	}
 	response, err := handle(ctx, request)
 	a.record(ctx, info.FullMethod, request, status.Code(err).String())
 	return response, err

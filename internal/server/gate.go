@@ -91,6 +91,8 @@ func (g *gate) screen(unary map[string]bool, audit *auditLog) tap.ServerInHandle
 		if unary[info.FullMethodName] {
 			if err = g.checkCall(ctx, info.FullMethodName); err != nil {
 				audit.record(ctx, info.FullMethodName, nil, status.Code(err).String())
+			} else {
+				ctx = audit.expect(ctx, info.FullMethodName)
 			}
 		}
 		return ctx, err

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,19 @@ type doorman struct {
 	listener net.Listener
 	running  sync.WaitGroup
 	told     atomic.Pointer[api.Topology]
+	// A node with an old topology may know none of its peers. seeking says that it has heard none,
+	// and inviting that a stranger has dialled it since, so that the next caller is answered with joinProtocol.
+	seeking, inviting atomic.Bool
+}
+
+// invite wraps a tls.Config's GetConfigForClient.
+func (d *doorman) invite(own *pki.Credential, usual func(*tls.ClientHelloInfo) (*tls.Config, error)) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, joinProtocol) && d.inviting.Swap(false) {
+			return own.ServerTLS(joinProtocol), nil
+		}
+		return usual(hello)
+	}
 }
 
 // joinAddress returns where the node will listen, or "" if only the topology can say. Its own address is among its credential's.
@@ -72,6 +86,10 @@ func (d *doorman) hear(ctx context.Context, conn *tls.Conn, own *pki.Credential)
 	if id, _, err := pki.Peer(conn.ConnectionState()); err != nil || id.Role != pki.Node {
 		return
 	}
+	d.take(conn, own)
+}
+
+func (d *doorman) take(conn *tls.Conn, own *pki.Credential) {
 	top := &api.Topology{}
 	if data, err := io.ReadAll(io.LimitReader(conn, maxTopology)); err == nil && top.UnmarshalVT(data) == nil && admissible(top, own.Certificate()) == nil {
 		d.told.Store(top)

@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
@@ -38,7 +39,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 
 	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
-	config.GetConfigForClient = newHandshakeLimiter(s.node.Load().Mustered()).pass
+	config.GetConfigForClient = s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass)
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -87,6 +88,11 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 		} else {
 			s.node.Load().Intake().ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
 		}
+	case joinProtocol:
+		if err := errors.Join(s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName), conn.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+			return err
+		}
+		s.doorman.take(conn, s.Credential)
 	case mesh.Protocol, lastMesh, node.SnapshotProtocol:
 		if err := s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
 			return err
@@ -94,6 +100,9 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 		if err := checkRelease(s.topology(), id.NodeID(), state.NegotiatedProtocol); err != nil {
 			s.tooOld.note(s.Logger, err)
 			return err
+		}
+		if topology.Find(s.topology(), id.NodeID()) == nil && s.doorman.seeking.Swap(false) {
+			s.doorman.inviting.Store(true)
 		}
 		if err := s.node.Load().ServePeer(id.NodeID(), state.NegotiatedProtocol, conn); err != nil {
 			return err

@@ -112,6 +112,8 @@ func (s *server) AskTopology(ctx context.Context) *api.Topology {
 	cred := s.Credential
 	if s.node.Load() == nil { // or else the node has the port
 		s.doorman.open(ctx, s.joinAddress(), cred)
+	} else {
+		s.doorman.seeking.Store(true)
 	}
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()

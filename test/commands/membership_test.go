@@ -2,7 +2,11 @@ package commands_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +17,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -73,5 +78,102 @@ func TestACallIsRefusedBeforeItsRequestIsRead(t *testing.T) {
 	unfinished := must(conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, api.Admin_PutMeters_FullMethodName))
 	if err := unfinished.RecvMsg(&api.PutMetersResponse{}); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("a call that never sends its request got %v", err)
+	}
+}
+
+func TestACallWhoseRequestCannotBeReadIsLogged(t *testing.T) {
+	s := newSite(t)
+	huge := &api.RemoveMetersRequest{Ticket: make([]byte, 32<<20)}
+	if _, err := api.NewAdminClient(s.dial(s.Admin.ClientTLS())).RemoveMeters(s.oneStep(), huge); status.Code(err) != codes.ResourceExhausted {
+		t.Fatalf("the call got %v", err)
+	}
+	await.Until(s, "its line in the log", func() bool {
+		return slices.ContainsFunc(s.Nodes(), func(n *localcluster.Node) bool {
+			return strings.Contains(string(must(os.ReadFile(n.Log))), `"call":"RemoveMeters","outcome":"Unread"`)
+		})
+	})
+}
+
+func TestAnAcceptedLossRevivesNoCredentialThatAProgramRevoked(t *testing.T) {
+	s := newSite(t)
+	leaked := s.credential("consumer:leaked")
+	s.Node(3).Kill()
+	must(s.admin.ChangeTopology(s.ctx, &api.TopologyChange{Change: &api.TopologyChange_Revoke{Revoke: &api.Revocation{Serial: pki.Serial(leaked.Certificate())}}}))
+	s.Node(1).Kill()
+	s.Node(2).Kill()
+	s.check(s.Node(3).Start())
+	s.acceptLoss()
+	knownbug.Expect(t, "loss-undoes-others-revocations", func() error {
+		if _, err := s.client(leaked).Topology(s.ctx); status.Code(err) != codes.Unauthenticated {
+			return errors.New("the revoked credential is not refused")
+		}
+		return nil
+	})
+}
+
+func TestANodeOnItsOldDiskRejoinsThoughItKnowsNoPeer(t *testing.T) {
+	s := newSite(t)
+	rollBack := s.copyDisk(1)
+	for _, id := range []uint32{2, 3} {
+		must(s.AddNode(s.ctx, localcluster.NodeSpec{}))
+		s.run(fmt.Sprint("cluster remove ", id))
+		s.Node(id).Kill()
+	}
+	rollBack()
+	s.awaitHealthy()
+}
+
+func TestAnEmptyNodeJoinsThoughItKnowsNoPeerNorItsOwnPort(t *testing.T) {
+	s := newSite(t)
+	n := s.Node(1)
+	n.Kill()
+	s.check(os.RemoveAll(n.Data))
+	issuer := provision.Issuer{Authority: s.Authority, Servers: []string{n.Address, must(localcluster.FreeAddress())}, ValidFor: pki.DefaultValidity}
+	s.check(issuer.Issue(pki.NodeIdentity(1), s.Dir.NodeCredential(1)))
+	flag := slices.Index(n.Argv, "--listen")
+	n.Argv = slices.Delete(n.Argv, flag, flag+2)
+	s.check(n.Start())
+	knownbug.Expect(t, "wiped-node-knows-no-port", func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, 8*time.Second)
+		defer cancel()
+		return s.WaitReady(ctx)
+	})
+}
+
+// The survivor's disk is from before the splits, and it has no replica of some shard.
+func TestLostNodesReturnWithASplitThatTheSurvivorMissed(t *testing.T) {
+	s := newSiteOf(t, 4)
+	rollBack := s.copyDisk(1)
+	await.Until(s, "the splits", func() bool { return s.command("cluster split").Run() == nil })
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	rollBack()
+	s.acceptLoss()
+	s.run("credential revoke consumer leaked")
+	for _, n := range s.Nodes()[1:] {
+		s.check(n.Start())
+	}
+	knownbug.Expect(t, "lost-nodes-return-split", func() (err error) {
+		await.Until(s, "a read of all shards", func() bool {
+			var said []byte
+			said, err = s.command("tail --no-follow --server " + s.Node(1).Address).CombinedOutput()
+			return err == nil || strings.Contains(string(said), "there is no shard")
+		})
+		return err
+	})
+}
+
+// copyDisk returns a function that starts a node again on its data directory as it is now.
+func (s *site) copyDisk(id uint32) (rollBack func()) {
+	n, old := s.Node(id), filepath.Join(s.work, "old")
+	s.check(n.Stop(s.ctx))
+	s.check(os.CopyFS(old, os.DirFS(n.Data)))
+	s.check(n.Start())
+	s.awaitHealthy()
+	return func() {
+		n.Kill()
+		s.check(errors.Join(os.RemoveAll(n.Data), os.CopyFS(n.Data, os.DirFS(old))))
+		s.check(n.Start())
 	}
 }

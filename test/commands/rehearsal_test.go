@@ -1,10 +1,12 @@
 package commands_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +14,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -53,4 +58,28 @@ func TestTheNodesOfTwoRestoresRefuseEachOther(t *testing.T) {
 	if _, err := os.Stat(path + ".barred"); err == nil {
 		t.Error("a look at a rehearsal has barred the live nodes for good")
 	}
+}
+
+func TestTheNodesOfTwoRestoresRefuseEachOtherWithReissuedCredentials(t *testing.T) {
+	s := newSite(t)
+	s.run("backup site.backup" + withPassphrase)
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run("restore site.backup rehearsal --accept-repeats" + withPassphrase)
+	s.run("restore site.backup new --accept-repeats" + withPassphrase)
+	rehearsal, live := provision.Dir(filepath.Join(s.work, "rehearsal")), provision.Dir(filepath.Join(s.work, "new"))
+	s.check(errors.Join(os.RemoveAll(live.NodeData(103)), os.Rename(rehearsal.NodeData(103), live.NodeData(103))))
+	for id := uint32(101); id <= 103; id++ {
+		s.check(provision.Issuer{Authority: s.Authority, Servers: s.Servers(), ValidFor: pki.DefaultValidity}.Issue(pki.NodeIdentity(id), live.NodeCredential(id)))
+	}
+	s.startRestored("new")
+	knownbug.Expect(t, "unnamed-restores-mix", func() error {
+		for giveUp := time.Now().Add(await.Patience); time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
+			if cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{}); err == nil && topology.Answers(cluster, 101) && topology.Answers(cluster, 103) {
+				return errors.New("a rehearsal's node has joined the real restore")
+			}
+		}
+		return nil
+	})
 }

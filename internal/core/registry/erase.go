@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -32,10 +33,8 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
 // Below the fourth level that would take their room twice.
 func (g Registry) reserve(ctx context.Context, euis []uint64) error {
-	if g.Reached != nil {
-		if reached, err := g.Reached(ctx, topology.Fourth); err != nil || !reached {
-			return err
-		}
+	if reached, err := g.checksErasures(ctx); err != nil || !reached {
+		return err
 	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
 	if _, err := g.Shards.InEach(ctx, func(int) *control.Command {
@@ -46,23 +45,51 @@ func (g Registry) reserve(ctx context.Context, euis []uint64) error {
 	return g.eraseInEach(ctx, euis, nil)
 }
 
-func (g Registry) withhold(ctx context.Context, euis []uint64) error {
+func (g Registry) checksErasures(ctx context.Context) (bool, error) {
+	if g.Reached == nil {
+		return true, nil
+	}
+	return g.Reached(ctx, topology.Fourth)
+}
+
+// allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
+// its last few, so only for one with as many do the shards search their rows.
+func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.SessionRef, error) {
 	listed, err := g.listings(ctx, euis)
+	known, counts, search := map[name]bool{}, map[uint64]int{}, &control.Erase{OnlyCheck: true}
+	for _, ref := range listed {
+		known[nameOf(ref)] = true
+		if counts[ref.DevEui]++; counts[ref.DevEui] == sessions.LegacyMostStruck {
+			search.FindEnded = append(search.FindEnded, ref.DevEui)
+		}
+	}
+	if err != nil || search.FindEnded == nil {
+		return listed, err
+	}
+	if reached, err := g.checksErasures(ctx); err != nil || !reached {
+		return listed, err
+	}
+	found, err := g.Shards.InEach(ctx, func(int) *control.Command { return &control.Command{Op: &control.Command_Erase{Erase: search}} })
+	return append(listed, slices.DeleteFunc(allRefs(found), func(ref *control.SessionRef) bool { return known[nameOf(ref)] })...), err
+}
+
+func (g Registry) withhold(ctx context.Context, euis []uint64) error {
+	listed, err := g.allSessions(ctx, euis)
 	if err != nil {
 		return err
 	}
-	sessions := map[int][]*control.SessionRef{}
+	byShard := map[int][]*control.SessionRef{}
 	for _, ref := range listed {
 		for _, number := range g.Shards.Map.Lineage(g.shardOf(ref.DevAddr)) {
-			sessions[number] = append(sessions[number], ref)
+			byShard[number] = append(byShard[number], ref)
 		}
 	}
-	return g.eraseInEach(ctx, euis, sessions)
+	return g.eraseInEach(ctx, euis, byShard)
 }
 
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, sessions map[int][]*control.SessionRef) error {
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef) error {
 	_, err := g.Shards.InEach(ctx, func(number int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: sessions[number]}}}
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number]}}}
 	})
 	return err
 }

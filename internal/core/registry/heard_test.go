@@ -4,11 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -162,5 +164,29 @@ func TestAMeterWithOnlyAPendingSessionIsKnownToACallThatRepeatsIt(t *testing.T) 
 		if got := c.hear(t, g, first, 1, 2, 3, 4); got != 3 {
 			t.Errorf("after a try of %d commands it gave %d readings", commands, got)
 		}
+	}
+}
+
+func TestAnErasureFindsTheAddressesThatTheThirdLevelUnlisted(t *testing.T) {
+	c, g := newClusterAt(entry.Third, 3)
+	const joins = 7
+	request := &api.RemoveMetersRequest{DevEuis: []uint64{1}}
+	mustPut(t, g, joined(2, 0))
+	for join := range uint32(joins) {
+		mustPut(t, g, joined(1, join))
+		if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1, 2}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, l := range c.leaders {
+		l.Raise(entry.Fourth)
+	}
+	var named atomic.Int64
+	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		named.Add(int64(len(command.GetErase().GetSessions())))
+		return c.execute(ctx, number, command)
+	}
+	if _, err := g.EraseMeters(t.Context(), request); err != nil || named.Load() != joins {
+		t.Errorf("it names %d of %d sessions: %v", named.Load(), joins, err)
 	}
 }

@@ -31,7 +31,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 		return errTooManyErasures
 	}
 	if e.GetOnlyCheck() && l.fourth() {
-		return &control.Result{}
+		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded())}
 	}
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.fourth() || !slices.Contains(addrs[eui], addr) {
@@ -46,6 +46,20 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
 	l.resolveErasures()
 	return &control.Result{}
+}
+
+func endedSessions(p *parts, euis []uint64) []*control.SessionRef {
+	if len(euis) == 0 {
+		return nil
+	}
+	euis = slices.Sorted(slices.Values(euis))
+	return slices.Collect(refsWhere(p, func(eui uint64, live bool) bool {
+		if live || eui == 0 { // as in a row that is free
+			return false
+		}
+		_, wanted := slices.BinarySearch(euis, eui)
+		return wanted
+	}))
 }
 
 // resolveErasures must follow each entry, since a copy that was held at an erasure gets its verdict later.

@@ -47,9 +47,14 @@ func (s Restoring) Listings() iter.Seq[*control.SessionRef] { return s.directory
 
 // LiveSessions yields those that it stores, and that have not ended.
 func (s Restoring) LiveSessions() iter.Seq[*control.SessionRef] {
+	return refsWhere(&s.parts, func(_ uint64, live bool) bool { return live })
+}
+
+// refsWhere passes over all rows.
+func refsWhere(p *parts, wanted func(eui uint64, live bool) bool) iter.Seq[*control.SessionRef] {
 	return func(yield func(*control.SessionRef) bool) {
-		for r := range table.Row(s.sessions.Rows()) {
-			if m := s.sessions.At(r); m.Live() && !yield(&control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}) {
+		for r := range table.Row(p.sessions.Rows()) {
+			if m := p.sessions.At(r); wanted(m.EUI(), m.Live()) && !yield(&control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,9 +21,9 @@ func Lost(cluster *api.ClusterStatus, group int) bool {
 
 // RegrowMetadata places a lost metadata group on nodes that answer, where it begins empty. Its only state is the topology,
 // which every node has. The version jumps to the time, since the lost nodes may have had later ones, and clients remember those.
-func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, nowUnix int64) *api.Topology {
+func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, now time.Time) *api.Topology {
 	next := proto.CloneOf(t)
-	next.Version, next.Metadata.Nodes = max(t.Version+1, uint64(max(nowUnix, 0))), nil
+	next.Version, next.Metadata.Nodes = Overruling(t.Version+1, now), nil
 	for _, n := range cluster.Nodes {
 		if n.Error == "" && len(next.Metadata.Nodes) < Replicas {
 			next.Metadata.Nodes = append(next.Metadata.Nodes, n.Id)
@@ -30,6 +31,10 @@ func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, nowUnix int64) 
 	}
 	return next
 }
+
+// FollowsLoss reports whether a topology may lack what an earlier one had, since its version has jumped to a time.
+// That is all that shows a restore by 94be405, which took the time in seconds.
+func FollowsLoss(t *api.Topology) bool { return t.GetVersion() > 1<<30 || RestoreOf(t) != 0 }
 
 // UnusedID returns the id for a new node. One that is revoked was given out in a history that has been lost.
 func UnusedID(t *api.Topology) (id uint32) {

@@ -38,8 +38,12 @@ func TestReplicasAreRebuiltOnlyWhereTheyFit(t *testing.T) {
 	})
 }
 
-func TestNoSessionIsAddedWhileANodesMemoryIsFull(t *testing.T) {
-	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, 4 }, func(c *cluster) {
+func TestNoSessionIsAddedWhileANodesMemoryIsFull(t *testing.T) { fillMemory(t, 4) }
+
+func TestNoSessionIsAddedWhileASingleReplicaFillsANodesMemory(t *testing.T) { fillMemory(t, 1) }
+
+func fillMemory(t *testing.T, shards int) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, shards }, func(c *cluster) {
 		full, lodger := c.anyMachine(), &meter{eui: 1 << 32, session: c.newSession()}
 		full.memoryUsed = machineMemory * 7 / 8
 		c.wait(5 * time.Second)

@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -50,4 +53,75 @@ func TestAnOverruledNodeBringsBackNoTopology(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first loss takes the version to the time, and the second survivor's clock is behind that.
+func TestAnOverruledNodeBringsBackNoTopologyAfterASecondLoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1)
+	threeNodes(&c.shape)
+	var wrong error
+	if err := c.run(func() {
+		revoke := func(serial string) {
+			c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Revoke{Revoke: &api.Revocation{Serial: serial}}})
+		}
+		survivor := c.machine(3)
+		c.clients.After(0, c.stopFleet)
+		c.wait(15 * time.Second)
+		c.withoutMajority(func() {
+			for _, serial := range []string{"a", "b"} {
+				survivor.kill()
+				for i := range 8 {
+					revoke(fmt.Sprint(serial, i))
+				}
+				c.machine(1).unplug()
+				c.machine(2).unplug()
+				c.newest = &api.Topology{}
+				survivor.skew -= time.Hour
+				survivor.start()
+				c.wait(2 * time.Second)
+				c.acceptLoss()
+				c.wait(3 * time.Second)
+				revoke(serial)
+				c.machine(1).start()
+				c.machine(2).start()
+				c.wait(15 * time.Second)
+			}
+			if !slices.ContainsFunc(c.topology().Revoked, func(r *api.Revocation) bool { return r.Serial == "b" }) {
+				wrong = errors.New("the returning nodes undid a revocation")
+			}
+		})
+	}); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "second-loss-overruled", func() error { return wrong })
+}
+
+func TestNoCallBarsANodeThatAGroupNeeds(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 5, 10 }, func(c *cluster) {
+		top := c.topology()
+		others := slices.DeleteFunc(c.activeNodes(), func(id uint32) bool { return slices.Contains(top.Metadata.Nodes, id) })
+		var pair []uint32 // of one shard, and whose loss leaves the metadata group a majority
+		for _, p := range top.Shards {
+			if i := slices.Index(p.Nodes, others[0]); i >= 0 {
+				pair = []uint32{others[0], p.Nodes[(i+1)%3]}
+			}
+		}
+		c.withoutMajority(func() {
+			c.machine(pair[0]).kill()
+			c.machine(pair[1]).kill()
+			c.wait(3 * time.Second)
+			asked := slices.DeleteFunc(c.activeNodes(), func(id uint32) bool { return slices.Contains(pair, id) })[0]
+			for _, change := range []*api.TopologyChange{
+				{Change: &api.TopologyChange_Remove{Remove: pair[0]}},
+				{Change: &api.TopologyChange_Replace{Replace: &api.Replacement{Old: pair[0], New: &api.Node{Id: 6, Address: address(6)}}}},
+			} {
+				c.do("a change of topology", func() {
+					if _, err := api.NewAdminClient(channel{c.clients, asked, operator}).ChangeTopology(c.ctx, change); err == nil || !strings.Contains(err.Error(), "may need") {
+						c.fail("%v was answered with %v", change, err)
+					}
+				})
+			}
+		})
+	})
 }

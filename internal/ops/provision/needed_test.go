@@ -52,7 +52,7 @@ func TestANodeIsKeptWhileAGroupNeedsIt(t *testing.T) {
 		"the loss has been accepted":            {accepted, nil},
 		"too few answer to begin a group again": {fiveNodes(3, 4, 5), nil},
 	} {
-		if got := groupsNeeding(c.status, 4); !slices.Equal(got, c.want) {
+		if got := topology.GroupsNeeding(c.status, 4); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the groups %v need node 4", name, got)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -80,7 +79,7 @@ func (o Operator) Remove(ctx context.Context, id uint32) error {
 	if err != nil {
 		return err
 	}
-	if answers(status, id) {
+	if topology.Answers(status, id) {
 		if err := o.Drain(ctx, id); err != nil {
 			return err
 		}
@@ -116,7 +115,7 @@ func (o Operator) Replace(ctx context.Context, oldID uint32, address, zone strin
 		return 0, fmt.Errorf("%s is already the address of node %d", address, n.Id)
 	}
 	known := topology.Find(status.Topology, n.Id) != nil
-	if !answers(status, oldID) && !known {
+	if !topology.Answers(status, oldID) && !known {
 		if err := o.checkSpare(ctx, status, oldID); err != nil {
 			return 0, err
 		}
@@ -159,8 +158,4 @@ func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, 
 		}
 	}
 	return o.change(ctx, change)
-}
-
-func answers(status *api.ClusterStatus, id uint32) bool {
-	return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Id == id && n.Error == "" })
 }

@@ -74,7 +74,7 @@ func (f recordFile) forgotten(status *api.ClusterStatus) (lacking []*api.Revocat
 	wanted := slices.Clone(f.Revoked)
 	for _, was := range f.Nodes {
 		now := topology.Find(status.Topology, was.GetId())
-		if removed := api.NodeState_NODE_STATE_REMOVED; now == nil || was.State == removed && now.State != removed && !answers(status, now.Id) {
+		if removed := api.NodeState_NODE_STATE_REMOVED; now == nil || was.State == removed && now.State != removed && !topology.Answers(status, now.Id) {
 			wanted = append(wanted, &api.Revocation{Identity: pki.NodeIdentity(was.GetId()).String(), IssuedUpToUnix: f.Unix})
 		}
 	}

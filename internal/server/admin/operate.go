@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -25,6 +26,9 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	if err := s.checkSplit(ctx, change); err != nil {
 		return nil, err
 	}
+	if err := s.checkSpare(ctx, cmp.Or(change.GetRemove(), change.GetReplace().GetOld())); err != nil {
+		return nil, err
+	}
 	command := &control.Command{Op: &control.Command_Change{Change: change}}
 	if level := change.GetFinalize(); level > topology.LevelOf(s.Layout.Get()) {
 		if err := topology.CheckRaise(s.clusterStatus(ctx, &api.StatusRequest{}), level); err != nil {
@@ -44,6 +48,17 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	}
 	s.Layout.Adopt(result.Topology)
 	return result.Topology, nil
+}
+
+// checkSpare refuses to bar a node, if one is named, whose disk some group may need. The code has clients wait out an election.
+func (s Service) checkSpare(ctx context.Context, id uint32) error {
+	if id == 0 {
+		return nil
+	}
+	if groups := topology.GroupsNeeding(s.clusterStatus(ctx, &api.StatusRequest{}), id); len(groups) > 0 {
+		return status.Errorf(codes.Unavailable, "nothing was changed, since the groups %v may need node %d's disk", groups, id)
+	}
+	return nil
 }
 
 // survivesAlone reports whether accepting loss has left this node the metadata
@@ -131,7 +146,7 @@ func (s Service) prepareEmptyReplicas(ctx context.Context, cluster *api.ClusterS
 func (s Service) regrowMetadata(ctx context.Context, cluster *api.ClusterStatus) (*api.ClusterStatus, error) {
 	const looks = 25
 	top, err := s.Layout.Rewrite(func(now *api.Topology) (*api.Topology, error) {
-		return topology.RegrowMetadata(now, cluster, s.Process.Wall().Unix()), nil
+		return topology.RegrowMetadata(now, cluster, s.Process.Wall()), nil
 	})
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

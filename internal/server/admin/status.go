@@ -158,7 +158,7 @@ func (n *Node) notices() (alerts []string) {
 		alerts = append(alerts, "Its network is much slower than the other nodes', so they have taken its shards and stations. "+
 			"It takes them back when its round trips recover.")
 	}
-	if n.memoryFull() {
+	if n.MemoryFull() {
 		alerts = append(alerts, "Its memory is nearly full, so the cluster takes no meters or new keys, and their frames wait for at most 72 hours. Give it more memory, or add a node.")
 	}
 	return slices.Concat(alerts, n.PlacementAlerts(), hosted.SetAsideNotice(n.Replicas))

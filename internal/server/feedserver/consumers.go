@@ -92,7 +92,7 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 	for _, item := range items {
 		if err := s.cfg.CheckShard(ctx, item.GetShard()); err == nil {
 			existing = append(existing, item)
-		} else if status.Code(err) != codes.InvalidArgument || topology.RestoreOf(s.cfg.Topology()) == 0 {
+		} else if status.Code(err) != codes.InvalidArgument || !topology.FollowsLoss(s.cfg.Topology()) {
 			return err
 		}
 	}

@@ -116,7 +116,7 @@ func (n *Node) Open() (err error) {
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{
-		ID: n.ID, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas,
+		ID: n.ID, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas, MemoryFull: func() bool { return n.admin.MemoryFull() },
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
 	}
 	steered.UseLengths(n.layout.Get())

@@ -36,6 +36,7 @@ type Node struct {
 	Logger  *slog.Logger
 	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
 	MostReplicas func() uint32
+	MemoryFull   func() bool
 
 	Layout   *layout.Layout
 	Mesh     *mesh.Mesh
@@ -107,7 +108,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
 	b.FsyncUs, b.RoundTripUs = uint32(a.Fsync.Microseconds()), uint32(a.RoundTrip.Microseconds())
 	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
-	b.Prefixes, b.MostReplicas = w.Replicas.Prefixes(), w.MostReplicas()
+	b.Prefixes, b.MostReplicas, b.MemoryFull = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull()
 	b.HearsFit, b.HearsUnfit = fitness.Heard(o.Alive)
 
 	b.CloseLots = w.Intake.Decision().CloseLots

@@ -87,6 +87,12 @@ func (f Forks) Shares(cursor, end uint64) bool {
 // Continues reports whether an offset follows a feed's end so closely that it cannot be under another base.
 func Continues(end, offset uint64) bool { return offset >= end && offset-end < 1<<(saltShift-1) }
 
+// BeginsAnew reports whether the first offset that a store has after some end is under another base. Two restores of one
+// backup begin the same era. There it goes by the offset being a base itself, which the end of a gap is only once in 2^27.
+func BeginsAnew(end, offset uint64) bool {
+	return api.Jumps(end, offset) || offset>>api.EraShift > 0 && offset == BaseNear(offset) && offset > BaseNear(end)+1<<saltShift
+}
+
 // Consecutive returns how many of the positions from one up to another have
 // consecutive offsets.
 func (f Forks) Consecutive(from, to uint64) uint64 {

@@ -49,8 +49,11 @@ func (s Legacy) Upgrade() { s.anyProfile = true }
 func (s *Directory) LegacyRaise() { s.firstLevel = false }
 
 // Up to the third level a replaced session ended after a day, whether or not it was in use. A suspension
-// did not note the other key, and any successor ended it. A meter that was added again lost its oldest struck listings.
-const legacyGrace, legacyMostStruck = 24 * time.Hour, 4
+// did not note the other key, and any successor ended it.
+const legacyGrace = 24 * time.Hour
+
+// LegacyMostStruck is how many struck listings the third level left to a meter that was added again.
+const LegacyMostStruck = 4
 
 // Supersede is Store.Supersede up to the third level. It reports whether it ends a suspension.
 func (s Legacy) Supersede(r table.Row, clock time.Duration) (resumed bool) {
@@ -78,4 +81,4 @@ func (s Legacy) Prolong() {
 // LegacyKeepStruck takes the directory from the third level to the fourth.
 func (s *Directory) LegacyKeepStruck() { s.keepsStruck = true }
 
-func legacyStruck(struck []listing) []listing { return struck[max(0, len(struck)-legacyMostStruck):] }
+func legacyStruck(struck []listing) []listing { return struck[max(0, len(struck)-LegacyMostStruck):] }
