@@ -14,4 +14,4 @@ A leader that knows of no damage has sent no hole, so the other replica that bac
 **Test.** `TestALogIsAppliedBeforeItIsGivenUp`.
 
 **What is left.** A replica cannot apply its last entries, which it does not know to be committed, nor those after a gap, for which it lacks the state. If the one feed that has their readings is damaged just there, those are lost, though a log had them
-(`TestALogIsAppliedToItsVeryEnd`, an expected failure). The first kind looks the same to it as entries that a later leader overruled, and to apply those would give wrong readings. A full disk that its group needs also skips without a replay, for which it has no room.
+(`TestALogIsAppliedToItsVeryEnd`, an expected failure). The first kind looks the same to it as entries that a later leader overruled, and to apply those would give wrong readings.

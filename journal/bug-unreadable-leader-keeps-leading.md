@@ -6,6 +6,6 @@
 
 **Cause.** A failed read counts as damage. The node wrote the blocks again, called them mended, and failed at the next read. Only failing writes made a node unfit.
 
-**Fix.** Mending reads a block back. If that fails, the node hands its shards over and raises an alert, until a mending works.
+**Fix.** Mending reads a block back. If that fails, the node hands its shards over and raises an alert, until a mending works. A second tester showed that only EIO counted as damage, and now any error of a read does (`TestANodeWithACorruptFileSystemStopsLeading`).
 
 **Test.** `TestANodeThatCannotReadItsFeedsStopsLeading`.

@@ -244,7 +244,6 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {
 		g.core.Full(g.host.fullSince.Load() != 0)
-		g.core.Spent(g.host.spent.Load())
 		if l := &letters[i]; l.gone {
 			g.core.PeerGone(l.from)
 		} else if l.message.Kind != consensus.Skip || !g.Fosters() {

@@ -105,7 +105,6 @@ type Host struct {
 	slow      atomic.Bool   // the disk, as of the last tick
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
 	short     atomic.Bool
-	spent     atomic.Bool
 	dropping  atomic.Int32  // groups whose files are being deleted
 	taken     atomic.Int64  // bytes of records and snapshots
 	syncDue   atomic.Bool   // at the end of this round
@@ -314,9 +313,6 @@ func (h *Host) Full(on bool) {
 	_, head := h.log.Bounds()
 	h.fullSince.CompareAndSwap(0, max(head, 1))
 }
-
-// Spent says whether a full disk has room only for what frees it.
-func (h *Host) Spent(on bool) { h.spent.Store(on) }
 
 // Health describes the log and the disk at this moment.
 func (h *Host) Health() Health {

@@ -3,11 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -23,14 +21,9 @@ const (
 	// streamTimeout bounds each read and write, not the whole stream.
 	streamTimeout = 20 * time.Second
 	refusalPause  = 100 * time.Millisecond
-	// noRoomPause follows a snapshot that did not fit, since the next would only keep the room from the log.
-	noRoomPause = 2 * time.Second
 )
 
-var (
-	errRefused = errors.New("the snapshot is not wanted now")
-	errNoRoom  = fmt.Errorf("it has filled the disk: %w", syscall.ENOSPC)
-)
+var errRefused = errors.New("the snapshot is not wanted now")
 
 // patientConn gives up on a peer that stops, however long the stream.
 type patientConn struct {
@@ -173,9 +166,6 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 		return
 	}
 	defer g.busy.Release()
-	if g.process.Now() < g.noRoomUntil {
-		return
-	}
 	var (
 		life context.Context
 		have []byte
@@ -192,28 +182,23 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 		if life.Err() == nil && !errors.Is(err, errRefused) {
 			g.logger.Warn("a snapshot did not arrive whole", "from", from, "error", err)
 		}
-		if errors.Is(err, syscall.ENOSPC) && g.Status().Gap {
-			g.noRoomUntil = g.process.Now() + noRoomPause
-		}
 		_ = g.call(func() { g.core.Abandon() }) // a group that has stopped needs no report
 	}
 }
 
-// sparingReader fails if the disk becomes full meanwhile. On one that was full already, it leaves
-// half of the reserve to a replica with a gap, whose group commits without the snapshot.
+// sparingReader fails if the disk becomes full meanwhile.
 type sparingReader struct {
 	io.Reader
-	group     *Group
+	host      *Host
 	fullSince uint64
 }
 
 func (r sparingReader) Read(p []byte) (int, error) {
-	h := r.group.host
-	if since := h.fullSince.Load(); since != 0 && since != r.fullSince || h.spent.Load() && r.group.Status().Gap {
-		return 0, errNoRoom
+	if since := r.host.fullSince.Load(); since != 0 && since != r.fullSince {
+		return 0, errors.New("it has filled the disk")
 	}
 	n, err := r.Reader.Read(p)
-	h.grow(n)
+	r.host.grow(n)
 	return n, err
 }
 
@@ -230,7 +215,7 @@ func (g *Group) receiveSnapshot(life context.Context, r *frameReader, w *frameWr
 	if g.call(func() { wanted = g.core.Wants(p) }) != nil || !wanted {
 		return errRefused
 	}
-	install, err := g.machine.Receive(sparingReader{r, g, g.host.fullSince.Load()})
+	install, err := g.machine.Receive(sparingReader{r, g.host, g.host.fullSince.Load()})
 	if err != nil {
 		return err
 	}

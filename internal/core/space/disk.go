@@ -17,8 +17,6 @@ type Disk struct {
 	Filling, Full bool
 	// From when nothing is free until it is no longer full, its replicas take only what their groups need them to.
 	Exhausted bool
-	// When half of the reserve is Spent as well, they would rather skip entries than fetch them.
-	Spent bool
 	// History is how much of that the disk has room for.
 	History uint64
 }
@@ -37,7 +35,6 @@ func (d *Disk) Next(available, total uint64) *Disk {
 	reserve := reserveOf(total)
 	next := &Disk{Free: Takeable(available, total), Total: total, Filling: available < 4*reserve, Full: available < 2*reserve, History: math.MaxUint64}
 	next.Exhausted = next.Free == 0 || d.Exhausted && next.Full
-	next.Spent = available < reserve/2
 	return next
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
@@ -49,14 +48,9 @@ func (c *cluster) needAFullDisk() (err error) {
 }
 
 func TestAFullDiskStandsInForALostNode(t *testing.T) {
-	scenario(t, 100, oneSmallDisk, func(c *cluster) { c.check(c.needAFullDisk()) })
-}
-
-func TestAFullDiskThatMayNotSkipStandsIn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(1)
 	oneSmallDisk(&c.shape)
-	c.level = topology.Second
 	knownbug.Expect(t, "H3", func() (waits error) {
 		if err := c.run(func() { waits = c.needAFullDisk() }); err != nil {
 			t.Fatal(err)
@@ -80,5 +74,21 @@ func TestADiskThatIsTooSmallForTheTablesSaysSo(t *testing.T) {
 			return slices.ContainsFunc(c.statusOf(small).GetAlerts(), func(alert string) bool { return strings.Contains(alert, "too small") })
 		})
 		small.disk.Capacity = c.diskBytes
+	})
+}
+
+// While it is behind, the lost node keeps its vote, and cannot be replaced.
+func TestAFullDiskCatchesUpIfItsBacklogFits(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.diskBytes, s.keepVote = 3, 1, 512<<20, timing.DemoteSilent }, func(c *cluster) {
+		full := c.anyMachine()
+		for range 5 { // it frees what it can
+			full.disk.Taken = 0
+			full.disk.Taken = full.disk.Capacity - full.disk.Used() - 12<<20
+			c.wait(2 * time.Second)
+		}
+		c.withoutMajority(func() {
+			c.other(full).kill()
+			c.await("the lost node's demotion", 2*timing.Demote, func() bool { return len(c.replicaOn(full, 0).GetVoters()) == 2 })
+		})
 	})
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,14 +10,18 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
-func TestANodeThatCannotReadItsFeedsStopsLeading(t *testing.T) {
+func TestANodeThatCannotReadItsFeedsStopsLeading(t *testing.T) { failALeadersReads(t, syscall.EIO) }
+
+func TestANodeWithACorruptFileSystemStopsLeading(t *testing.T) { failALeadersReads(t, syscall.EBADMSG) }
+
+func failALeadersReads(t *testing.T, with error) {
 	scenario(t, 50, fillsFiles(3), func(c *cluster) {
 		leader := c.leader()
 		behind := c.other(leader)
 		c.archive.stalled = true
 		behind.shutDown()
 		c.awaitReadingFiles(leader, 6)
-		leader.writeOnly = dataDir + "/feeds"
+		leader.writeOnly, leader.readError = dataDir+"/feeds", with
 		behind.start()
 		c.await("another leader, and a snapshot", 20*time.Second, func() bool {
 			r := c.replicaOn(behind, 0)

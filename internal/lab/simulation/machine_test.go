@@ -52,8 +52,9 @@ type machine struct {
 	busyUntil time.Duration
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
-	// writeOnly is one in which every read fails.
+	// writeOnly is one in which every read fails, with readError.
 	writeOnly string
+	readError error
 	// deleteTime is how long it takes to delete a file, and readTime to read from one.
 	deleteTime, readTime time.Duration
 	// undeletable is a folder in which every delete fails, and unreadable one in which many reads and opens of a running node do.
@@ -135,7 +136,7 @@ func (m *machine) fault(op fake.Op, path string) error {
 		}
 	}
 	if op == fake.Read && m.writeOnly != "" && strings.HasPrefix(path, m.writeOnly) {
-		return syscall.EIO
+		return m.readError
 	}
 	if m.refusing == "" || op != fake.Read && op != fake.Look || !strings.HasPrefix(path, m.refusing) {
 		return nil

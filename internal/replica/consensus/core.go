@@ -168,7 +168,6 @@ type Core struct {
 	shedding  bool
 	slow      bool
 	full      bool
-	spent     bool
 	overgrown bool
 	spared    bool // the last heartbeat said that its leader can do without this replica
 

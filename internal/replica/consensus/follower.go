@@ -111,9 +111,6 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	case Heartbeat:
 		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
 		c.mark.backed = max(c.mark.backed, m.Log.Index)
-		if c.skippable = m.Log.Index; m.Log.Index < m.Config.Index {
-			c.skippable = 0
-		}
 		c.hearOfThird(from, m)
 		if c.mark.roster.told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
@@ -127,7 +124,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		}
 	case Append:
 		c.leaderCommit = m.Commit
-		if c.receiving || c.backlogged() || c.standsAside() || c.holdsOutForSkip(m) {
+		if c.receiving || c.backlogged() || c.standsAside() {
 			return
 		}
 	case TimeoutNow:

@@ -10,20 +10,6 @@ import "go.etcd.io/raft/v3"
 // Full says whether the node's disk is full.
 func (c *Core) Full(on bool) { c.full = on }
 
-// Spent says whether that disk has room only for what frees it.
-func (c *Core) Spent(on bool) { c.spent = on }
-
-// holdsOutForSkip says whether this replica declines entries that it could skip. A log that has
-// taken the last byte leaves none for a checkpoint, and so can never be cut.
-func (c *Core) holdsOutForSkip(m *Message) bool {
-	return c.spent && c.final && m.Log.Index+uint64(len(m.Entries)) < c.skippable
-}
-
-// awaitsSkip says whether it puts off its replay too, which would block for want of room, and so never hear the Skip.
-func (c *Core) awaitsSkip() bool {
-	return c.full && c.final && c.leader != 0 && !c.spared && c.log.lastIndex() < c.skippable
-}
-
 // Overgrown says whether the node's log is that long.
 func (c *Core) Overgrown(on bool) { c.overgrown = on }
 

@@ -31,8 +31,6 @@ const (
 // skipping is what a replica needs in order to skip, or to have another skip.
 type skipping struct {
 	final, damaged bool
-	// skippable is how far the last heartbeat's leader could have this replica skip.
-	skippable uint64
 	// stopped is where the machine stands, while there is a gap.
 	stopped Point
 	// filling is receiving, for a replica with a gap: it goes on taking entries.

@@ -58,7 +58,7 @@ func (c *Core) Loaded() {
 // unreplayed says whether the log has committed entries that the machine is still to apply. A snapshot or a skip would drop
 // them, and if the leader's side files are damaged, they may be the last copy of what those had.
 func (c *Core) unreplayed() bool {
-	return c.gap == nil && c.applied.Index < c.commit && !c.receiving && !c.awaitsSkip()
+	return c.gap == nil && c.applied.Index < c.commit && !c.receiving
 }
 
 // replaysFirst says whether a campaign must wait.
@@ -78,7 +78,7 @@ func (c *Core) tickReplay() {
 // Urgency says whether to load the machine or call Replay, and for which group first.
 func (c *Core) Urgency() Urgency {
 	const meeting = 2 // ticks in which the node starts its other groups, and they hear of their leaders
-	if c.loading && !c.halted && c.now < c.startedAt+meeting || !c.loading && (!c.replaying || c.halted || c.receiving || c.env.Backlogged() || c.awaitsSkip()) {
+	if c.loading && !c.halted && c.now < c.startedAt+meeting || !c.loading && (!c.replaying || c.halted || c.receiving || c.env.Backlogged()) {
 		return NoReplay
 	}
 	switch rank := slices.Index(c.placement(), c.opts.ID); {

@@ -261,7 +261,6 @@ func (l *life) tick() {
 	l.core.Shed(l.shedding)
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
-	l.core.Spent(l.full && l.id%2 == 0)
 	l.core.Damaged(l.damaged)
 	l.core.Overgrown(l.overgrown)
 	l.core.Final(!l.unfinished)

@@ -56,7 +56,6 @@ func measureDisk(set *Set) error {
 	limitHistory(d, set.Shards())
 	set.env.disk.Store(d)
 	set.env.Host.Full(d.Exhausted)
-	set.env.Host.Spent(d.Spent)
 	set.env.Host.Short(d.Full)
 	if d.Full != was.Full {
 		set.env.Logger.Warn("disk space changed what the node accepts", "full", d.Full, "free_bytes", d.Free)

@@ -228,7 +228,7 @@ func asDamage(err error) error {
 	switch {
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: cut short", ErrCorrupt)
-	case errors.Is(err, syscall.EIO): // a bad sector, which a write may replace
+	case errors.As(err, new(syscall.Errno)): // such as a bad sector, which a write may replace; or else mending shows the disk to be unreadable
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
