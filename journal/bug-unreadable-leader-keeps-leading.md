@@ -9,3 +9,6 @@
 **Fix.** Mending reads a block back. If that fails, the node hands its shards over and raises an alert, until a mending works. A second tester showed that only EIO counted as damage, and now any error of a read does (`TestANodeWithACorruptFileSystemStopsLeading`).
 
 **Test.** `TestANodeThatCannotReadItsFeedsStopsLeading`.
+
+**What is left.** A file that cannot be opened is no damage. With half of its opens failing for want of descriptors, a node seems to have gone on leading, and a kept frame came 12.8 s after its keys (`TestSingleFaults`, seed 73070733 on 4a60c31f).
+That was found too late for a fix or a staged test.

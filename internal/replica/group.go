@@ -40,8 +40,7 @@ type Group struct {
 	// final is what the disk holds, once done is closed.
 	final consensus.Stored
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
-	busy        loop.Lock
-	noRoomUntil time.Duration // it takes no snapshot before this; guarded by busy
+	busy loop.Lock
 
 	tickDue, beatDue   atomic.Bool
 	forceDue, vouchDue atomic.Bool

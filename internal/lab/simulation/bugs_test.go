@@ -82,7 +82,11 @@ var bugs = []bug{
 	{"a child does not inherit a vouch", "TestVouchDuringASplit", []edit{{"replica/consensus/offspring.go", "c.vouchEnds != 0", "false"}}},
 	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
 	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
-	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"}}},
+	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{
+		{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"},
+		{"replica/offspring.go", "if passed {", "if false {"}, // or else the children are copied before the test loses that disk
+	}},
+	{"any snapshot gives marks to the children that it passes", "TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot", []edit{{"replica/consensus/offspring.go", "!sinceMark ||", "!sinceMark && false ||"}}},
 	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
 	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack", []edit{{"server/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
 	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
