@@ -12,6 +12,9 @@ Frames that match nothing are queued just like the others, so the cap holds. A f
 
 Rebuilt frames are left out of that review. Nearly all that have waited in vain are wrong, and searching them would take the whole surplus for days after each election. No promise covers a damaged frame.
 
+**A bug on the way.** A tester, which was a model, wrote a script for this on e7e23713. From ten million frames in a shard on, the pause after a Retry is over a second, so the review took every turn, and late keys delivered nothing until it ended.
+No pause follows a review now (`leader.TestDueAddressesGetATurnBetweenTwoOfAReview`).
+
 **Cost.** A new leader reads its kept frames once more, and spends surplus on those that its predecessor had searched. It remembers up to 65,536 frames, in about 2 MB.
 
 **Tests.** `TestAnUnpaidSearchOutlastsAnElectionAndAFullQueue` and `TestAnUnpaidSearchIsMadeAgainBehindManyNewerFrames`.

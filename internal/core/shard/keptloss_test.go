@@ -32,6 +32,17 @@ func (r *rig) fillOthersShare() {
 	}
 }
 
+func TestFramesThatComeFastAreKeptOnce(t *testing.T) {
+	const frames = 60_000
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	for fcnt := range uint32(frames) {
+		r.offerFrom(1, r.heard(m, fcnt, 0))
+	}
+	if r.run(10 * time.Second); r.state.Kept().Added != frames {
+		t.Errorf("%+v", r.state.Kept())
+	}
+}
+
 func TestFramesOfANewRangeAreKept(t *testing.T) {
 	r, early := newRig(t), inNewRange(newMeter(2, frame.Lean, 0))
 	r.put(newMeter(1, frame.Lean, 0))

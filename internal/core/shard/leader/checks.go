@@ -234,7 +234,9 @@ func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reaso
 		return api.RefusalReason_REFUSAL_REASON_DISK_FULL
 	case c.room.Used() < c.MaxHeld/4:
 		c.room.Charge(r.Station())
-		c.hold(r, reason)
+		if c.hold(r, reason); outcome == notKept {
+			c.retries.unkeptBefore = c.shard.Held.End() + uint64(c.holding)
+		}
 		return taken
 	case outcome == notKept:
 		c.retries.countDropped(r)

@@ -37,6 +37,8 @@ type retries struct {
 	noted     verify.Seen // the addresses at which it has found a plain frame that must wait
 	unapplied uint64      // bytes of frames
 	ownHeld   uint64      // the first copy that was held in this term
+	// unkeptBefore is past the number of each intact frame that this term has held and not kept.
+	unkeptBefore uint64
 	// writtenByRetry is stepsWritten as of the end of the last Retry.
 	writtenByRetry uint64
 
@@ -174,7 +176,7 @@ func (k *retries) lastChance(now time.Duration, h *held.Copy) {
 	switch {
 	case k.KeptRoom == 0:
 		outcome = notKept
-	case h.Reason != api.Reason_REASON_UNKNOWN_METER || k.wasKept(h.Since-k.skew, data, 0):
+	case h.Reason != api.Reason_REASON_UNKNOWN_METER || h.Number >= max(k.ownHeld, k.unkeptBefore) || k.wasKept(h.Since-k.skew, data, 0):
 	case h.Number < k.ownHeld && k.hadRoomForAny():
 		outcome = likelyKept
 	default:

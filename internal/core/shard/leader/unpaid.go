@@ -95,6 +95,7 @@ func (k *retries) reviewFrames(now time.Duration, r *Retry) {
 		}
 	}
 	k.endRetry(now)
+	k.retryFrom = now // it has not searched the index, and the due addresses must come before its next frames
 }
 
 // noteSpent makes room for the frames that wait behind one. To forget it costs only another search.
