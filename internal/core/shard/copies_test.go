@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // neighbour returns another meter at m's address.
@@ -84,6 +86,27 @@ func TestACopyWithNoTagSharesAVerdictOnlyIfNoOtherFrameCanHaveItsCiphertext(t *t
 			t.Errorf("%s: got %v", name, v)
 		}
 	}
+}
+
+// The report is just the one that a true copy would give, which must share the reading's verdict.
+func TestACounterThatIsUsedAgainWithinASecondSharesNoVerdict(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.offerAt(1, 0, r.heard(m, 0, 0))
+	ofOld, ofNew := tagless(r.heard(m, 0, 0)), tagless(r.heard(m, 0, 1))
+	for i := range ofNew.Frame {
+		if ofOld.Frame[i] != ofNew.Frame[i] {
+			ofNew.Frame[i] = 0 // damage hides each byte in which the readings differ
+		}
+	}
+	r.offerAt(2, 300*time.Millisecond, ofNew)
+	r.wait(timing.HoldAtMost)
+	knownbug.Expect(t, "U2-counter-reused-within-a-second", func() error {
+		if r.verdictOf(ofNew).GetOutcome() == api.Outcome_OUTCOME_RECOVERED {
+			return errors.New("a copy of the new reading has the old one's verdict")
+		}
+		return nil
+	})
 }
 
 func TestAReadingNamesOnlyItsOwnCopiesAsReceptions(t *testing.T) {
