@@ -194,24 +194,33 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [What makes each deletion safe](deletions.md)
 - [The fourth level of formats](fourth-level.md)
 - [What mending the missed repairs cost](repairs-that-were-missed.md)
+- [New seeds after the fixes](seeds-after-the-fixes.md)
 - [An erasure that was refused as out of date still erased](bug-aborted-erase-erases.md)
 - [`accept-loss` said that it had restarted a shard that still waited](bug-accept-loss-claims-restart.md)
+- [An accepted loss drops what a survivor stored after its gap](bug-accept-loss-drops-entries-after-gap.md)
 - [An accepted loss undid a revocation, and gave an id out again](bug-accept-loss-revives-barred.md)
 - [A cluster that had lost its whole metadata group could not be mended](bug-accept-loss-skips-lost-group.md)
+- [Accepting a gap stopped storage for good](bug-accepted-gap-goes-back.md)
 - [Accepting a gap in PostgreSQL also dropped what the cluster still had](bug-accepting-gap-drops-kept-readings.md)
 - [Three common columns passed for Kerlink's export](bug-activation-column-shifts-counter.md)
 - [Some addresses stopped splicing](bug-address-stops-splicing.md)
 - [The admin log named only 16 meters of an erasure](bug-admin-log-omits-erasures.md)
+- [A backlog stayed missing after its meter had been disabled (partly open)](bug-backlog-after-disable-stays-missing.md)
+- [A backup that began amid damage gave its records wrong offsets](bug-backup-amid-damage-misnumbers.md)
 - [A backup that succeeded could not be restored](bug-backup-does-not-restore.md)
 - [A large backlog made every backup fail](bug-backup-fails-on-backlog.md)
 - [A backup could hold a topology that was out of date](bug-backup-overlaps-finalize.md)
 - [A backup without the oldest readings replaced their last copy](bug-backup-silent-on-lost-start.md)
 - [A meter that was imported during a backup could not be removed after a restore](bug-backup-tears-registry.md)
+- [A backup waited for ever for a replica that had stopped](bug-backup-waits-for-stopped-replica.md)
 - [One bad block of kept frames stopped the delivery of all](bug-bad-kept-block-stops-retries.md)
 - [One bad spool file ended the agent](bug-bad-spool-file-stops-agent.md)
 - [Two meters with one key stream shared a verdict](bug-batch-key-shares-a-verdict.md)
 - [A clock that stepped back hid rows from jobs that load new ones](bug-clock-step-hides-rows.md)
+- [A step of the clock voided a node's marks](bug-clock-step-voids-marks.md)
 - [Copies that came in time were left out](bug-copies-window-too-short.md)
+- [A crash loop voided a node's mark](bug-crash-loop-voids-a-mark.md)
+- [Kept frames at a crowded address came three a second](bug-crowded-address-repeats-trials.md)
 - [One cut link made `status` call the cluster unavailable](bug-cut-link-called-unavailable.md)
 - [One cut link took all of a node's replicas](bug-cut-link-evicts-a-node.md)
 - [One cut link between nodes kept forwarders from starting](bug-cut-link-stops-consumers.md)
@@ -220,13 +229,18 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A replica waited 20 s for a snapshot whose sender had lost its power](bug-dead-sender-holds-a-snapshot.md)
 - [Verdicts that an outage made late were counted as in time](bug-deadline-alert-blind.md)
 - [An overloaded leader was sent each request a hundred times](bug-declined-requests-flood-a-leader.md)
+- [A disabled twin's frames went to the other](bug-disabled-twin-billed-to-other.md)
+- [A disabled twin delivers once the other is removed (open)](bug-disabled-twin-delivers.md)
 - [A disabled meter with a pending session takes mixed keys](bug-disabled-with-pending-takes-mixed-keys.md)
 - [A disk that hung at the start cost reports](bug-disk-hangs-at-start.md)
 - [A passing read error stranded the spool](bug-disk-hiccup-strands-spool.md)
+- [A displaced session was not suspended](bug-displaced-session-not-suspended.md)
 - [The documents disagreed in 22 places](bug-documents-disagree.md)
 - [An election just after a range's first import lost held frames](bug-election-after-first-import.md)
+- [An election lost the queue of unpaid searches](bug-election-loses-unpaid-searches.md)
 - [An empty node never joined over slow links](bug-empty-node-never-joins-on-slow-links.md)
 - [An empty cell reset a known meter's header](bug-empty-rule-cell-resets-header.md)
+- [History was deleted well within `--history-bytes`](bug-empty-sealed-shards-take-history.md)
 - [A device that was enabled again came back as plain](bug-enabled-again-as-plain.md)
 - [Equal damage stopped repair](bug-equal-damage-stops-repair.md)
 - [Repeated erasures used up the limit](bug-erase-uses-up-its-limit.md)
@@ -238,8 +252,9 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Erasing a twin delivered its payloads under the other's EUI](bug-erased-twin-delivered.md)
 - [An erased twin's held copies are repaired for the other](bug-erased-twin-repaired.md)
 - [Erasing a former EUI loses the meter's later kept frames](bug-erasing-old-eui-loses-frames.md)
+- [An erasure after an upgrade missed addresses from before it](bug-erasure-after-upgrade-misses-addresses.md)
 - [An erasure missed a meter's oldest addresses](bug-erasure-forgets-old-addresses.md)
-- [An erasure spoiled its meter's repairs for ten minutes (partly open)](bug-erasure-spoils-later-repairs.md)
+- [An erasure spoiled its meter's repairs for ten minutes](bug-erasure-spoils-later-repairs.md)
 - [An expired credential ended the relay](bug-expired-agent-stops-relay.md)
 - [`explain` left out a damaged first attempt](bug-explain-omits-first-attempt.md)
 - [`explain` left out copies whose addresses were damaged](bug-explain-omits-matched-copies.md)
@@ -248,21 +263,32 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Explicit frames were not repaired](bug-explicit-frames-not-repaired.md)
 - [A node went on after failed fsyncs](bug-failed-fsync-ignored.md)
 - [One odd call made `status` report a rotation for good](bug-false-rotation.md)
+- [A few refused reports filled the spool with acknowledged ones](bug-few-refused-fill-spool.md)
 - [A node that failed as a subscription began put its first readings in doubt](bug-first-batch-lost.md)
 - [A first run long after a split left cursors that never worked](bug-first-run-after-split.md)
+- [Frames that came fast were kept twice](bug-frames-kept-twice.md)
 - [A forwarder that froze in a COPY stopped all storage](bug-frozen-forwarder-stops-postgres.md)
 - [Deleting the cursors accepted a gap for only one share](bug-gap-accepted-for-one-share.md)
 - [Acknowledgements have no deadline](bug-H1-no-deadline-for-acknowledgements.md)
+- [A full disk that has to catch up fills to the last byte (H3)](bug-H3-full-disk-catches-up.md)
 - [A rejoin of the whole fleet could exhaust every node's memory (H4)](bug-H4-rejoin-fills-memory.md)
 - [Stations with a fixed list were asked to move without end](bug-H6-asked-to-move-without-end.md)
 - [A name that only some shards had was listed as registered](bug-half-registered-name.md)
 - [`status` was healthy while no reading came](bug-healthy-with-no-readings.md)
 - [A meter's history disagreed with the report](bug-history-miscounts-gaps.md)
+- [A page of a meter's history called a delivered reading lost](bug-history-page-calls-misdated-lost.md)
 - [After an accepted loss, a subscription's holder ended with an error (H7)](bug-holder-ends-after-loss.md)
 - [One odd holder number shut out every later holder](bug-holder-overflow.md)
 - [`status` called data safe while nothing could be stored](bug-hung-disk-looks-safe.md)
+- [A leader whose reads hung sent no snapshot](bug-hung-leader-sends-no-snapshot.md)
+- [A disk that hung on reads silenced the critical alert](bug-hung-read-silences-critical-alerts.md)
 - [Readings that a sound gateway had heard stayed in doubt](bug-ignored-gateway-strands-readings.md)
 - [A test's database was killed as it was made](bug-initdb-killed-by-chance.md)
+- [A job loads rows again after a failover of PostgreSQL (open)](bug-job-loads-twice-after-failover.md)
+- [A job that loads new rows missed those of a new partition](bug-job-misses-new-partition.md)
+- [Bursts of joins kept a round slow for ever](bug-join-bursts-pin-round.md)
+- [Commits that Kafka had lost were not written again](bug-kafka-loses-commits-unnoticed.md)
+- [A restarted Kafka forwarder wrote its cursors over readings that Kafka had lost](bug-kafka-restart-hides-lost-commits.md)
 - [A frame whose keys came in time expired before it was tried](bug-kept-frame-expires-while-due.md)
 - [A process that was killed in an election could confirm no mark](bug-killed-in-a-vote.md)
 - [A station's backlog was called too old](bug-L1-backlog-too-old.md)
@@ -290,8 +316,10 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A confirmation that was held up counted for a later registration](bug-late-confirm.md)
 - [A copy that came 71 hours after the first was lost an hour later](bug-late-copy-not-kept.md)
 - [Readings that a sound but slower gateway had heard stayed in doubt](bug-late-copy-not-looked-up.md)
+- [A late rejoin's first readings stayed missing](bug-late-rejoin-stays-missing.md)
 - [A removal that was held up undid a later registration](bug-late-remove.md)
 - [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
+- [A node went on after an I/O error in reading its log](bug-log-read-error-only-warns.md)
 - [A passing read error made a node forget later writes](bug-log-read-error-rewinds-later.md)
 - [Two looped frames passed the limit on repeats](bug-looped-frames.md)
 - [A shard that had lost every replica began again in an old era](bug-lost-shard-begins-in-old-era.md)
@@ -317,14 +345,21 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [One cut link made a shard change leaders without end](bug-one-cut-link-flaps-leaders.md)
 - [One EUI in every row stalled a shard](bug-one-eui-stalls-a-shard.md)
 - [A leftover device displaced a live meter in silence](bug-one-eui-two-devices.md)
+- [A role that owned only one table added columns to neither](bug-one-owned-table-gains-no-columns.md)
 - [One refused device stopped all of `sync`](bug-one-rule-stops-all-joins.md)
 - [A start that ran out of open files lost acknowledged readings](bug-open-files-at-start-lose-log.md)
 - [One meter's length stopped the splicing of others](bug-other-length-stops-splicing.md)
+- [After a restore, a split of another shard stopped every reader](bug-other-split-after-restore-stops-forwarders.md)
+- [An outage's counters gave way to single losses](bug-outage-gives-way-to-single-losses.md)
 - [An overruled node brought its topology back](bug-overruled-node-brings-old-topology.md)
 - [Deleting devices hid live ones from a round](bug-paging-skips-devices.md)
 - [A reader that named a parent and its children got the children twice](bug-parent-and-child-twice.md)
 - [A half-detached partition stopped all storage](bug-pending-detach-stops-storage.md)
+- [A pending session followed a header that was not its own](bug-pending-follows-wrong-header.md)
+- [A pending session misses a mended header (open)](bug-pending-misses-mended-header.md)
+- [A meter with only a pending session counted as new](bug-pending-only-counts-as-new.md)
 - [A pending session made a first import close no counters](bug-pending-opens-first-import.md)
+- [A pending session stayed suspended](bug-pending-stays-suspended.md)
 - [The pilot counted frames as lost that had a clean copy](bug-pilot-counts-clean-as-lost.md)
 - [A station's backlog changed the pilot's figures](bug-pilot-wrong-after-backlog.md)
 - [A planned stop on a thin link left 46,000 readings in doubt](bug-planned-stop-gives-up.md)
@@ -336,22 +371,26 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [The import of a removed meter's new session overtook a backlog](bug-readded-import-closes-backlog.md)
 - [A reading carried another meter's payload](bug-reading-carries-another-meters-payload.md)
 - [A damaged copy was taken for intact because of its reason](bug-reason-taken-for-intactness.md)
-- [Damaged frames of a new address range are lost (open)](bug-rebuilt-new-range-lost.md)
+- [Damaged frames of a new address range were lost](bug-rebuilt-new-range-lost.md)
 - [The admin's record of changes could block a revocation, or be replaced by a rehearsal's](bug-record-of-changes.md)
 - [A meter's later readings overtook one that the broker refused](bug-refusal-reorders-mqtt.md)
 - [One odd reception stopped a gateway's readings](bug-refused-frame-blocks-forwarder.md)
 - [One odd frame ended the agent's store and forward](bug-refused-frame-blocks-spool.md)
 - [`sync` was ready while the server refused it](bug-refused-key-looks-healthy.md)
+- [A refused open at a split lost kept frames](bug-refused-open-at-a-split.md)
 - [PostgreSQL refused a name that had been registered ahead](bug-registered-name-refused.md)
 - [A look at a rehearsal locked a credential out of the live cluster](bug-rehearsal-locks-out-credential.md)
 - [A rehearsal overruled the real restore](bug-rehearsal-overrules-restore.md)
+- [A change of a rehearsal's nodes gave their addresses to the live credential](bug-rehearsal-readdresses-credential.md)
 - [A station with a new credential never counted as gone](bug-reissued-station-never-gone.md)
 - [A rekey took a pending session's old settings](bug-rekey-takes-old-settings.md)
-- [A disabled device that returns with new keys loses its frames under the old ones (open)](bug-rekeyed-while-disabled.md)
+- [A disabled device that returns with new keys loses its frames under the old ones](bug-rekeyed-while-disabled.md)
 - [Disabling and enabling a device released its kept frames under a doubted AppSKey](bug-removal-ends-suspension.md)
 - [`cluster remove` barred nodes that groups were waiting for](bug-remove-bars-needed-nodes.md)
 - [A renewal made a revoked credential valid again](bug-renew-revives-revoked.md)
 - [An old copy of the authority overwrote good credentials](bug-renew-with-old-authority.md)
+- [A forwarder kept its old certificate or password](bug-renewed-secrets-not-read.md)
+- [The repeat of a put brought back only a removed meter's newest session](bug-repeat-revives-only-newest.md)
 - [`cluster replace` succeeded though the new node had never run](bug-replace-succeeds-with-no-node.md)
 - [A replaced session could not be given its right port or AppSKey](bug-replaced-session-cannot-be-mended.md)
 - [A killed forwarder's readings are listed only at its next start](bug-replay-after-kill-sends-nothing.md)
@@ -360,8 +399,13 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A restart set an absent node's 10 minutes back](bug-restart-postpones-demotion.md)
 - [Rolling restarts put off the verdicts of a quiet shard](bug-restarts-postpone-verdicts.md)
 - [A restore refused a sound table after an earlier one had undone a split](bug-restore-after-undone-split.md)
+- [A restore believed a standby that was behind](bug-restore-believes-standby.md)
 - [After a restore, a reader could confirm nothing](bug-restore-confirm-refused.md)
 - [A restore counted late readings as lost](bug-restore-counts-late-as-lost.md)
+- [A restore counted the losses since the backup, but not the readings](bug-restore-counts-losses-without-readings.md)
+- [A restore left counters open that another history had delivered in other shards](bug-restore-ignores-rows-of-sealed-shard.md)
+- [A restore overlooked the rows of shards that had no cursor](bug-restore-overlooks-rows-without-cursor.md)
+- [A restore refills `plain`'s buckets (open)](bug-restore-refills-plain.md)
 - [A tombstone in the topic failed `restore --kafka`](bug-restore-refuses-tombstone.md)
 - [A subscription that began after a backup got its readings again](bug-restore-repeats-new-name.md)
 - [Two restores of one backup chose the same era](bug-restore-same-era-twice.md)
@@ -380,6 +424,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A second header was skipped, whatever it said](bug-second-header-ignored.md)
 - [A second problem of one kind was not logged](bug-second-problem-not-logged.md)
 - [A second restore refused the cursors of readers that lagged](bug-second-restore-refuses-cursors.md)
+- [A second restore refused the cursor of a reader that had read nothing in the first](bug-second-restore-refuses-idle-cursor.md)
 - [A server's outage was taken for its devices' faults](bug-server-database-down-skips-page.md)
 - [Short copies were not spliced](bug-short-copies-not-spliced.md)
 - [A short length stopped the repair of others](bug-short-length-stops-repair.md)
@@ -387,19 +432,25 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A silence was counted at the rate of an earlier burst](bug-silence-counted-at-a-bursts-rate.md)
 - [`sync chirpstack` stayed on a dead connection](bug-silent-connection-never-redialled.md)
 - [A reader that began after a split could skip a child's readings in silence](bug-silent-gap-after-split.md)
+- [The manual said that `--skip` needs no `consumers skip`](bug-skip-does-not-skip.md)
 - [The last sound readings before a lost file never came](bug-skip-refused-before-hole.md)
 - [A slow backup delayed a revocation](bug-slow-backup-delays-revocation.md)
 - [A slow backup left a shard with two replicas](bug-slow-backup-drops-voters.md)
+- [A slow backup made a node's log fill its disk](bug-slow-backup-grows-log.md)
+- [A slow backup lacked the frames whose keys came meanwhile](bug-slow-backup-lacks-kept-frames.md)
 - [Nodes deleted replicas that still voted](bug-slow-backup-loses-shard.md)
 - [A backlog grew without end on a slow link to PostgreSQL](bug-slow-database-never-catches-up.md)
 - [Slow deletes left a shard with two replicas](bug-slow-deletes-drop-voters.md)
 - [On very slow disks, verdicts came late and reports were not refused](bug-slow-disks-make-verdicts-late.md)
 - [A snapshot made a sound node delete unconfirmed readings](bug-snapshot-deletes-good-readings.md)
+- [A snapshot with a hole replaced the log that had the last good copy](bug-snapshot-overwrites-good-log.md)
 - [The copies that a reading was rebuilt from were called unrecoverable](bug-source-called-unrecoverable.md)
 - [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
 - [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
+- [A split on slow disks made verdicts late](bug-split-syncs-inside-apply.md)
 - [Backlog in memory was never synced](bug-spool-never-synced.md)
 - [Each start adds risk for every replica](bug-starts-add-risk-by-shard.md)
+- [A backlog grew without end under a statement timeout](bug-statement-timeout-never-catches-up.md)
 - [`status` left out the risk of `plain` frames](bug-status-omits-plain-risk.md)
 - [Streams had no bound (H5)](bug-streams-unbounded.md)
 - [A waiting shard held up the backlog of the others](bug-stuck-shard-blocks-backlog.md)
@@ -410,6 +461,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A synced meter's restart went unnoticed, and ruined the accounts](bug-synced-restart-delivered.md)
 - [Two waits with a majority up](bug-T1-T2-waits.md)
 - [`status` hid the children of a split that waited](bug-T4-status-hides-waiting-children.md)
+- [Three failures that were seen once (T8, H8)](bug-T8-H8-seen-once.md)
+- [Groups change leaders on long round trips with much loss (T9)](bug-T9-loss-on-long-round-trips.md)
 - [`tail --cursors` repeated lines after SIGHUP or a closed pipe](bug-tail-hangup-repeats.md)
 - [A replaced MQTT forwarder went on publishing](bug-takeover-reorders-mqtt.md)
 - [A link that had been too thin for a while never recovered](bug-thin-link-collapse.md)
@@ -421,8 +474,10 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Kafka's topics got too few replicas while brokers were down](bug-topic-with-too-few-replicas.md)
 - [The totals fell at restarts and splits](bug-totals-fall.md)
 - [`sync` delivered one meter's frames as another's](bug-twins-first-wins.md)
+- [Two cut links among four nodes refused a quarter of all reports](bug-two-cut-links.md)
 - [Two formats of one length got in by two steps](bug-two-formats-one-length.md)
 - [Two forwarders stored a child's first readings twice](bug-two-forwarders-double-rows-at-split.md)
+- [Two restarts at once set an absent node's 10 minutes back](bug-two-restarts-postpone-demotion.md)
 - [A meter's type was garbled in a database that is not UTF-8](bug-type-garbled-in-latin1.md)
 - [One meter's type stopped the PostgreSQL forwarder](bug-type-not-utf8.md)
 - [A backlog was taken for a restart](bug-U1-false-counter-reset.md)
@@ -445,6 +500,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Losses stayed after a split though their readings came](bug-U7-split-keeps-losses.md)
 - [Sound nodes told of damage after a power cut (U8)](bug-U8-false-damage-after-a-power-cut.md)
 - [After one long sync, a quiet node called its disk slow for good (U9)](bug-U9-slow-for-good.md)
+- [A leader that could not read its disk went on leading](bug-unreadable-leader-keeps-leading.md)
 - [A lost broker listed thousands of unsent readings as in doubt](bug-unsent-listed-in-doubt.md)
 - [A removed node was given meters' keys](bug-V2-removed-node-believed.md)
 - [Restarts put off the renewal of a quiet log (V3)](bug-V3-log-renewal-timer.md)
@@ -455,8 +511,14 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Wiped former members elected a second leader in a restored cluster](bug-wiped-former-members-elect.md)
 - [A wiped node never joined once its first peers had been replaced](bug-wiped-node-never-rejoins.md)
 - [A report was acknowledged that had never been sent](bug-withdrawn-id-acked.md)
+- [A session that had woken displaced the current one](bug-woken-session-displaces-current.md)
 - [The worst-served list lagged by minutes](bug-worst-served-lags.md)
 - [One start with a wrong file owner lost acknowledged readings](bug-wrong-owner-at-start-loses-log.md)
 - [A young synced meter's restart is not noticed](bug-young-synced-restart-unnoticed.md)
 - [`TestPilot` timed out on two shared cores](bug-Z1-pilot-timeout.md)
+- [`TestOverload` has a thin margin on a shared machine](bug-Z2-overload-margin.md)
+- [`TestAPilotForetellsTheGain` could fail by chance](bug-Z2-pilot-margin.md)
+- [Under a rate limit, a round left too little room for joins](bug-Z2-round-crowds-out-joins.md)
+- [`TestSplitShardsGiveWhatAnUnsplitOneGives` depended on timing](bug-Z2-split-test-fragile.md)
+- [Three candidates split the vote on long round trips](bug-Z2-three-rivals.md)
 - [The audit and the simulation excused too much](bug-Z3-Z5-excuses.md)

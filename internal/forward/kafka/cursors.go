@@ -62,7 +62,14 @@ func (c *connection) noteEnds(ctx context.Context, records []*kgo.Record) error 
 	return nil
 }
 
-// lacksReadings reports whether the topic may have lost some that this connection wrote.
+// noteEarlierReadings finds where those of the fenced connections end. If it cannot, nothing will show that they have outlasted their cursors.
+func (c *connection) noteEarlierReadings(ctx context.Context) {
+	ends, err := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings)
+	c.readingsLost = err != nil || ends.Error() != nil
+	ends.Each(func(end kadm.ListedOffset) { c.readingsEnds[end.Partition] = end.Offset })
+}
+
+// lacksReadings reports whether the topic may have lost some that the position has passed.
 func (c *connection) lacksReadings(ctx context.Context) bool {
 	ends, _ := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings) // a partition that fails is not found
 	for partition, written := range c.readingsEnds {
@@ -95,6 +102,7 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 	if err := c.transact(ctx, opened); err != nil {
 		return err
 	}
+	c.noteEarlierReadings(ctx)
 	last, err := c.lastPosition(ctx, opened)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,18 +29,7 @@ func TestACommitNoticesThatEarlierOnesWereLost(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	broker.ControlKey(int16(kmsg.ListOffsets), func(r kmsg.Request) (kmsg.Response, error, bool) {
-		ends := r.ResponseKind().(*kmsg.ListOffsetsResponse)
-		broker.KeepControl()
-		for _, asked := range r.(*kmsg.ListOffsetsRequest).Topics {
-			empty := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
-			for _, p := range asked.Partitions {
-				empty.Partitions = append(empty.Partitions, kmsg.ListOffsetsResponseTopicPartition{Partition: p.Partition})
-			}
-			ends.Topics = append(ends.Topics, empty)
-		}
-		return ends, nil, true
-	})
+	listAsEmpty(broker)
 	broker.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
 		broker.KeepControl()
 		written := r.ResponseKind().(*kmsg.ProduceResponse)
@@ -75,4 +65,41 @@ func TestCursorsThatWereLostWithoutTheirReadingsAreWrittenAgain(t *testing.T) {
 			t.Fatalf("a commit of %d batches left the cursors' end at %d: %v", len(group), c.cursorsEnd, err)
 		}
 	}
+}
+
+func TestANewConnectionNoticesThatAnEarlierOnesReadingsWereLost(t *testing.T) {
+	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	defer broker.Close()
+	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+	var conn forward.StoreConn
+	for _, group := range [][]*api.ReadingBatch{{{Readings: []*api.Reading{{}}}}, nil} {
+		opened, cursors, err := topic.Open(t.Context(), forward.Source{}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer opened.Close(t.Context())
+		if _, err := opened.Commit(t.Context(), cursors, group); err != nil {
+			t.Fatal(err)
+		}
+		conn = opened
+	}
+	listAsEmpty(broker)
+	if _, err := conn.Commit(t.Context(), nil, nil); !errors.Is(err, errRewound) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func listAsEmpty(broker *kfake.Cluster) {
+	broker.ControlKey(int16(kmsg.ListOffsets), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		ends := r.ResponseKind().(*kmsg.ListOffsetsResponse)
+		broker.KeepControl()
+		for _, asked := range r.(*kmsg.ListOffsetsRequest).Topics {
+			empty := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
+			for _, p := range asked.Partitions {
+				empty.Partitions = append(empty.Partitions, kmsg.ListOffsetsResponseTopicPartition{Partition: p.Partition})
+			}
+			ends.Topics = append(ends.Topics, empty)
+		}
+		return ends, nil, true
+	})
 }

@@ -84,7 +84,7 @@ type connection struct {
 	position position
 	// cursorsEnd follows the last record that this connection wrote to the cursors' topic.
 	cursorsEnd   int64
-	readingsEnds map[int32]int64 // the same, by partition
+	readingsEnds map[int32]int64 // by partition, whichever connection wrote them
 	readingsLost bool
 }
 
