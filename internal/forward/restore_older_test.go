@@ -3,6 +3,7 @@
 package forward_test
 
 import (
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -202,4 +204,43 @@ func TestARestoreFindsTheRowsOfShardsThatHaveNoCursor(t *testing.T) {
 	if said := run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url); !strings.Contains(said, "100 later readings") {
 		t.Errorf("restore said:\n%s", said)
 	}
+}
+
+func TestAForwarderWithNewCursorsGoesOnInANewerBackupsChildren(t *testing.T) {
+	t.Parallel()
+	const meters = 100
+	c, db := startCluster(t), startPostgres(t)
+	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	forward := func(fcnt uint32) (running bool) {
+		forwarder := c.forward("postgres", db.url)
+		defer forwarder.Kill()
+		c.sendRound(meters, fcnt)
+		await.Until(t, "the readings and their confirmation, or the forwarder's end", func() bool {
+			return !forwarder.Running() || db.count("SELECT count(*) FROM reweave_readings") == int(fcnt*meters) && c.unconfirmed("postgres") == 0
+		})
+		return forwarder.Running()
+	}
+	c.register(meters)
+	c.reweave("backup", older)
+	c.reweave("cluster", "split")
+	first := forward(1)
+	c.reweave("backup", newer)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	_, nodes := c.restore(older, "--postgres", db.url)
+	db.count("WITH gone AS (DELETE FROM reweave_readings_cursors RETURNING 1) SELECT count(*) FROM gone")
+	if !first || !forward(2) {
+		t.Fatal("the forwarder ended too soon")
+	}
+	for _, n := range nodes {
+		n.Kill()
+	}
+	c.restore(newer, "--postgres", db.url)
+	knownbug.Expect(t, "newer-backup-stops-forwarder", func() error {
+		if !forward(3) {
+			return errors.New("the forwarder has ended")
+		}
+		return nil
+	})
 }

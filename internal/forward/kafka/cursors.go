@@ -108,6 +108,7 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 		return err
 	}
 	if last == nil {
+		c.readingsLost = false // there were none, and a topic that has just been made may not be listed yet
 		c.position, err = position{positionVersion, from.Cluster, client.Cursors{}}, from.CheckUnused(initial)
 	} else {
 		c.position, err = c.parsePosition(last, from.Cluster)
