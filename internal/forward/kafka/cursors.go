@@ -66,7 +66,11 @@ func (c *connection) noteEnds(ctx context.Context, records []*kgo.Record) error 
 func (c *connection) noteEarlierReadings(ctx context.Context) {
 	ends, err := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings)
 	c.readingsLost = err != nil || ends.Error() != nil
-	ends.Each(func(end kadm.ListedOffset) { c.readingsEnds[end.Partition] = end.Offset })
+	ends.Each(func(end kadm.ListedOffset) {
+		if end.Err == nil { // an unknown topic is given as its partition -1
+			c.readingsEnds[end.Partition] = end.Offset
+		}
+	})
 }
 
 // lacksReadings reports whether the topic may have lost some that the position has passed.
