@@ -16,4 +16,13 @@ The segments keep their format, and 94be405 ignores the file. It costs one small
 **What stays open.** A clock that is wrong until a reboot, or still wrong after one when the report is sent. No fix exists. Take a gateway whose clock was a day behind and whose power was off for an hour,
 and one whose clock was right and whose power was off for 25 hours. They start with the same disk and the same clock, but their reports differ in age by a day. `TestReportsOfARunWhoseClockWasWrongAreDatedRight` is the expected failure.
 
-By a tester's reading, a jump can also misdate reports if the disk fails to read or write that file, or if 94be405 has used the spool in between and reused a segment's number. None of these was run or mended.
+A jump also misdates reports if it comes while the agent is rolled back to 94be405, and the agent is upgraded again in the same boot. The jump is then added to the segments that 94be405 wrote after it.
+No fix was tried. `TestAJumpThatOnlyTheLastReleaseSawShiftsNoLaterSegment` is the expected failure.
+
+**Three faults of the fix.** A tester, which was a model, found them by reading. The tests in `internal/station/spool/clock_test.go` showed each before it was mended.
+
+- After a failed read, the file was replaced and its shifts were lost. Now it stays, and is tried again every 15 seconds. Earlier runs' reports wait until it is read or removed, and the log says so. New reports do not wait.
+- After a failed save, the next run added the jump to segments that were written after it. The file now speaks for a range of numbers, and a run that cannot save a jump goes on past that range. It also repeats the save.
+- A shift passed to a segment of 94be405 that had reused the number. The file now has a report's id for each shift. Runs begin at random ids, so about one such segment in 65,000 is still mistaken. It costs a read of 4 kB from each shifted segment, at a start or a jump.
+
+If no save succeeds before the next reboot, that jump is lost, as if the clock had been wrong until then.

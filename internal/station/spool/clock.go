@@ -2,6 +2,9 @@ package spool
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -20,63 +23,147 @@ type Boot struct {
 // boot has shown. Without the file, as for earlier releases, the times in the segments are taken as they are.
 const clockFile = "clock1"
 
+// numbersPerSave is more segments than any run makes.
+const numbersPerSave = 1 << 32
+
 type clock struct {
-	Boot         Boot                     `json:"boot"`
-	FirstSegment uint64                   `json:"first_segment"` // of that boot
-	Shifts       map[uint64]time.Duration `json:"shifts_ns"`     // by segment
+	Boot Boot `json:"boot"`
+	// The segments from FirstSegment up to EndSegment are of that boot, and with their shifts are dated by its Began.
+	FirstSegment uint64                   `json:"first_segment"`
+	EndSegment   uint64                   `json:"end_segment"`
+	Shifts       map[uint64]time.Duration `json:"shifts_ns"` // by segment
+	// ReportIDs has one from each shifted segment, since an agent that ignores this file may use a number again.
+	ReportIDs map[uint64]uint64 `json:"report_ids"`
+}
+
+// clockState is how the clock's file stands.
+type clockState struct {
+	unread     bool   // so earlier runs' segments cannot be dated, and the file must stay
+	unsaved    bool   // Tidy tries again
+	outdated   bool   // its Began may not be the one by which new segments are dated
+	endSegment uint64 // as in the file
+	retryAt    time.Time
 }
 
 // ResumeClock follows Open. It makes up for the jumps that earlier runs saw, and for any since the last run of this boot.
+// The spool works even after an error.
 func (s *Spool) ResumeClock(boot Boot) error {
 	boot.Began = time.UnixMilli(s.unixMs(boot.Began)) // or a jump since Open would count twice
+	s.boot, s.clock.unread = boot, true
+	err := s.saveClock()
+	if s.clock.unread {
+		s.nextSegment += 2 * numbersPerSave // past those that the file may speak for
+	}
+	return err
+}
+
+// loadClock dates the segments of earlier runs.
+func (s *Spool) loadClock() error {
+	text, err := os.ReadFile(filepath.Join(s.dir, clockFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) && len(s.segments) > 0 {
+		return fmt.Errorf("older reports wait until they can be dated, or until you remove this file: %w", err)
+	}
 	var last clock
-	if text, err := os.ReadFile(filepath.Join(s.dir, clockFile)); err != nil || json.Unmarshal(text, &last) != nil {
+	if json.Unmarshal(text, &last) != nil { // one without shifts is not synced, and may be torn
 		last = clock{}
 	}
+	var jump time.Duration
+	if s.boot.ID != "" && s.boot.ID == last.Boot.ID {
+		s.firstOfBoot, s.clock.endSegment = min(s.firstOfBoot, last.FirstSegment), last.EndSegment
+		if by := s.boot.Began.Sub(last.Boot.Began); by.Abs() > LeastJump {
+			jump, s.clock.outdated = by, true
+		}
+	}
 	for _, g := range s.segments {
-		g.shift = last.Shifts[g.number]
+		if !g.made.IsZero() {
+			continue
+		}
+		if g.shift = last.shiftOf(g); last.FirstSegment <= g.number && g.number < last.EndSegment {
+			g.shift += jump
+		}
 	}
 	for number := range last.Shifts { // which must not pass to a new segment, should the file stay as it is
 		s.nextSegment = max(s.nextSegment, number+1)
 	}
-	s.boot, s.firstOfBoot = boot, s.nextSegment
-	if boot.ID != "" && boot.ID == last.Boot.ID {
-		s.firstOfBoot = min(s.firstOfBoot, last.FirstSegment)
-		if jump := boot.Began.Sub(last.Boot.Began); jump.Abs() > LeastJump {
-			s.shift(jump)
+	s.clock.unread = false
+	return nil
+}
+
+// shiftOf rests on this: a segment's ids are close together, and each run begins at a random one.
+func (c clock) shiftOf(g *segment) time.Duration {
+	if was, noted := c.ReportIDs[g.number]; noted {
+		if id, ok := g.someID(); ok && max(id, was)-min(id, was) >= segmentBytes {
+			return 0
 		}
 	}
-	return s.saveClock()
+	return c.Shifts[g.number]
+}
+
+// someID returns the id of one of the segment's reports, unless its start is unreadable.
+func (g *segment) someID() (id uint64, ok bool) {
+	if !g.made.IsZero() {
+		return g.firstID, true
+	}
+	file, err := os.Open(g.path)
+	if err != nil {
+		return 0, false
+	}
+	defer file.Close()
+	head := make([]byte, recordHeader+maxReportBytes)
+	n, _ := io.ReadFull(file, head) // the record has a checksum
+	r, size := parseRecord(head[:n])
+	return r.report.GetId(), size > 0
 }
 
 // ClockJumped has Backlog date reports by the wall clock as it is now, in this run and in later ones.
 // A gateway often starts its agent before it has set its clock.
 func (s *Spool) ClockJumped(by time.Duration) error {
-	s.jumped, s.boot.Began = s.jumped+by, s.boot.Began.Add(by)
-	s.shift(by)
-	return s.saveClock()
-}
-
-func (s *Spool) shift(by time.Duration) {
+	s.jumped, s.boot.Began, s.clock.outdated = s.jumped+by, s.boot.Began.Add(by), true
 	for _, g := range s.segments {
 		if g.number >= s.firstOfBoot {
 			g.shift += by
 		}
 	}
+	return s.saveClock()
 }
 
+// retryClock repeats a read or a save that has failed.
+func (s *Spool) retryClock(now time.Time) error {
+	if !s.clock.unsaved || now.Before(s.clock.retryAt) {
+		return nil
+	}
+	s.clock.retryAt = now.Add(segmentLife)
+	return s.saveClock()
+}
+
+// saveClock never replaces a file that it has yet to read.
 func (s *Spool) saveClock() error {
-	now := clock{s.boot, s.firstOfBoot, map[uint64]time.Duration{}}
+	if s.clock.unsaved = true; s.clock.unread {
+		if err := s.loadClock(); err != nil {
+			return err
+		}
+	}
+	now := clock{s.boot, s.firstOfBoot, s.nextSegment + numbersPerSave, map[uint64]time.Duration{}, map[uint64]uint64{}}
 	for _, g := range s.segments {
-		if g.shift != 0 {
-			now.Shifts[g.number] = g.shift
+		if g.shift == 0 {
+			continue
+		}
+		now.Shifts[g.number] = g.shift
+		if id, ok := g.someID(); ok {
+			now.ReportIDs[g.number] = id
 		}
 	}
 	text, err := json.Marshal(now)
-	if err != nil {
-		return err
+	if err == nil {
+		err = replace(filepath.Join(s.dir, clockFile), text, len(now.Shifts) > 0) // the rest is of no use after a reboot
 	}
-	return replace(filepath.Join(s.dir, clockFile), text, len(now.Shifts) > 0) // the rest is of no use after a reboot
+	if err == nil {
+		s.clock = clockState{endSegment: now.EndSegment}
+	} else if s.clock.outdated && s.nextSegment < s.clock.endSegment {
+		s.seal() // the next run must not add the jump to what is written after it
+		s.nextSegment = s.clock.endSegment
+	}
+	return err
 }
 
 // unixMs is a time by the wall clock, less any jump that the spool has yet to be told of.

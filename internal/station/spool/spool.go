@@ -115,6 +115,7 @@ type Spool struct {
 	nextSegment uint64
 	boot        Boot
 	firstOfBoot uint64 // the first segment that was made in it
+	clock       clockState
 }
 
 // Open takes over dir, which is to hold at most limit bytes.
@@ -273,7 +274,8 @@ func (s *Spool) HasBacklog() bool { return slices.ContainsFunc(s.segments, (*seg
 // nextInLine is the oldest segment with parked reports, or else the one that was deferred first.
 func (s *Spool) nextInLine(now time.Time) (next *segment) {
 	for _, g := range s.segments {
-		if g.hasParked() && !now.Before(g.readAt) && (next == nil || g.deferredAt.Before(next.deferredAt)) {
+		dated := !s.clock.unread || !g.made.IsZero()
+		if g.hasParked() && dated && !now.Before(g.readAt) && (next == nil || g.deferredAt.Before(next.deferredAt)) {
 			next = g
 		}
 	}
@@ -356,7 +358,7 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 	if len(toSync) > 0 {
 		toSync = append(toSync, s.dir)
 	}
-	return toSync, errors.Join(err, s.compact(now))
+	return toSync, errors.Join(err, s.retryClock(now), s.compact(now))
 }
 
 // Sync makes the paths from Tidy survive a power cut. It can take long on
