@@ -19,5 +19,6 @@ A holder retries its confirmations through the outage, so one could come before 
 - The holder that it had replaced never heard of that, resumed first, and was sent newer readings. A resuming client takes all between its place and the stream's start for its own, so taking it back would hand those over twice.
 
 A tester, which was a model, found a third case on e7e23713. A holder that had finished a sealed shard never resumes there, so a lost claim is not made again. It misses nothing, but its planned stop fails as if it were fenced, and that shard's readings stay unconfirmed for the next holder. No fix has been tried.
+`TestAHolderStopsCleanlyThoughASealedShardLostItsClaim` stages it. A fix would have `Release` take the holder back, as `Claim` does. That is a new rule of level 4, in the one command that lowers what a consumer was sent.
 
-**Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim`, `TestOnlyAHolderWhoseClaimWasLostIsReinstated`, and those in `internal/core/shard/lostclaim_test.go`. The last of them is expected to fail, as `H7-holder-needs-restart`.
+**Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim`, `TestOnlyAHolderWhoseClaimWasLostIsReinstated`, and those in `internal/core/shard/lostclaim_test.go`. The last two of them are expected to fail, as `H7-holder-needs-restart`.

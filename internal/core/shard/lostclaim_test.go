@@ -76,3 +76,17 @@ func TestAHolderGoesOnThroughTheLossOfItsName(t *testing.T) {
 		return nil
 	})
 }
+
+// A holder that has finished a sealed shard never resumes there, so its release is the first that the shard hears of it.
+func TestAHolderStopsCleanlyThoughASealedShardLostItsClaim(t *testing.T) {
+	r := newRig(t)
+	holder := r.beforeLostClaim()
+	r.state.children = []uint32{1, 2}
+	knownbug.Expect(t, "H7-holder-needs-restart", func() error {
+		release := &control.Command{Op: &control.Command_Release{Release: &control.Release{Name: "c", Holder: holder, From: 5}}}
+		if code := codes.Code(r.state.lifecycle.executeInOffsets(release).Code); code != codes.OK {
+			return fmt.Errorf("its release got %v", code)
+		}
+		return nil
+	})
+}
