@@ -2491,6 +2491,8 @@ type ReplicaStatus struct {
 	Vouchable bool `protobuf:"varint,14,opt,name=vouchable,proto3" json:"vouchable,omitempty"`
 	// If it leads a shard, how long the oldest entry that it has not applied has waited.
 	CommitWaitS float64 `protobuf:"fixed64,30,opt,name=commit_wait_s,json=commitWaitS,proto3" json:"commit_wait_s,omitempty"`
+	// The shards into which this one was split, if the node's topology does not have that split.
+	UnknownChildren []uint32 `protobuf:"varint,31,rep,packed,name=unknown_children,json=unknownChildren,proto3" json:"unknown_children,omitempty"`
 	// Absent for metadata, and while the replica is not ready.
 	Trend         *Trend          `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
 	PayloadLooks  []*PayloadLooks `protobuf:"bytes,60,rep,name=payload_looks,json=payloadLooks,proto3" json:"payload_looks,omitempty"`
@@ -2631,6 +2633,13 @@ func (x *ReplicaStatus) GetCommitWaitS() float64 {
 		return x.CommitWaitS
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetUnknownChildren() []uint32 {
+	if x != nil {
+		return x.UnknownChildren
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetTrend() *Trend {
@@ -3965,7 +3974,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
 	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\x12!\n" +
-	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\xb7\x04\n" +
+	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\xe2\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -3983,7 +3992,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
 	"\adamaged\x18\r \x01(\bR\adamaged\x12\x1c\n" +
 	"\tvouchable\x18\x0e \x01(\bR\tvouchable\x12\"\n" +
-	"\rcommit_wait_s\x18\x1e \x01(\x01R\vcommitWaitS\x12'\n" +
+	"\rcommit_wait_s\x18\x1e \x01(\x01R\vcommitWaitS\x12)\n" +
+	"\x10unknown_children\x18\x1f \x03(\rR\x0funknownChildren\x12'\n" +
 	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\x12=\n" +
 	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\"\xdf\x02\n" +
 	"\x05Trend\x124\n" +

@@ -19,4 +19,7 @@ No choice of version mends that, since the survivor's state is the same whatever
 
 **Open, as `lost-nodes-return-split`.** Lost nodes may return with a shard that only they held, and had split without the survivor's knowledge. The shard is sealed, and the survivor's topology has no children for it.
 On four real nodes, its meters' reports were then never acknowledged, `tail` ended with "there is no shard 11", and `status` said that every shard took reports. Nothing was deleted.
-The children cannot simply be taken in, since the survivor's side may have given their numbers to other shards. No fix was tried. `TestLostNodesReturnWithASplitThatTheSurvivorMissed` shows it.
+The children cannot simply be taken in, since the survivor's side may have given their numbers to other shards. No fix of that was tried. `TestLostNodesReturnWithASplitThatTheSurvivorMissed` shows it.
+
+`status` went by the topology alone. A replica now names any children that its node's topology lacks. If the leader does, and the answering node's topology lacks them too, the shard is unavailable with the problem `split_lost`. `TestStatusTellsOfASplitThatTheTopologyLacks` checks that.
+The advice is to empty the shard's nodes and accept the loss again. The four-node test follows it, and then gets a reading from each of 60 meters. It costs what only those nodes hold, which stays in the directories that were moved aside.

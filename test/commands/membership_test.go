@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
@@ -162,6 +163,25 @@ func TestLostNodesReturnWithASplitThatTheSurvivorMissed(t *testing.T) {
 		})
 		return err
 	})
+
+	await.Until(s, "status to tell of the split", func() bool {
+		said, _ := s.command("status").CombinedOutput()
+		return strings.Contains(string(said), "Accept the loss again: stop nodes 2-4 ")
+	})
+	for _, n := range s.Nodes()[1:] {
+		n.Kill()
+		s.check(os.RemoveAll(n.Data))
+	}
+	for _, n := range s.Nodes()[1:] {
+		s.check(n.Start())
+	}
+	await.Until(s, "its advice to mend the cluster", func() bool {
+		_ = s.command("cluster accept-loss --yes").Run() // the nodes may still be starting
+		return s.command("status --nodes-only").Run() == nil
+	})
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(60)...)
+	s.delivered(60)
+	s.run("tail --no-follow")
 }
 
 // copyDisk returns a function that starts a node again on its data directory as it is now.

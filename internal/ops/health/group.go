@@ -26,6 +26,8 @@ type Group struct {
 	Full bool `json:"full,omitempty"`
 	// Stalled means that the shard refuses reports, since what its leader writes does not commit, whatever the cause.
 	Stalled bool `json:"stalled,omitempty"`
+	// SplitLost means that the shard refuses reports, since it was split in a history that an accepted loss has overruled.
+	SplitLost bool `json:"split_lost,omitempty"`
 	// Placed are the nodes that should hold the group, and Ready those of them
 	// whose replica is trusted and caught up.
 	Placed  []uint32 `json:"placed"`
@@ -70,6 +72,8 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			if r.Leader == node.Id && r.Ready && r.Term >= leaderTerm[r.Group] {
 				g.Leader, leaderTerm[r.Group] = node.Id, r.Term
 				g.Stalled = r.CommitWaitS > longestCommit.Seconds()
+				// Both topologies must lack the split, since either may be a moment old.
+				g.SplitLost = len(r.UnknownChildren) > 0 && !slices.Equal(r.UnknownChildren, g.Children)
 			}
 			if r.Ready && slices.Contains(g.Placed, node.Id) {
 				g.Ready = append(g.Ready, node.Id)
@@ -96,7 +100,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.Full = !roomy[g.Leader] || fullFollower && !roomyFollower
 		}
 		switch {
-		case g.Leader == 0 || g.Full || g.Stalled:
+		case g.Leader == 0 || g.Full || g.Stalled || g.SplitLost:
 			g.State = Unavailable
 		case len(g.Ready) < len(g.Placed):
 			g.State = Degraded

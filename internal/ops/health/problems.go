@@ -61,13 +61,15 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			down = append(down, n.ID)
 		}
 	}
-	var leaderless, full, stalled, behind []Group
+	var leaderless, split, full, stalled, behind []Group
 	for _, g := range r.Groups {
 		// A replica on a node that is down is that node's problem.
 		lags := func(node uint32) bool { return !slices.Contains(g.Ready, node) && !slices.Contains(down, node) }
 		switch {
 		case g.Leader == 0:
 			leaderless = append(leaderless, g)
+		case g.SplitLost:
+			split = append(split, g)
 		case g.Full:
 			full = append(full, g)
 		case g.Stalled:
@@ -84,6 +86,9 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			p.Details = append(p.Details, "This is the view of a node that reaches no majority. If it is only cut off, the others may be serving.")
 		}
 		problems = append(problems, p)
+	}
+	if len(split) > 0 {
+		problems = append(problems, splitLost(split))
 	}
 	if len(full) > 0 {
 		problems = append(problems, Problem{Kind: "disk_full", State: Unavailable, Risk: AtRisk, Data: spooled,
@@ -133,6 +138,19 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		}
 	}
 	return problems
+}
+
+func splitLost(groups []Group) Problem {
+	var holders []uint32
+	for _, g := range groups {
+		holders = append(holders, g.Placed...)
+	}
+	slices.Sort(holders)
+	return Problem{Kind: "split_lost", State: Unavailable, Risk: AtRisk, Data: spooled,
+		What: "Nodes that were given up as lost had split " + nameGroups(groups) + ", and the cluster lacks the children. Those meters' reports are refused, and readers fail.",
+		Do: "Accept the loss again: stop " + nameNumbers("node", slices.Compact(holders)) + " together, move their data directories aside and keep them, and start the nodes empty. " +
+			"Then run `reweave cluster accept-loss --yes`, and import your meter list again. " +
+			"In every shard, the cluster loses what only those nodes hold, so first let consumers read what they can."}
 }
 
 func noLeader(groups []Group, down []uint32) Problem {

@@ -43,3 +43,22 @@ func TestStatusAdvisesAndFollowsASplit(t *testing.T) {
 	}
 	want("5 of 5 shards", "5 live, and 1 that", "4,020 clean", "400 readings behind")
 }
+
+func TestStatusTellsOfASplitThatTheTopologyLacks(t *testing.T) {
+	s := proto.CloneOf(sound())
+	s.Topology.Level = topology.Level
+	split, err := topology.Apply(s.Topology, &api.TopologyChange{Change: &api.TopologyChange_Split{Split: &api.Split{Shards: []uint32{1}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range s.Nodes {
+		n.Replicas[1].UnknownChildren = split.Shards[1].Children
+	}
+	if r := Assess(s, now); r.State != Unavailable || r.Problems[0].Kind != "split_lost" || !strings.Contains(r.String(), "3 of 4 shards") {
+		t.Errorf("a lost split shows as:\n%s", r)
+	}
+	s.Topology = split
+	if r := Assess(s, now); r.State != Healthy {
+		t.Errorf("a leader whose topology lags shows as:\n%s", r)
+	}
+}

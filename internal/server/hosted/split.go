@@ -20,6 +20,15 @@ func (s *Shard) Children() []uint32 {
 	return nil
 }
 
+// unknownChildren returns the children of a split that this node's topology lacks, as it may after an accepted loss.
+func (s *Shard) unknownChildren() []uint32 {
+	children := s.Children()
+	if slices.Equal(children, shardmap.Numbers(s.env.Router.Map().Children(s.number))) {
+		return nil
+	}
+	return children
+}
+
 // Withholds implements replica.Withholder.
 func (s *Shard) Withholds() bool {
 	children := s.Children()
