@@ -330,6 +330,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A new store could not join a cluster that was in use](bug-new-kafka-forwarder-refused.md)
 - [A new node said that its replicas had been overruled](bug-new-node-called-overruled.md)
 - [A newer backup, restored after an older one, lost its unconfirmed readings](bug-newer-backup-after-older.md)
+- [A newer backup stops a PostgreSQL forwarder whose cursors were deleted](bug-newer-backup-stops-forwarder.md)
 - [A nightly job's credential ended with no warning](bug-nightly-credential-no-warning.md)
 - [One node's restarts voided another's mark](bug-nine-restarts-void-a-mark.md)
 - [No critical alert fired when every node was down](bug-no-readings-alert-silent.md)
@@ -489,6 +490,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [`tail --cursors` repeats lines after SIGKILL (U15)](bug-U15-tail-repeats-after-sigkill.md)
 - [The encoders accept FOpts with port 0](bug-U16-fopts-with-port-0.md)
 - [The pilot is too hopeful in a storm that destroys frames whole](bug-U17-pilot-too-hopeful.md)
+- [A counter that is used again within a second gets the other reading's verdict](bug-U2-counter-reused-within-a-second.md)
 - [A restarted meter's new reading got the old one's verdict](bug-U2-old-readings-verdict.md)
 - [A restarted meter's new readings get `counter_used` (U3, open)](bug-U3-restart-called-used.md)
 - [A true copy of a delivered reading is called too damaged](bug-U4-true-copy-called-too-damaged.md)

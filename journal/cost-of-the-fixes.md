@@ -13,3 +13,17 @@ No run refused a report, or had a wrong, repeated or missing reading.
 | Failover, ms | 281, 383, 321 | 535, 544, 456 |
 
 The memory matches the 117 bytes a session of the [rings](bug-L1-backlog-too-old.md) and the accounts' new table. The CPU has not been traced to any one fix.
+
+## The later fixes
+
+The same job ran with `METERS=2700000`, at the same rate, on 94be405 and 11b74a75 in turn, with the seeds 20811 to 20813. Again nothing was refused, wrong, repeated or missing.
+The later fixes have not been measured at 27M meters.
+
+| | 94be405 | 11b74a75 |
+|---|---|---|
+| Recovered, % | 94.0, 94.0, 94.0 | 94.0, 94.0, 94.0 |
+| CPU for a report, µs | 42.7, 46.6, 45.3 | 50.1, 51.2, 52.1 |
+| A node's memory, GB | 2.00, 2.00, 2.02 | 2.28, 2.32, 2.29 |
+| Acknowledgement p99, ms | 120, 118, 115 | 114, 115, 114 |
+| Delivery p99, ms | 198, 200, 198 | 174, 174, 175 |
+| Failover, ms | 303, 338, 276 | 242, 304, 353 |

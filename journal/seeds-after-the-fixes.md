@@ -1,6 +1,6 @@
 # New seeds after the fixes
 
-A model ran 15,751 single-fault and 15,875 overlapping runs of the whole-node simulation, while fixes were still landing. In all, 46 failed.
+A model ran 17,819 single-fault and 17,988 overlapping runs of the whole-node simulation, while fixes were still landing. In all, 47 failed.
 From bb23cacf on, the runs also had backups, refused reads and deletes, equal FOpts, equal damage and radio loss.
 
 | commit | first seed | single | overlapping | failed |
@@ -14,6 +14,8 @@ From bb23cacf on, the runs also had backups, refused reads and deletes, equal FO
 | b1a7f7f6 | 73060000 | 1,893 | 1,878 | 0 |
 | 4a60c31f | 73070000 | 1,249 | 1,280 | 1 |
 | c889cefa | 73080000 | 269 | 266 | 0 |
+| 906e4368 | 73090000 | 1,744 | 1,785 | 0 |
+| 11b74a75 | 73100000 | 324 | 328 | 1 |
 
 An `o` marks an overlapping run.
 
@@ -29,6 +31,7 @@ An `o` marks an overlapping run.
 | The model missed places that were lost during a first import, or in a sealing entry. | 73040127, 73041110, 73041647, 73040821o, 73051596, 73051639, 73050493o, 73050926o, 73051453o |
 | The model missed that two leaps can come with no entry between them. | 73021772o |
 | The harness did not expect a node to exit just after its disk's refusals had ended. | 73051293o |
+| One node's read failed at a split, so its child lacked a block of kept frames. It said so, and could not mend that while its disk went on failing. The other two nodes had no damage. The check takes such a disk for a sound one, and is unchanged. | 73100209 |
 | **Not traced.** It looked like the pending session's header, but passed in a dozen repeats, whose steps came at other times. So a seed does not quite always give the same run. | 73040842o |
 
 The planted bugs were each hunted until three seeds had caught them, on 5a188c3c. The hardest took 139 seeds of both kinds for that, so a hunt may now take 1,000.
