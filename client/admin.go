@@ -22,7 +22,7 @@ const metersPerCall = 20_000
 // callInOrder makes a call that changes meters under a ticket, so that a try
 // which it has given up on cannot undo a later call. A change of leader voids the
 // tickets in flight, so a repeat runs alone among the calls that share turns: it
-// is then quick, and the load that moved the leader eases. It also returns what each aborted try says that it did.
+// is then quick, and the load that moved the leader eases. It also returns what each failed try says that it did.
 func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMutex, method string, request func(ticket []byte) api.Message) (
 	response *Response, aborted []*Response, err error,
 ) {
@@ -33,7 +33,7 @@ func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMut
 		if err != nil {
 			return nil, err
 		}
-		return call[Response](ctx, c, method, request(ticket.GetTicket()))
+		return callNoting[Response](ctx, c, method, request(ticket.GetTicket()), func(err error) { aborted = append(aborted, detailOf[Response](err)) })
 	}
 	const leastRounds = 10 // on a busy cluster, one may take all the patience
 	response, err = try(turns.RLocker())

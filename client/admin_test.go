@@ -70,3 +70,19 @@ func TestWhatAbortedTriesDidIsCounted(t *testing.T) {
 		t.Errorf("%d were removed", removed)
 	}
 }
+
+// leaderless stores its first call's meter, and then finds that a shard has no leader.
+type leaderless struct{ hesitant }
+
+func (l *leaderless) PutMeters(context.Context, *api.PutMetersRequest) (*api.PutMetersResponse, error) {
+	if l.calls.Add(1) == 1 {
+		return nil, must(status.New(codes.Unavailable, "no leader").WithDetails(&api.PutMetersResponse{Added: 1})).Err()
+	}
+	return &api.PutMetersResponse{Known: 1}, nil
+}
+
+func TestWhatAnUnavailableNodeDidIsCounted(t *testing.T) {
+	if r := must(adminOf(t, new(leaderless), DefaultPatience, "node:1", "node:2").PutMeters(deadline(t), &api.Meter{})); r.Added != 1 || r.Known != 0 {
+		t.Errorf("the totals are %v", r)
+	}
+}

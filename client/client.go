@@ -119,6 +119,11 @@ func (c *Client) learn(t *api.Topology) *api.Topology {
 
 // call makes a single call on one node after another, until one serves it.
 func call[Response any](ctx context.Context, c *Client, method string, request api.Message) (*Response, error) {
+	return callNoting[Response](ctx, c, method, request, func(error) {})
+}
+
+// callNoting is call, and gives retried the error of each try that it passes over.
+func callNoting[Response any](ctx context.Context, c *Client, method string, request api.Message, retried func(error)) (*Response, error) {
 	giveUp := time.Now().Add(c.options.Patience)
 	failures := map[string]error{}
 	for round := 0; ; round++ {
@@ -144,6 +149,7 @@ func call[Response any](ctx context.Context, c *Client, method string, request a
 			if !c.retries(err) {
 				return nil, err
 			}
+			retried(err)
 			failures[server] = err
 		}
 		if time.Now().After(giveUp) || allRejectTLS(failures) {

@@ -447,6 +447,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A snapshot with a hole replaced the log that had the last good copy](bug-snapshot-overwrites-good-log.md)
 - [The copies that a reading was rebuilt from were called unrecoverable](bug-source-called-unrecoverable.md)
 - [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
+- [A refused split blamed a sound node](bug-split-refusal-blames-survivor.md)
 - [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
 - [A split on slow disks made verdicts late](bug-split-syncs-inside-apply.md)
 - [Backlog in memory was never synced](bug-spool-never-synced.md)
@@ -502,6 +503,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Losses stayed after a split though their readings came](bug-U7-split-keeps-losses.md)
 - [Sound nodes told of damage after a power cut (U8)](bug-U8-false-damage-after-a-power-cut.md)
 - [After one long sync, a quiet node called its disk slow for good (U9)](bug-U9-slow-for-good.md)
+- [An import beside splits counted new meters as known](bug-unavailable-try-not-counted.md)
 - [A leader that could not read its disk went on leading](bug-unreadable-leader-keeps-leading.md)
 - [A lost broker listed thousands of unsent readings as in doubt](bug-unsent-listed-in-doubt.md)
 - [A removed node was given meters' keys](bug-V2-removed-node-believed.md)

@@ -107,7 +107,6 @@ func TestASplitIsRefusedWhileItWouldDoHarm(t *testing.T) {
 	s.refused("cluster split 0", "would miss the new shards: consumer:billing")
 	stop()
 	await.Until(t, "the reader to be forgotten", func() bool { return !strings.Contains(s.run("status --json"), "consumer:billing") })
-	s.awaitHealthy() // or a replica that is still starting is named first
 	s.Node(2).Kill()
 	s.refused("cluster split 0", "node 2 does not answer")
 	s.check(s.Node(2).Restart(s.ctx))

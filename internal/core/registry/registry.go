@@ -142,9 +142,9 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	return response, withProgress(err, response)
 }
 
-// withProgress adds to an aborted call's error the changes that its repeat will find made, and not count.
+// withProgress adds to the error of a call that will be repeated the changes that its repeat will find made, and not count.
 func withProgress(err error, done protoadapt.MessageV1) error {
-	if status.Code(err) != codes.Aborted {
+	if code := status.Code(err); code != codes.Aborted && code != codes.Unavailable {
 		return err
 	}
 	detailed, failure := status.Convert(err).WithDetails(done)

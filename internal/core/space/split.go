@@ -1,6 +1,7 @@
 package space
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,13 +34,16 @@ func CheckSplit(cluster *api.ClusterStatus, numbers []uint32) error {
 		return fmt.Errorf("these read the feeds with a program that would miss the new shards: %s. Upgrade or stop each, and try again",
 			strings.Join(slices.Compact(readers), ", "))
 	}
+	var refusal error
 	for _, node := range cluster.Nodes {
 		placed := slices.DeleteFunc(slices.Clone(numbers), func(number uint32) bool { return !slices.Contains(shards[number].Nodes, node.Id) })
-		if err := checkSplitOn(node, shards, placed); err != nil {
+		err := checkSplitOn(node, shards, placed)
+		if err != nil && node.Error != "" { // the others may be waiting only for its successor's election
 			return err
 		}
+		refusal = cmp.Or(refusal, err)
 	}
-	return nil
+	return refusal
 }
 
 func checkSplitOn(node *api.NodeStatus, shards []*api.Placement, numbers []uint32) error {

@@ -35,3 +35,13 @@ func TestASplitSaysWhyItMustWait(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitsRefusalNamesTheNodeThatIsDown(t *testing.T) {
+	cluster := &api.ClusterStatus{
+		Topology: &api.Topology{Shards: []*api.Placement{{Nodes: []uint32{1, 2}}}},
+		Nodes:    []*api.NodeStatus{{Id: 1, Replicas: []*api.ReplicaStatus{{}}}, {Id: 2, Error: "refused"}},
+	}
+	if err := CheckSplit(cluster, []uint32{0}); err == nil || !strings.Contains(err.Error(), "node 2 does not answer") {
+		t.Errorf("it gave %v", err)
+	}
+}
