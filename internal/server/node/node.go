@@ -239,6 +239,8 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	n.replicas.StartStored()
+	// A task may accept a connection before the placer's first round, and the mesh hangs up on strangers.
+	n.mesh.SetPeers(topology.Peers(n.layout.Get(), n.ID))
 	tasks = append(tasks, n.tasks...)
 	running := loop.NewGroup(n.Process)
 	for _, task := range tasks {

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -27,8 +29,21 @@ type unplugged struct{ Network }
 func (unplugged) Dial(context.Context, uint32, string) (net.Conn, error) { return nil, net.ErrClosed }
 func (unplugged) TopologyChanged()                                       {}
 
-// newUnplugged returns node 1 of four, which has no part in the metadata group. It does not run.
+// newUnplugged returns a node that does not run.
 func newUnplugged(t *testing.T) *Node {
+	n := openUnplugged(t)
+	t.Cleanup(func() {
+		n.replicas.CloseFeeds()
+		n.mesh.SetPeers(nil)
+		if err := n.replicas.Host().Close(); err != nil {
+			t.Fatal(err)
+		}
+	})
+	return n
+}
+
+// openUnplugged returns node 1 of four, which has no part in the metadata group. Run must follow.
+func openUnplugged(t *testing.T) *Node {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -51,9 +66,6 @@ func newUnplugged(t *testing.T) *Node {
 	check(err)
 	check(n.Open())
 	t.Cleanup(func() {
-		n.replicas.CloseFeeds()
-		n.mesh.SetPeers(nil)
-		check(n.replicas.Host().Close())
 		_, err := n.layout.Rewrite(func(top *api.Topology) (*api.Topology, error) { return top, nil }) // waits for the file
 		check(err)
 	})
@@ -89,5 +101,27 @@ func TestANodeStartsAGroupThatAsksForItsVote(t *testing.T) {
 	placer.Step(t.Context())
 	if n.replicas.Get(metadata) == nil {
 		t.Error("the group cannot have its vote")
+	}
+}
+
+func TestANodeHearsItsPeersFromItsFirstConnection(t *testing.T) {
+	n := openUnplugged(t)
+	n.tasks = nil // the caller's task comes before them all
+	ours, theirs := net.Pipe()
+	go func() {
+		_, _ = theirs.Write([]byte{2, 0, 0, 0, 0, 0}) // a ping; ServePeer tells whether it was read
+		theirs.Close()
+	}()
+	defer ours.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	var ended error
+	if err := n.Run(ctx, func(context.Context) {
+		ended = n.ServePeer(2, mesh.Protocol, ours)
+		stop()
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if !errors.Is(ended, io.EOF) && !errors.Is(ended, io.ErrClosedPipe) {
+		t.Errorf("the node hung up first: %v", ended)
 	}
 }
