@@ -123,7 +123,6 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 	awaitLogged(t, other, "another cluster's readings")
 }
 
-// A topic has no cursors until then, which must not pass for their loss.
 func TestKafkaGoesOnAfterItsFirstCommitFails(t *testing.T) {
 	t.Parallel()
 	broker, c := startKafka(t), startCluster(t)

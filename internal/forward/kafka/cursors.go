@@ -112,6 +112,9 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 		return err
 	}
 	if last == nil {
+		if err := from.CheckNotBegun(); err != nil {
+			return err
+		}
 		c.readingsLost = false // there were none, and a topic that has just been made may not be listed yet
 		c.position, err = position{positionVersion, from.Cluster, client.Cursors{}}, from.CheckUnused(initial)
 	} else {
@@ -120,8 +123,13 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 	if err != nil {
 		return err
 	}
-	maps.Copy(c.position.Cursors, initial.Lacking(c.position.Cursors))
-	return nil
+	lacking := initial.Lacking(c.position.Cursors)
+	if len(lacking) == 0 {
+		return nil
+	}
+	// Should Kafka lose the first readings, this says where they began. The name's own position will have moved on.
+	maps.Copy(c.position.Cursors, lacking)
+	return c.transact(ctx, c.positionRecord())
 }
 
 // lastPosition returns the last committed one before a record, or nil.

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -102,4 +103,21 @@ func listAsEmpty(broker *kfake.Cluster) {
 		}
 		return ends, nil, true
 	})
+}
+
+// The second connection finds the topic as it was before its first reading, though 600 have been confirmed since.
+func TestATopicThatHasLostAllItsReadingsBeginsWhereItFirstDid(t *testing.T) {
+	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	defer broker.Close()
+	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+	for _, confirmed := range []uint64{7, 607} {
+		conn, cursors, err := topic.Open(t.Context(), forward.Source{Named: true, Log: slog.New(slog.DiscardHandler)}, forward.Initial{0: {0: confirmed}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close(t.Context())
+		if cursors[0] != 7 {
+			t.Errorf("it begins at %d", cursors[0])
+		}
+	}
 }
