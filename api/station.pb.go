@@ -152,7 +152,10 @@ type ReportBatch struct {
 	// In a batch of live reports: how many the station has heard since its last such
 	// batch, less the number in this one. It is 0 while each report is sent once and
 	// at once. An overloaded cluster learns from it how many lots to close.
-	HeardMore     int32 `protobuf:"zigzag32,5,opt,name=heard_more,json=heardMore,proto3" json:"heard_more,omitempty"`
+	HeardMore int32 `protobuf:"zigzag32,5,opt,name=heard_more,json=heardMore,proto3" json:"heard_more,omitempty"`
+	// The rest of a wait that is too long for waited_ms, which is then at its largest (49.7 days).
+	// At most 365 days of it count.
+	WaitedLongerS uint32 `protobuf:"varint,6,opt,name=waited_longer_s,json=waitedLongerS,proto3" json:"waited_longer_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +221,13 @@ func (x *ReportBatch) GetStandby() bool {
 func (x *ReportBatch) GetHeardMore() int32 {
 	if x != nil {
 		return x.HeardMore
+	}
+	return 0
+}
+
+func (x *ReportBatch) GetWaitedLongerS() uint32 {
+	if x != nil {
+		return x.WaitedLongerS
 	}
 	return 0
 }
@@ -774,14 +784,15 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\x0etopology.proto\"\xc3\x01\n" +
+	"reweave.v1\x1a\x0etopology.proto\"\xeb\x01\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
 	"\bposition\x18\x03 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\bR\astandby\x12\x1d\n" +
 	"\n" +
-	"heard_more\x18\x05 \x01(\x11R\theardMore\"D\n" +
+	"heard_more\x18\x05 \x01(\x11R\theardMore\x12&\n" +
+	"\x0fwaited_longer_s\x18\x06 \x01(\rR\rwaitedLongerS\"D\n" +
 	"\bPosition\x12\x1a\n" +
 	"\blatitude\x18\x01 \x01(\x01R\blatitude\x12\x1c\n" +
 	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x97\x02\n" +

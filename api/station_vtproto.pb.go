@@ -50,6 +50,11 @@ func (m *ReportBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedLongerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedLongerS))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HeardMore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.HeardMore)<<1)^uint32((m.HeardMore>>31))))
 		i--
@@ -606,6 +611,9 @@ func (m *ReportBatch) SizeVT() (n int) {
 	if m.HeardMore != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.HeardMore))
 	}
+	if m.WaitedLongerS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedLongerS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -971,6 +979,25 @@ func (m *ReportBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.HeardMore = v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedLongerS", wireType)
+			}
+			m.WaitedLongerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedLongerS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

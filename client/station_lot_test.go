@@ -105,3 +105,15 @@ func TestBacklogMovesInALastingOverload(t *testing.T) {
 		})
 	})
 }
+
+func TestABatchTellsAWaitOfMonths(t *testing.T) {
+	onLotRig(t, func(r lotRig) {
+		const waited = 90 * 24 * time.Hour
+		r.offer(waited, 1)
+		var b batch
+		r.nextBatch(&b, time.Now())
+		if told := time.Duration(b.trailer.WaitedMs)*time.Millisecond + time.Duration(b.trailer.WaitedLongerS)*time.Second; (told - waited).Abs() >= time.Second {
+			r.t.Errorf("it tells of %v", told)
+		}
+	})
+}

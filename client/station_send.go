@@ -138,7 +138,9 @@ func (s *Station) backlogRoom(l *link) int {
 func (b *batch) fill(from, to *queue, limit int, last api.Lot, spread time.Duration, now time.Time) {
 	p := from.head.drawn(last)
 	first := p.heard
-	b.trailer.WaitedMs = uint32(min(now.Sub(first).Milliseconds(), math.MaxUint32))
+	waitedMs := now.Sub(first).Milliseconds()
+	b.trailer.WaitedMs = uint32(min(waitedMs, math.MaxUint32))
+	b.trailer.WaitedLongerS = uint32(min(max(0, waitedMs-math.MaxUint32)/1000, math.MaxUint32))
 	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread {
 		b.wire, b.ids = append(b.wire, p.wire...), append(b.ids, p.id)
 		next := p.next.drawn(last)

@@ -30,9 +30,12 @@ type station struct {
 	lastBacklogMs             int64
 }
 
+const mostWaitedLongerS = 365 * 24 * 3600
+
 // admit queues a batch's reports for their shards, or refuses them.
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
-	now, heardAt := in.now(), in.cfg.Process.Wall().UnixMilli()-int64(batch.WaitedMs)
+	now, cameAt := in.now(), in.cfg.Process.Wall().UnixMilli()
+	heardAt := cameAt - int64(batch.WaitedMs) - 1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS))
 	s.setStandby(batch.Standby && len(batch.Reports) == 0)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)
@@ -42,7 +45,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if len(batch.Reports) > 0 {
-		st.lastReportMs = heardAt + int64(batch.WaitedMs)
+		st.lastReportMs = cameAt
 		if backlog {
 			st.lastBacklogMs = st.lastReportMs
 		}

@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -331,6 +332,22 @@ func TestResendsAtTheAskedPaceAreNoLoop(t *testing.T) {
 			if cost := recent.cost([]byte{frame}, now, 5000); cost != 1 {
 				t.Fatalf("after %v a resend costs %v", now, cost)
 			}
+		}
+	}
+}
+
+func TestAReportIsDatedByItsWholeWait(t *testing.T) {
+	const day = 24 * time.Hour
+	for longer, counted := range map[uint32]time.Duration{0: 0, 86_400: day, math.MaxUint32: 365 * day} {
+		r := newRig(t, 1e9)
+		var heard time.Time
+		r.cfg.Store = func(_ int, reports []byte, _ func(Outcome)) { heard = time.UnixMilli(record.Report(reports).UnixMs()) }
+		batch := r.batch(1, math.MaxUint32)
+		batch.WaitedLongerS = longer
+		r.admit(r.connect(1), batch)
+		r.Gather()
+		if off := r.cfg.Process.Wall().Sub(heard) - math.MaxUint32*time.Millisecond - counted; off.Abs() > time.Hour {
+			t.Errorf("with %d s more, its time is off by %v", longer, off)
 		}
 	}
 }

@@ -171,3 +171,12 @@ func TestAJumpThatOnlyTheLastReleaseSawShiftsNoLaterSegment(t *testing.T) {
 	g.check(g.run("a", 0))
 	knownbug.Expect(t, "spooled-by-a-wrong-clock", func() error { return g.misdated(1) })
 }
+
+func TestAReportKeepsItsTimeForMonthsWithinOneBoot(t *testing.T) {
+	g := newGateway(t)
+	g.check(g.run("a", 0))
+	g.hear()
+	g.hour += 90 * 24
+	g.check(g.run("a", 0))
+	g.check(g.misdated(1))
+}

@@ -318,14 +318,14 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 	return entries, err
 }
 
-// heardAt puts a stored time on the monotonic clock. Within one run that is
+// heardAt puts a stored time on the monotonic clock. Within one boot that is
 // exact. Across a reboot only the wall clock is left, and a gateway's may have
 // been unset on either side. So it is believed only where it says that the
-// report is backlog, and no older than waited_ms can express: a wrong clock can
+// report is backlog, and no older than 2^32 ms (49.7 days): a wrong clock can
 // misdate a reading, but never pass an old report off as live.
 func (s *Spool) heardAt(g *segment, unixMs int64) time.Time {
 	ageMs := s.unixMs(s.opened.Add(-g.shift)) - unixMs
-	if g.made.IsZero() && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32) {
+	if g.made.IsZero() && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32 && g.number < s.firstOfBoot) {
 		ageMs = api.BacklogAfterMs + 1
 	}
 	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond)
