@@ -780,7 +780,10 @@ type RemoveMetersRequest struct {
 	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
 	Ticket  []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// From format level 4 on, the meters' settings stay until they are removed without this. A put with in_use takes them up.
-	KeepSettings  bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	KeepSettings bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	// With keep_settings: the sessions that their network server has now. They are not stored.
+	// A stored one with another AppSKey is suspended, as under Meter.keys_change_together.
+	Sessions      []*Meter `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +837,13 @@ func (x *RemoveMetersRequest) GetKeepSettings() bool {
 		return x.KeepSettings
 	}
 	return false
+}
+
+func (x *RemoveMetersRequest) GetSessions() []*Meter {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
 }
 
 type RemoveMetersResponse struct {
@@ -3826,11 +3836,12 @@ const file_admin_proto_rawDesc = "" +
 	"\vKeyConflict\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\"\n" +
-	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"m\n" +
+	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"\x9c\x01\n" +
 	"\x13RemoveMetersRequest\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12#\n" +
-	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\"0\n" +
+	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\x12-\n" +
+	"\bsessions\x18\x04 \x03(\v2\x11.reweave.v1.MeterR\bsessions\"0\n" +
 	"\x14RemoveMetersResponse\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\rR\aremoved\"*\n" +
 	"\x0fGetMeterRequest\x12\x17\n" +
@@ -4184,79 +4195,80 @@ var file_admin_proto_depIdxs = []int32{
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	13, // 5: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	42, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 7: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	2,  // 8: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	42, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	14, // 10: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	12, // 11: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	43, // 12: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	44, // 13: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	43, // 14: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	12, // 15: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	43, // 16: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	44, // 17: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	43, // 18: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	33, // 19: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	21, // 20: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	13, // 21: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	33, // 22: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	45, // 23: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	24, // 24: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	28, // 25: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	32, // 26: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	33, // 27: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	43, // 28: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	26, // 29: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	25, // 30: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	27, // 31: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	30, // 32: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	31, // 33: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	29, // 34: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	46, // 35: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	41, // 36: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 37: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	47, // 38: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	42, // 39: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	48, // 40: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	36, // 41: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	49, // 42: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	35, // 43: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	48, // 44: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 45: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 46: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 47: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 48: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 49: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	15, // 50: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	17, // 51: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	50, // 52: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	19, // 53: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	51, // 54: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	22, // 55: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	34, // 56: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	39, // 57: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	37, // 58: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 59: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 60: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 61: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 62: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 63: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	16, // 64: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	18, // 65: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	52, // 66: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	20, // 67: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	53, // 68: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	23, // 69: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	45, // 70: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	40, // 71: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	38, // 72: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	59, // [59:73] is the sub-list for method output_type
-	45, // [45:59] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	1,  // 5: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
+	13, // 6: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	42, // 7: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 8: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	2,  // 9: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	42, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	14, // 11: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	12, // 12: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	43, // 13: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	44, // 14: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	43, // 15: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	12, // 16: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	43, // 17: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	44, // 18: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	43, // 19: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	33, // 20: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	21, // 21: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	13, // 22: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	33, // 23: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	45, // 24: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	24, // 25: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	28, // 26: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	32, // 27: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	33, // 28: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	43, // 29: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	26, // 30: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	25, // 31: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	27, // 32: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	30, // 33: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	31, // 34: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	29, // 35: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	46, // 36: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	41, // 37: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 38: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	47, // 39: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	42, // 40: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	48, // 41: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	36, // 42: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	49, // 43: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	35, // 44: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	48, // 45: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 46: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 47: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 48: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 49: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 50: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	15, // 51: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	17, // 52: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	50, // 53: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	19, // 54: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	51, // 55: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	22, // 56: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	34, // 57: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	39, // 58: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	37, // 59: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 60: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 61: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 62: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 63: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 64: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	16, // 65: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	18, // 66: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	52, // 67: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	20, // 68: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	53, // 69: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	23, // 70: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	45, // 71: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	40, // 72: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	38, // 73: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	60, // [60:74] is the sub-list for method output_type
+	46, // [46:60] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

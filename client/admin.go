@@ -149,23 +149,38 @@ func detailOf[Response any](err error) *Response {
 
 // RemoveMeters ends every session of some meters, and returns how many had one.
 func (c *Client) RemoveMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
-	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, false)
+	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, nil)
 }
 
 // DisableMeters is RemoveMeters for meters that may come back. A later put with InUse finds their settings.
 func (c *Client) DisableMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
-	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, true)
+	return c.DisableDevices(ctx, devEUIs, nil)
+}
+
+// DisableDevices is DisableMeters for a caller that has their network server's sessions, by EUI. Repeat it
+// while they are disabled, so that the cluster learns of an AppSKey that changes, and does not go on with the old one.
+func (c *Client) DisableDevices(ctx context.Context, devEUIs []uint64, sessions map[uint64][]*api.Meter) (removed int, err error) {
+	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, func(r *api.RemoveMetersRequest) {
+		r.KeepSettings = true
+		for _, eui := range r.DevEuis {
+			r.Sessions = append(r.Sessions, sessions[eui]...)
+		}
+	})
 }
 
 // EraseMeters is RemoveMeters, and once it returns the cluster gives nobody those meters' readings or reports so far.
 func (c *Client) EraseMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
-	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs, false)
+	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs, nil)
 }
 
-func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64, keepSettings bool) (removed int, err error) {
+func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64, amend func(*api.RemoveMetersRequest)) (removed int, err error) {
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
 		r, aborted, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), method, func(ticket []byte) api.Message {
-			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket, KeepSettings: keepSettings}
+			request := &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
+			if amend != nil {
+				amend(request)
+			}
+			return request
 		})
 		if err != nil {
 			return removed, err

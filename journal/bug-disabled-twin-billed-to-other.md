@@ -8,6 +8,6 @@
 
 **The fix.** A disabled twin's session is only marked as replaced, and no timer ends that while it has a twin.
 
-**The cost.** Disabling a leftover does not free the other meter. That takes `meters remove`, as the manual says. If the operator removes the other, the disabled one gets the kept frames under its own EUI, and delivers until the next round of `sync`.
+**The cost.** Disabling a leftover does not free the other meter. That takes `meters remove`, as the manual says. The fix caused [another bug](bug-disabled-twin-delivers.md).
 
 **The test.** `registry.TestDisablingATwinGivesTheOtherNothing`.

@@ -1,4 +1,4 @@
-# A disabled twin delivers once the other is removed (open)
+# A disabled twin delivers once the other is removed
 
 **Found** by a model that tested the registry on 5a64378b, as real processes. It came with [that commit's fix](bug-disabled-twin-billed-to-other.md), whose bug was worse.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A disabled twin's session is only marked as replaced, so it is live when the conflict ends.
 
-**Why it is open.** A fix needs the session to store that it was disabled. None was tried, for want of time.
+**Fix.** It is also entered in the table of disabled devices' keys. The command that ends its conflict ends it too, so it waits like any disabled session. A put or a waking takes it out of that table.
 
-**Test.** `registry.TestADisabledTwinDeliversNothingOnceTheOtherIsRemoved` is an expected failure.
+**Cost.** A disabled twin takes 42 bytes more.
+
+**Test.** `registry.TestADisabledTwinDeliversNothingOnceTheOtherIsRemoved`, and the model in `TestDeliveriesFollowWhatBecomesOfDevices`.

@@ -1,4 +1,4 @@
-# A pending session misses a mended header (open)
+# A pending session misses a mended header
 
 **Found** by a model that tested this round's fixes on e7e23713, as real processes. It came with [one of them](bug-pending-follows-wrong-header.md).
 
@@ -6,6 +6,11 @@
 
 **Cause.** Any reading is taken for proof of a pending session's header. A `plain` or explicit frame carries its own, and proves nothing.
 
-**Why it is open.** A fix needs each session to store whether a frame has proved its header. None was tried, for want of time.
+**Fix.** At level 4 a pending session's row has a bit for each of its formats that no frame has needed yet. A frame that leaves its header out clears its format's bit. The shard passes over a change of header or length only if that would take a proved format away.
+One bit for the whole session would have let a usual frame block the mending of a daily log's port.
 
-**Test.** `registry.TestAPendingSessionFollowsAHeaderThatItsFramesHaveNotProved` is an expected failure.
+**Cost.** Each reading tests a byte of its row. The bits were spare.
+
+**Left.** A session that was put as pending and heard before the upgrade was final counts as needing all its formats, since nothing recorded which it used. That is part of `L12`.
+
+**Test.** `registry.TestAPendingSessionFollowsAHeaderThatItsFramesHaveNotProved` and `TestAFrameProvesOnlyItsOwnFormat`.

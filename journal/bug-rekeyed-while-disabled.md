@@ -13,6 +13,6 @@ Keeping the sessions live but suspended would have changed every count and list 
 
 **The cost.** A disabled session takes 42 bytes more. Disabling no longer shuts out leaked keys for good. That takes a removal, as it does for any other meter.
 
-An AppSKey that a meter takes up and leaves again while it is disabled is never seen, so its frames of that time wake under the old key. No frame shows which key it has, as in [U5](bug-U5-wrong-app-key.md), and `meters correct` mends them. This was reasoned, and not run.
+It also let [an AppSKey change unseen](bug-app-key-changed-while-disabled.md), and leaves [the keys stored](bug-disabled-keys-stay.md).
 
 **The test.** `registry.TestTheOldKeysOfADeviceThatWasDisabledGetTheirGrace` and `TestWhatBecomesOfADisabledDevicesKeys`, and the shard's `wake_test.go`.

@@ -912,6 +912,7 @@ type SessionRef struct {
 	// enrol, list: it stands beside the meter's current session.
 	Pending bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
 	// suspend: that of the AppSKey which the network server has instead. supersede_suspended: that of the successor's.
+	// end, with keep_settings: that of the one which the server has now, if it has this session.
 	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`

@@ -23,7 +23,7 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	if err := g.reserve(ctx, euis); err != nil {
 		return nil, err
 	}
-	removed, err := g.RemoveMeters(ctx, r)
+	removed, err := g.RemoveMeters(ctx, &api.RemoveMetersRequest{DevEuis: euis})
 	if err != nil {
 		return nil, err
 	}

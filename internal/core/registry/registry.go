@@ -126,6 +126,10 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	if err := checkCount(len(r.DevEuis)); err != nil {
 		return nil, err
 	}
+	atServer, err := fingerprintsOf(r.Sessions)
+	if err != nil {
+		return nil, err
+	}
 	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(slices.Sorted(slices.Values(r.DevEuis))), g.homeOf, func(euis []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis}}}
 	})
@@ -136,10 +140,24 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	if err == nil {
 		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
 			refs.KeepSettings = r.KeepSettings
+			for _, ref := range refs.Refs {
+				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
+			}
 			return &control.Command{Op: &control.Command_End{End: refs}}
 		})
 	}
 	return response, withProgress(err, response)
+}
+
+func fingerprintsOf(sessions []*api.Meter) (map[name][]byte, error) {
+	all := map[name][]byte{}
+	for _, m := range sessions {
+		if err := checkKeys(m); err != nil {
+			return nil, invalid(m, err)
+		}
+		all[nameOf(record.RefOf(m))] = fingerprintOf(m)
+	}
+	return all, nil
 }
 
 // withProgress adds to the error of a call that will be repeated the changes that its repeat will find made, and not count.

@@ -29,6 +29,7 @@ type cluster struct {
 	leaders  []*shard.Leader
 	orders   []*Order
 	archives []*archive.Archive
+	newest   lastRecord // of any shard's readings
 	clock    uint64
 	now      time.Duration
 	left     int
@@ -40,14 +41,22 @@ func newCluster(shards int) (*cluster, Registry) { return newClusterAt(entry.Fou
 func newClusterAt(level entry.Level, shards int) (*cluster, Registry) {
 	c := &cluster{left: -1, failure: errors.New("no leader")}
 	for range shards {
-		state := shard.New(frame.Default(), noFeed{}, noFeed{})
-		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, leader.Settings{Budget: verify.NewBudget(0, 1000), MaxHeld: 100}))
+		state := shard.New(frame.Default(), &c.newest, noFeed{})
+		c.states, c.leaders = append(c.states, state), append(c.leaders, c.elect(state))
 		c.orders = append(c.orders, NewOrder(1, 0))
 		c.archives = append(c.archives, archive.New(nil, ""))
 		state.ArchiveInto(c.archives[len(c.archives)-1])
 		c.leaders[len(c.leaders)-1].Raise(level)
 	}
 	return c, Registry{Shards: control.Shards{Map: shardmap.Even(shards), Execute: c.execute}}
+}
+
+type lastRecord []byte
+
+func (l *lastRecord) Append(record []byte) { *l = append((*l)[:0], record...) }
+
+func (c *cluster) elect(state *shard.State) *shard.Leader {
+	return shard.NewLeader(state, c.now, c.now, leader.Settings{Budget: verify.NewBudget(0, 1000), MaxHeld: 100})
 }
 
 func (c *cluster) execute(_ context.Context, number int, command *control.Command) (*control.Result, error) {

@@ -17,10 +17,17 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
-func checkMeter(m *api.Meter) error {
-	switch {
-	case len(m.NwkSKey) != len(frame.Key{}) || len(m.AppSKey) != len(frame.Key{}):
+func checkKeys(m *api.Meter) error {
+	if len(m.NwkSKey) != len(frame.Key{}) || len(m.AppSKey) != len(frame.Key{}) {
 		return errors.New("each key must have 16 bytes")
+	}
+	return nil
+}
+
+func checkMeter(m *api.Meter) error {
+	switch err := checkKeys(m); {
+	case err != nil:
+		return err
 	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_FULL:
 		return errors.New("unknown profile")
 	case m.Fport > math.MaxUint8:
@@ -114,14 +121,14 @@ func changeFrom(was *api.SessionInfo, m *api.Meter) *control.SettingsChange {
 }
 
 // changeToFollow is changeFrom for a pending session, which follows only the settings that it shared with the current
-// one. A reading has proved its header and length right for its own frames, which may be older than the current session.
+// one. Its shard also keeps the formats that its frames have proved.
 func changeToFollow(pending, was *api.SessionInfo, m *api.Meter) *control.SettingsChange {
 	c := changeFrom(was, m)
 	if c == nil || pending == nil {
 		return nil
 	}
-	own, heard := changeFrom(pending, complete(&api.Meter{}, was).Meter), pending.LastDay > 0
-	c.Header, c.Length = c.Header && !own.GetHeader() && !heard, c.Length && !own.GetLength() && !heard
+	own := changeFrom(pending, complete(&api.Meter{}, was).Meter)
+	c.Header, c.Length = c.Header && !own.GetHeader(), c.Length && !own.GetLength()
 	c.Type, c.Interval = c.Type && !own.GetType(), c.Interval && !own.GetInterval()
 	if !c.Header && !c.Type && !c.Length && !c.Interval {
 		return nil

@@ -130,3 +130,17 @@ func TestDisablingATwinGivesTheOtherNothing(t *testing.T) {
 		t.Errorf("a removal does not free the other: %v", err)
 	}
 }
+
+func TestADisabledTwinDeliversNothingOnceTheOtherIsRemoved(t *testing.T) {
+	c, g := newCluster(1)
+	mustPut(t, g, lean(1, 1, 1))
+	_, _ = put(t, g, with(lean(1, 1, 9), &api.Meter{DevEui: 2, InUse: true})) // which names the conflict
+	mustRemove(t, g, true, 1)
+	mustRemove(t, g, false, 2)
+	if c.hear(t, g, lean(1, 1, 1), 1, 0) != 0 {
+		t.Error("its frame was delivered")
+	}
+	if mustPut(t, g, lean(2, 2, 2)); c.hear(t, g, lean(1, 1, 1), 1, 1) != 1 {
+		t.Error("its old keys get no grace when it returns")
+	}
+}

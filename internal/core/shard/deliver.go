@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -184,6 +185,9 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		d.sessions.NoteUse(o.Session)
 	}
 	uplink, fingerprint := d.decrypt(keys, fcnt)
+	if m.Unproved() != 0 && d.fourth() && profile != frame.Plain && (profile != frame.Full || keys.Form != frame.Explicit) {
+		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
+	}
 	d.watchPayload(m, &uplink)
 	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)

@@ -60,44 +60,75 @@ func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 const keepDisabled = 100 * 365 * 24 * time.Hour
 
 func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
-	early := map[table.Row]bool{}
-	var parted []twinRows
+	e := ending{lifecycle: l, early: map[table.Row]bool{}}
 	for _, ref := range refs.GetRefs() {
-		if r, ok := l.sessions.LookUp(ref); ok && l.fourth() && refs.KeepSettings && l.sessions.At(r).Is(record.KeyConflict) {
-			l.supersede([]*control.SessionRef{ref}) // its end would give the twin its frames, which only an operator may decide
-		} else if ok {
-			if l.sessions.At(r).Is(record.Superseded) {
-				early[r] = true
-			}
-			keepRow := sessions.KeepEnded
-			switch {
-			case !l.fourth():
-			case refs.KeepSettings && sessions.IsCurrent(l.sessions.At(r)):
-				keepRow = keepDisabled
-			case refs.KeepSettings:
-				keepRow = sessions.Grace
-			case l.counters.HasPassedUnused(r): // a tombstone would close those, and the meter may be added again
-				keepRow = counters.OpenFor
-			}
-			if l.fourth() && !refs.KeepSettings {
-				l.sessions.KeepAtMost(r, l.clock+counters.OpenFor) // in case it was disabled
-				l.dormant.Drop(r)
-			} else if l.fourth() && l.sessions.At(r).Live() {
-				l.dormant.Add(l.sessions, r)
-			}
-			fingerprint := sessions.FingerprintOf(l.sessions.At(r))
-			if parted = append(parted, l.endSession(r, keepRow)...); l.fourth() {
-				l.sessions.Doubts().Remember(r, fingerprint)
-			}
+		switch r, ok := l.sessions.LookUp(ref); {
+		case !ok:
+		case !l.fourth():
+			e.endFor(r, sessions.KeepEnded)
+		case refs.KeepSettings:
+			e.disable(r)
+			l.dormant.Compare(r, ref.AppSKeyFingerprint)
+		default:
+			e.remove(r)
 		}
 	}
-	l.sessions.DropExpiries(early)
-	for _, pair := range parted {
+	for _, pair := range e.parted {
 		if l.sessions.At(pair.other).Live() {
 			l.handOver(pair.ended)
 		}
 	}
+	for _, pair := range e.parted {
+		if l.dormant.Has(pair.other) {
+			e.disable(pair.other)
+		}
+	}
+	l.sessions.DropExpiries(e.early)
 	return &control.Result{}
+}
+
+// ending is a command that ends sessions.
+type ending struct {
+	*lifecycle
+	early  map[table.Row]bool // those that had an expiry
+	parted []twinRows
+}
+
+// disable leaves a twin live while its conflict lasts. Its end would give the other its frames, which only an operator may decide.
+func (e *ending) disable(r table.Row) {
+	keepRow := sessions.Grace
+	if sessions.IsCurrent(e.sessions.At(r)) || e.dormant.Has(r) {
+		keepRow = keepDisabled
+	}
+	if e.sessions.At(r).Live() && !e.dormant.Has(r) {
+		e.dormant.Add(e.sessions, r)
+	}
+	if !e.sessions.At(r).Is(record.KeyConflict) {
+		e.endFor(r, keepRow)
+		return
+	}
+	e.accounts.Schedule.Retire(r, e.nowMs, e.nowMs)
+	e.sessions.Supersede(r, e.clock)
+}
+
+func (e *ending) remove(r table.Row) {
+	keepRow := sessions.KeepEnded
+	if e.counters.HasPassedUnused(r) { // a tombstone would close those, and the meter may be added again
+		keepRow = counters.OpenFor
+	}
+	e.sessions.KeepAtMost(r, e.clock+counters.OpenFor) // in case it was disabled
+	e.dormant.Drop(r)
+	e.endFor(r, keepRow)
+}
+
+func (e *ending) endFor(r table.Row, keepRow time.Duration) {
+	if e.sessions.At(r).Is(record.Superseded) {
+		e.early[r] = true
+	}
+	fingerprint := sessions.FingerprintOf(e.sessions.At(r))
+	if e.parted = append(e.parted, e.endSession(r, keepRow)...); e.fourth() {
+		e.sessions.Doubts().Remember(r, fingerprint)
+	}
 }
 
 func (l *lifecycle) endExpired() {

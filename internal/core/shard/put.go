@@ -125,8 +125,12 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	if p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
 		l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	}
+	var proved sessions.Proved
+	if m.Pending && p.live {
+		proved = sessions.ProvedOf(l.sessions, r)
+	}
 	next := l.sessions.At(r).Next()
-	if l.start(r, m, kind, keep.Header); !p.live {
+	if l.start(r, m, kind, keep.Header, proved); !p.live {
 		l.accounts.Schedule.Return(r, l.sessions.At(r).Next()-next, l.nowMs, !m.Pending && !p.succeeds)
 	}
 	if len(p.liveOthers) > 0 {
@@ -181,7 +185,7 @@ func (p *parts) join(r, other table.Row) {
 }
 
 // start makes a session live and current, with a meter's keys, counter and settings.
-func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader bool) {
+func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader bool, proved sessions.Proved) {
 	was := [record.SessionBytes]byte(l.sessions.At(r))
 	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
 		l.restarted[r] = true
@@ -189,6 +193,9 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	}
 	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)
+	if m.Pending && l.fourth() {
+		proved.AwaitRest(l.sessions, r)
+	}
 	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
 	l.accounts.CountPassed(r, m.NextFcnt, l.nowMs)
 	l.accounts.BeforeSlide(r, m.NextFcnt)
@@ -205,14 +212,20 @@ func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result
 		if !ok || !sessions.IsCurrent(l.sessions.At(r)) || c.Settings == nil {
 			continue
 		}
-		kind, ok := l.sessions.KindFor(l.sessions.At(r), c.Settings, sessions.Keeps{Header: !c.Header, Type: !c.Type, Length: !c.Length, Interval: !c.Interval})
+		keep, proved := sessions.Keeps{Header: !c.Header, Type: !c.Type, Length: !c.Length, Interval: !c.Interval}, sessions.ProvedOf(l.sessions, r)
+		kind, ok := l.sessions.KindFor(l.sessions.At(r), c.Settings, keep)
+		if ok && !proved.Outlast(l.sessions, r, c.Settings, kind, keep.Header) {
+			keep.Header, keep.Length = true, true
+			kind, ok = l.sessions.KindFor(l.sessions.At(r), c.Settings, keep)
+		}
 		if !ok {
 			return sessions.ErrTooManyKinds
 		}
 		if c.Interval {
 			l.accounts.Schedule.StopExpecting(r, l.nowMs)
 		}
-		l.sessions.Configure(r, c.Settings, kind, !c.Header)
+		l.sessions.Configure(r, c.Settings, kind, keep.Header)
+		proved.AwaitRest(l.sessions, r)
 		l.sessionChanged(r)
 	}
 	return &control.Result{}

@@ -16,6 +16,7 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 	var woken []*control.SessionRef
 	replaced := &control.Result{}
 	noneArchived := sessions.NewTombstones() // each has taken over its archived counters when it was put
+	l.restarted = map[table.Row]bool{}
 	for _, ref := range refs {
 		r, ok := l.sessions.LookUp(ref)
 		if !ok {
@@ -23,11 +24,13 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 		}
 		if l.dormant.Wake(l.sessions, r, func(m *api.Meter) bool {
 			p := l.pastOf(m, noneArchived)
-			if len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, l.stillClaims) { // its frames may be a twin's
-				return false
+			if !p.live {
+				if len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, l.stillClaims) { // its frames may be a twin's
+					return false
+				}
+				l.joinPast(r, &p)
 			}
-			l.joinPast(r, &p)
-			l.start(r, m, l.sessions.At(r).Kind(), true)
+			l.start(r, m, l.sessions.At(r).Kind(), true, nil)
 			if l.sessions.IntervalMs(l.sessions.At(r)) == 0 { // an ended session can lose its kind
 				l.accounts.Schedule.StopExpecting(r, 0)
 			}
@@ -40,6 +43,7 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 			replaced.Refs = append(replaced.Refs, ref)
 		}
 	}
+	l.sessions.DropExpiries(l.restarted)
 	l.supersede(woken)
 	return replaced
 }

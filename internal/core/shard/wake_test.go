@@ -2,12 +2,14 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func (r *rig) disable(m meter) {
@@ -63,4 +65,17 @@ func TestDormantKeysFollowTheirSessionsThroughASplit(t *testing.T) {
 	if delivered != meters {
 		t.Errorf("%d of %d meters delivered", delivered, meters)
 	}
+}
+
+func TestDisablingAMeterErasesItsKeys(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	m.AppSKey = []byte("a key to look for")[:16]
+	r.put(m)
+	r.disable(m)
+	knownbug.Expect(t, "disabled-keys-stay", func() error {
+		if bytes.Contains(imageBytes(t, r.state), m.AppSKey) {
+			return errors.New("the key is still stored")
+		}
+		return nil
+	})
 }

@@ -18,6 +18,8 @@ type answer struct {
 	outcome  outcome
 	sessions []*api.Meter // to be put
 	err      error        // for the log
+	disabled bool
+	unused   []*api.Meter // a disabled device's sessions, to be compared
 }
 
 // call repeats a call to the server while it is limited, or its errors may pass.
@@ -86,14 +88,15 @@ func (s *Syncer) get(ctx context.Context, device Device, by cause) (found meterl
 func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
 	found, err := s.get(ctx, device, by)
 	eui, euiErr := frame.ParseEUI64(found.EUI)
-	a := answer{device: device, eui: uint64(eui), err: err}
+	a := answer{device: device, eui: uint64(eui), err: err, disabled: found.Disabled && euiErr == nil}
 	switch {
 	case errors.Is(err, ErrElsewhere):
 		a.outcome = elsewhere
 	case err != nil:
 		a.outcome = failed
-	case found.Disabled && euiErr == nil:
+	case a.disabled:
 		a.outcome = disabled
+		a.unused, _ = found.Sessions(s.Defaults) // what is wrong with it is told when it is enabled
 	case found.Current == (meterlist.Session{}) && found.Pending == (meterlist.Session{}):
 		a.outcome = noSession
 	default:

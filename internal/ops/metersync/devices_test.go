@@ -125,6 +125,34 @@ func TestADisabledDeviceDeliversNothing(t *testing.T) {
 	s.sendThree(m, 5006)()
 }
 
+func TestAnAppSKeyThatChangesWhileADeviceIsDisabledIsNoticed(t *testing.T) {
+	s := newSite(t, newChirpStack, 2)
+	s.collectReadings()
+	s.once(true, "stored=2 ")
+	for _, edit := range []func(*meter){
+		func(m *meter) { m.disabled = true },
+		func(m *meter) { m.appChanges = m.number },
+	} {
+		s.change(0, edit)
+		s.change(1, edit)
+		s.once(true, "disabled=2")
+	}
+	unchanged, _ := s.get(0)
+	changed, _ := s.get(1)
+	delivered := s.sendThree(unchanged, 5000)
+	s.sendThree(changed, 5000)
+	s.awaitKept(6)
+	for number := range 2 {
+		s.change(number, func(m *meter) { m.disabled, m.current, m.sent = false, 2, 0 })
+	}
+	s.once(true, "stored=2 ")
+	delivered()
+	if old := s.sessionOf(changed, 1); !old.GetSuspended() {
+		t.Fatalf("its frames are decrypted with the former key: %v", old)
+	}
+	s.awaitKept(3)
+}
+
 func TestADeviceThatMayRestartItsCounterIsNamed(t *testing.T) {
 	for name, server := range mocks {
 		t.Run(name, func(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 type Server interface {
 	// List returns some of an application's devices from an offset on, in a steady order, or none at the end.
 	List(ctx context.Context, application string, offset int) ([]Device, error)
-	// Get returns a device as it is now. One that has been deleted has no session.
+	// Get returns a device as it is now. One that has been deleted has no session. With an error, it returns what it has learnt.
 	Get(ctx context.Context, device Device) (meterlist.Device, error)
 	// Watch calls changed for each device that may have a new session, until it fails.
 	// It calls ready once it is listening. Neither blocks.

@@ -96,16 +96,17 @@ func noteRefusals(answers []answer, response *api.PutMetersResponse) {
 // removeDisabled ends the sessions of disabled devices. Their used counters stay closed, and their settings stay.
 func (s *Syncer) removeDisabled(ctx context.Context, answers []answer) error {
 	var euis []uint64
+	sessions := map[uint64][]*api.Meter{}
 	for _, a := range answers {
-		if a.outcome == disabled {
-			euis = append(euis, a.eui)
+		if a.disabled {
+			euis, sessions[a.eui] = append(euis, a.eui), a.unused
 		}
 	}
 	if len(euis) == 0 {
 		return nil
 	}
 	return s.insist(ctx, clusterPart, clusterMayYetAccept, func() error {
-		removed, err := s.Registry.DisableMeters(ctx, euis...)
+		removed, err := s.Registry.DisableDevices(ctx, euis, sessions)
 		s.countRemoved(removed)
 		return err
 	})
@@ -132,8 +133,8 @@ func leaveOutNamesakes(answers []answer) {
 			first[a.eui] = i
 		} else if other := answers[at].device; other.String() != a.device.String() {
 			const both = "device %s has the same EUI: delete the one that is not in use"
-			answers[i] = answer{a.device, a.eui, bad, nil, fmt.Errorf(both, other)}
-			answers[at] = answer{other, a.eui, bad, nil, fmt.Errorf(both, a.device)}
+			answers[i] = answer{device: a.device, eui: a.eui, outcome: bad, err: fmt.Errorf(both, other)}
+			answers[at] = answer{device: other, eui: a.eui, outcome: bad, err: fmt.Errorf(both, a.device)}
 		}
 	}
 }

@@ -32,7 +32,7 @@ import (
 // Registry is the cluster's, as package client has it.
 type Registry interface {
 	PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutMetersResponse, error)
-	DisableMeters(ctx context.Context, euis ...uint64) (int, error)
+	DisableDevices(ctx context.Context, euis []uint64, sessions map[uint64][]*api.Meter) (int, error)
 }
 
 // Config says what to keep in step.

@@ -92,7 +92,7 @@ func (d *direct) PutMeters(_ context.Context, meters ...*api.Meter) (*api.PutMet
 	return new(api.PutMetersResponse), nil
 }
 
-func (*direct) DisableMeters(context.Context, ...uint64) (int, error) {
+func (*direct) DisableDevices(context.Context, []uint64, map[uint64][]*api.Meter) (int, error) {
 	return 0, errors.ErrUnsupported
 }
 

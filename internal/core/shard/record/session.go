@@ -95,16 +95,35 @@ func (s Session) AppSKey() frame.Key { return frame.Key(s[AppSKeyAt:]) }
 // Profile returns the one that it is registered with.
 func (s Session) Profile() frame.Profile { return frame.Profile(s[ProfileAt] & profileMask) }
 
-// The profile shares its byte with a bit from the third level on, and with a count from the fourth:
+// The profile shares its byte with a bit from the third level on, and with four more from the fourth:
 //
-//	| profile (5 bits) | readings while replaced (2 bits) | suspended |
+//	current     | profile (3 bits) | unproved formats (4 bits) | suspended |
+//	superseded  | profile (3 bits) | 0 (2 bits) | readings while replaced (2 bits) | suspended |
 const (
-	profileMask, lateMask, suspendedBit = 0x1f, 0x60, 0x80
-	lateShift                           = 5
+	profileMask, unprovedMask, lateMask, suspendedBit = 0x07, 0x78, 0x60, 0x80
+	unprovedShift, lateShift                          = 3, 5
 )
 
+// Unproved has a bit for each of a pending session's formats that no frame has needed yet, the usual one's lowest.
+func (s Session) Unproved() byte {
+	if s.Is(Superseded) {
+		return 0
+	}
+	return s[ProfileAt] & unprovedMask >> unprovedShift
+}
+
+// SetUnproved changes that, for a session that is not superseded.
+func (s Session) SetUnproved(formats byte) {
+	s[ProfileAt] = s[ProfileAt]&^unprovedMask | formats<<unprovedShift
+}
+
 // ReadingsWhileReplaced returns how many new readings, up to 3, a superseded session has had in its present grace.
-func (s Session) ReadingsWhileReplaced() int { return int(s[ProfileAt] & lateMask >> lateShift) }
+func (s Session) ReadingsWhileReplaced() int {
+	if !s.Is(Superseded) {
+		return 0
+	}
+	return int(s[ProfileAt] & lateMask >> lateShift)
+}
 
 // SetReadingsWhileReplaced changes that.
 func (s Session) SetReadingsWhileReplaced(n int) {

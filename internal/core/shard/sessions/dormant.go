@@ -12,6 +12,7 @@ import (
 
 // Dormant has the keys of the sessions that ended because their meters were disabled, from the fourth level on. They verify nothing.
 // A meter may return with other keys, and nobody else then has those that its waiting frames need.
+// A disabled twin is here too, though its session stays live until its conflict ends.
 type Dormant struct{ rows *table.Table }
 
 // sleeper is a row of that table.
@@ -51,7 +52,13 @@ func (d *Dormant) find(session table.Row) (table.Row, bool) {
 	return 0, false
 }
 
-// Add takes the keys of a live session that is about to end.
+// Has reports whether a session is dormant.
+func (d *Dormant) Has(r table.Row) bool {
+	_, has := d.find(r)
+	return has
+}
+
+// Add takes the keys of a live session that is not dormant yet.
 func (d *Dormant) Add(s *Store, r table.Row) {
 	m, fresh := s.At(r), make(sleeper, sleeperBytes)
 	le.PutUint32(fresh, uint32(r)+1)
@@ -79,6 +86,21 @@ func (d *Dormant) Suspend(r table.Row, other []byte) {
 	}
 }
 
+// Compare takes the fingerprint, if any, of the AppSKey that the network server has for a session
+// that may be dormant. Another key suspends it and its own settles that, as for a live one.
+func (d *Dormant) Compare(r table.Row, atServer []byte) {
+	at, has := d.find(r)
+	if !has || len(atServer) == 0 {
+		return
+	}
+	s := sleeper(d.rows.At(at))
+	if own := new(frame.Key(s[sleeperAppSKeyAt:])).Fingerprint(); !slices.Equal(own[:], atServer) {
+		d.Suspend(r, atServer)
+	} else if s.suspended() {
+		clear(d.rows.Edit(at)[sleeperDoubtAt:sleeperUnknownAt])
+	}
+}
+
 // Wake gives a dormant session's meter and keys to start, which reports whether it has made the session current. It is then suspended if it was before.
 func (d *Dormant) Wake(s *Store, r table.Row, start func(*api.Meter) bool) (woken bool) {
 	at, has := d.find(r)
@@ -103,14 +125,14 @@ func (d *Dormant) Split(sessions table.Division, lower, upper *Dormant) {
 	sessions.SplitOwned(d.rows, 1, lower.rows, upper.rows)
 }
 
-// Check returns an error unless each is the only one of a session that has ended.
+// Check returns an error unless each is the only one of a session that has ended, or of a replaced twin.
 func (d *Dormant) Check(s *Store) error {
 	for at := range table.Row(d.rows.Rows()) {
 		if table.IsFree(d.rows.At(at)) {
 			continue
 		}
 		r := table.Row(le.Uint32(d.rows.At(at)) - 1)
-		if first, _ := d.find(r); first != at || int(r) >= s.Rows() || !s.At(r).Is(record.Ended) {
+		if first, _ := d.find(r); first != at || int(r) >= s.Rows() || !s.At(r).Is(record.Ended|record.KeyConflict) || IsCurrent(s.At(r)) {
 			return fmt.Errorf("row %d has dormant keys twice, or no session that has ended", r)
 		}
 	}

@@ -77,15 +77,19 @@ func (s *Store) Start(r table.Row, meter *api.Meter, kind uint16, keepHeader boo
 	s.Doubts().settle(r)
 	m := s.edit(r)
 	m.Set(record.Superseded, false)
-	m.SetReadingsWhileReplaced(0)
+	m.SetUnproved(0)
 	return revived
 }
 
 // Configure gives a session a meter's settings.
 func (s *Store) Configure(r table.Row, meter *api.Meter, kind uint16, keepHeader bool) {
-	le.PutUint16(s.edit(r)[record.KindAt:], kind)
+	configure(s.edit(r), meter, kind, keepHeader)
+}
+
+func configure(m record.Session, meter *api.Meter, kind uint16, keepHeader bool) {
+	le.PutUint16(m[record.KindAt:], kind)
 	if !keepHeader {
-		setHeader(s.edit(r), meter)
+		setHeader(m, meter)
 	}
 }
 
@@ -124,6 +128,7 @@ func (s *Store) NoteProfile(r table.Row, p frame.Profile) {
 // Supersede has a session end after Grace, unless it is to end sooner. A suspended one stays so.
 func (s *Store) Supersede(r table.Row, clock time.Duration) {
 	if IsCurrent(s.At(r)) {
+		s.edit(r).SetUnproved(0)
 		s.edit(r).Set(record.Superseded, true)
 		s.expiries = append(s.expiries, expiry{r, clock + Grace})
 		delete(s.doubts, r) // only its first successor can explain one
@@ -184,8 +189,8 @@ func (s *Store) end(r table.Row) (conflicting []table.Row) {
 	}
 	clear(m[record.NwkSKeyAt:record.ProfileAt])
 	s.Doubts().settle(r)
-	m.SetReadingsWhileReplaced(0)
 	m.Set(^(record.LastUsed | record.HeardEarlier), false)
+	m.SetUnproved(0)
 	m.Set(record.Ended, true)
 	s.live--
 	if s.prefixes[m.Addr().Prefix()]--; s.prefixes[m.Addr().Prefix()] == 0 {

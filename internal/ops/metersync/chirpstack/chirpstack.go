@@ -144,9 +144,6 @@ func (s *Server) get(ctx context.Context, d metersync.Device) (device meterlist.
 		return device, err
 	}
 	device = meterlist.Device{EUI: d.ID, Type: record.Device.GetTags()[metersync.TypeLabel], Disabled: record.Device.GetIsDisabled(), RestartsCounter: record.Device.GetSkipFcntCheck()}
-	if device.Disabled {
-		return device, nil
-	}
 	model, err := s.profile(ctx, record.Device.GetDeviceProfileId())
 	if err != nil {
 		return device, err

@@ -1,14 +1,12 @@
 package registry
 
 import (
-	"errors"
 	"testing"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestAPendingSessionFollowsAHeaderThatItsFramesHaveNotProved(t *testing.T) {
@@ -21,24 +19,22 @@ func TestAPendingSessionFollowsAHeaderThatItsFramesHaveNotProved(t *testing.T) {
 		t.Fatal("its first frame has no reading", err, failed)
 	}
 	mustPut(t, g, onPort(joined(1, 1), 1))
-	knownbug.Expect(t, "pending-misses-mended-header", func() error {
-		if c.hear(t, g, offered(2), 1, 1) != 1 {
-			return errors.New("it still has the wrong port")
-		}
-		return nil
-	})
+	if c.hear(t, g, offered(2), 1, 1) != 1 {
+		t.Error("it still has the wrong port")
+	}
 }
 
-func TestADisabledTwinDeliversNothingOnceTheOtherIsRemoved(t *testing.T) {
+func TestAFrameProvesOnlyItsOwnFormat(t *testing.T) {
 	c, g := newCluster(1)
-	mustPut(t, g, lean(1, 1, 1))
-	_, _ = put(t, g, with(lean(1, 1, 9), &api.Meter{DevEui: 2, InUse: true})) // which names the conflict
-	mustRemove(t, g, true, 1)
-	mustRemove(t, g, false, 2)
-	knownbug.Expect(t, "disabled-twin-delivers", func() error {
-		if c.hear(t, g, lean(1, 1, 1), 1, 0) != 0 {
-			return errors.New("its frame was delivered")
-		}
-		return nil
-	})
+	daily := func(m *api.Meter, port uint32) *api.Meter {
+		return with(onPort(m, 1), &api.Meter{OtherFormats: []*api.UplinkFormat{{ReadingBytes: 96, Fport: port}}})
+	}
+	mustPut(t, g, daily(joined(1, 1), 7), daily(offered(2), 7))
+	c.hear(t, g, offered(2), 1, 0)
+	mustPut(t, g, daily(offered(2), 7))
+	mustPut(t, g, daily(joined(1, 1), 3))
+	mustPut(t, g, onPort(daily(joined(1, 1), 3), 9))
+	if s := sessionsOf(t, g, 1)[1]; s.Fport != 1 || s.OtherFormats[0].Fport != 3 {
+		t.Errorf("the pending session is %v", s)
+	}
 }
