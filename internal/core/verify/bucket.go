@@ -51,6 +51,14 @@ func (p *bucket) setRate(now time.Duration, rate float64) {
 	p.rate = rate
 }
 
+// limitSavings gives it the capacity of one with another opening balance.
+func (p *bucket) limitSavings(opening float64) {
+	if opening != p.opening {
+		p.opening = opening
+		p.level = min(p.level, p.capacity())
+	}
+}
+
 func (p *bucket) advance(now time.Duration) {
 	if now <= p.at {
 		return

@@ -12,12 +12,19 @@ import (
 // transmission may add. At 30,000 a second it comes to 0.00095 a year.
 const RiskPerTransmission = 1e-15
 
+// PaidOut is the part of that which is income. The rest leaves room under the cap for what
+// a year can spend beside its income: savings, opening balances, and those that a restore gives back.
+const PaidOut = 0.9
+
+// LeastTraffic is the transmissions a second that even the smallest cluster earns for.
+const LeastTraffic = 30_000
+
 // Station identifies whoever a failed trial is charged to.
 type Station = uint64
 
 // A Budget is split into buckets, so that nothing starves the clean copies. What
 // their buckets have no room for goes to the searches. These are for frames with
-// a tag, and with plainShares they add up to 1.
+// a tag, and with plainShares they add up to PaidOut.
 const (
 	cleanBucket  = iota // Window guesses for clean copies
 	farBucket           // Far guesses for clean copies
@@ -28,7 +35,7 @@ const (
 var terms = [bucketCount]struct{ share, opening float64 }{
 	cleanBucket:  {0.08, 1e-11},
 	farBucket:    {0.02, 2e-11},
-	searchBucket: {0.70, 2e-12},
+	searchBucket: {0.60, 2e-12},
 }
 
 // Totals counts what a Budget has been used for.

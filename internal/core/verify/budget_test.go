@@ -40,12 +40,12 @@ func TestRiskStaysUnderTheCapWhateverStationsSend(t *testing.T) {
 			now -= time.Minute // a clock that stumbles earns nothing twice
 		}
 		failed += b.Clean(now, station, l, forged, meters).Failed + b.Candidate(now, station, l, forged, meters, true, 0).Failed
-		if limit := opening + verify.RiskPerTransmission*perSecond*(now+time.Minute).Seconds(); b.Totals().Risk > limit {
+		if limit := opening + verify.PaidOut*verify.RiskPerTransmission*perSecond*(now+time.Minute).Seconds(); b.Totals().Risk > limit {
 			t.Fatalf("risk %g after %v, over %g", b.Totals().Risk, now, limit)
 		}
 	}
 	totals, income := b.Totals(), verify.RiskPerTransmission*perSecond*hour.Seconds()
-	if totals.FailedTrials != uint64(failed) || totals.Starved == 0 || totals.Risk < 0.8*income || totals.Risk > opening+income {
+	if totals.FailedTrials != uint64(failed) || totals.Starved == 0 || totals.Risk < 0.7*income || totals.Risk > opening+verify.PaidOut*income {
 		t.Errorf("%+v, after %d failed trials and an income of %g", totals, failed, income)
 	}
 }
@@ -60,7 +60,7 @@ func TestOneStationCannotStarveAnother(t *testing.T) {
 			t.Fatalf("the other station was starved at %v", now)
 		}
 	}
-	if income := verify.RiskPerTransmission * perSecond * 3600; b.Totals().Risk > 0.6*(opening+income) {
+	if income := verify.PaidOut * verify.RiskPerTransmission * perSecond * 3600; b.Totals().Risk > 0.6*(opening+income) {
 		t.Errorf("one station spent %g of %g", b.Totals().Risk, opening+income)
 	}
 	if !b.Clean(time.Hour+time.Minute, 1, l, good, meters).OK {
@@ -165,7 +165,7 @@ func BenchmarkClean(b *testing.B) {
 func TestUnlikelyCandidatesGetHalfOfTheIncomeAndStopInAStorm(t *testing.T) {
 	l, meters, good, forged := expensiveLayout(t)
 	const rate = 100 * perSecond
-	income := 0.7 * verify.RiskPerTransmission * rate / 0x1p-44 // trials a second
+	income := 0.6 * verify.RiskPerTransmission * rate / 0x1p-44 // trials a second
 	for _, usual := range []float64{0.1, 0.7} {
 		b, unlikely, owed := verify.NewBudget(0, rate), 0, 0.0
 		for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
@@ -191,7 +191,7 @@ func TestSearchesGetWhatCleanCopiesLeaveAndNoMore(t *testing.T) {
 		b.SetRate(now, perSecond)
 		b.Candidate(now, verify.Station(now/time.Millisecond%5000), l, forged, meters, true, 0)
 	}
-	if share := b.Totals().Risk / (verify.RiskPerTransmission * perSecond * time.Hour.Seconds()); share < 0.95 || share > 1 {
+	if share := b.Totals().Risk / (verify.PaidOut * verify.RiskPerTransmission * perSecond * time.Hour.Seconds()); share < 0.95 || share > 1 {
 		t.Errorf("searches took %.3f of the income", share)
 	}
 	if !b.Clean(time.Hour, 1, l, good, meters).OK {

@@ -75,9 +75,14 @@ func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
 	return p
 }
 
+// setRate also says how much the buckets may save. Years of savings can be spent in one, so
+// a cluster's may pass those of fundedShards only as far as its traffic, and so its cap, has grown.
 func (p *plainBuckets) setRate(now time.Duration, perSecond float64) {
 	for i, share := range plainShares {
 		p.risk[i].setRate(now, share*RiskPerTransmission*perSecond)
+		if perSecond > 0 {
+			p.risk[i].limitSavings(max(p.opening, plainOpening*min(1, perSecond*fundedShards/LeastTraffic)))
+		}
 	}
 	p.work.setRate(now, workPerTransmission*perSecond)
 }

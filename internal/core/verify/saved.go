@@ -92,6 +92,7 @@ func (b *Budget) restorePlain(saved []byte, now, ago time.Duration) (rates [grou
 	for i := 0; i < groundsCount && len(saved) > 0; i++ {
 		p := newBucket(now-ago, plainOpening)
 		p.level = math.Float64frombits(word())
+		p.opening = min(plainOpening, max(b.plain.opening, p.level)) // until setRate knows better
 		p.rate = math.Float64frombits(word())
 		p.unforgiven = math.Float64frombits(word())
 		for debtors := word(); debtors > 0 && len(saved) > 0; debtors-- {

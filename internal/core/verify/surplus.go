@@ -29,7 +29,7 @@ func (b *Budget) ShareSurplus(now time.Duration) {
 				emptiest = &p.risk[which]
 			}
 		}
-		if emptiest.level+micRisk > plainOpening {
+		if emptiest.level+micRisk > emptiest.opening {
 			return
 		}
 		emptiest.receive(micRisk)

@@ -28,7 +28,7 @@ func TestTheSurplusAddsNothingToTheCap(t *testing.T) {
 			b.surplus.far, b.plain.risk[imported].level = 0, 0
 		}
 	}
-	income := RiskPerTransmission * perSecond * lasts.Seconds()
+	income := PaidOut * RiskPerTransmission * perSecond * lasts.Seconds()
 	if used := (taken + saved() - opening) / income; used > 1+1e-9 || used < 0.99 {
 		t.Errorf("%v of the income was spent or saved", used)
 	}
@@ -54,7 +54,7 @@ func TestALeaderThatIsPausedStopsEarning(t *testing.T) {
 	for i := range b.tagged {
 		earned += b.tagged[i].level
 	}
-	if seconds := earned / (0.8 * 2500 * RiskPerTransmission); math.Abs(seconds-1.5) > 1e-6 {
+	if seconds := earned / (0.7 * 2500 * RiskPerTransmission); math.Abs(seconds-1.5) > 1e-6 {
 		t.Errorf("it has earned for %v s", seconds)
 	}
 }
@@ -74,6 +74,38 @@ func TestAStartAddsNoMoreRiskWithManyShards(t *testing.T) {
 			if want := 3.2e-11 * float64(min(shards, 48)); math.Abs(risk/want-1) > 1e-9 || !b.Solvent() {
 				t.Fatalf("with %d shards that were %d, a start adds %g, and they are solvent: %t", shards, first, risk, b.Solvent())
 			}
+		}
+	}
+}
+
+// All of it can be spent within one later year.
+func TestManyShardsSaveNoMoreForPlainThanFew(t *testing.T) {
+	const years = 30 * 365 * 24 * time.Hour
+	for _, c := range []struct{ shards, times int }{{48, 1}, {96, 1}, {384, 1}, {1024, 1}, {1024, 10}} {
+		open := func() *Budget {
+			b := NewBudget(0, 0)
+			b.Open(c.shards)
+			return b
+		}
+		wantAtMost := func(when string, b *Budget) (openings float64) {
+			for i := range b.plain.risk {
+				openings += b.plain.risk[i].level / plainOpening / groundsCount * float64(c.shards) / float64(c.times)
+			}
+			if openings > fundedShards+0.01 {
+				t.Errorf("%+v, %s: the cluster has saved the opening balances of %.1f shards", c, when, openings)
+			}
+			return openings
+		}
+		b, next, rate := open(), open(), float64(c.times)*LeastTraffic/float64(c.shards)
+		b.SetRate(0, rate)
+		next.RestorePlain(b.AppendPlain(nil, 0), years, years)
+		wantAtMost("after an election", next)
+		for now := years; now < years+1000*time.Hour; now += time.Hour {
+			b.SetRate(now, rate)
+			b.ShareSurplus(now)
+		}
+		if saved := wantAtMost("with the surplus", b); saved < fundedShards-0.01 {
+			t.Errorf("%+v saved only %.1f", c, saved)
 		}
 	}
 }

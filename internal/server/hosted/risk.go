@@ -3,22 +3,37 @@ package hosted
 import (
 	"math"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
-// The risk budget is that of the registered meters, each sending this often,
-// of leastTraffic transmissions a second in the cluster, or of half the readings
-// being delivered, whichever is most. Stations can inflate none of them.
-const (
-	readingEvery = 15 * time.Minute
-	leastTraffic = 30_000
-)
+// readingEvery is how often a registered meter is taken to send.
+const readingEvery = 15 * time.Minute
 
 // earnsFor is how long a leader earns after its last summary. That covers a few which it was too busy for.
 const earnsFor = 5 * diskEvery
 
-// earningRate returns the transmissions a second that a shard's budget is for.
-func earningRate(oneIn int, meters uint64, delivering float64) float64 {
-	return max(surely(meters)/readingEvery.Seconds(), leastTraffic/float64(oneIn), delivering/2)
+// longestBurst is the time whose readings may all come at once, as a backlog does, and earn nothing. That time has earned already.
+const longestBurst = 72 * time.Hour
+
+// income works out what a shard's risk budget is for: the registered meters, verify.LeastTraffic in
+// the cluster, or half the readings being delivered, whichever is most. Stations can inflate none of them.
+type income struct {
+	// ahead is how many transmissions half of the readings have lately come to, beyond those that were earned for.
+	// To forget it only lowers the income.
+	ahead float64
+}
+
+// rate returns the transmissions a second to earn for, after so many readings were delivered in some time.
+func (i *income) rate(oneIn int, meters, delivered uint64, in time.Duration) float64 {
+	steady := max(surely(meters)/readingEvery.Seconds(), verify.LeastTraffic/float64(oneIn))
+	if in <= 0 {
+		return steady
+	}
+	more, most := float64(delivered)/2-steady*in.Seconds(), steady*longestBurst.Seconds()
+	ahead := max(0, min(i.ahead, most)+more)
+	i.ahead = min(ahead, most)
+	return steady + (ahead-i.ahead)/in.Seconds()
 }
 
 // surely takes off a shard's count what chance may have added. Otherwise the shards that have more than their

@@ -3,6 +3,7 @@ package hosted
 import (
 	"math"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -21,14 +22,41 @@ func poissonMean(mean float64, f func(count uint64) float64) float64 {
 
 // These are the figures of docs/risk.md.
 func TestTheCapHoldsWithAnyNumberOfShards(t *testing.T) {
-	const meters, readings, year = 27e6, 60_000, 31_557_600
-	const openings = 48*6*640*0x1p-32 + (6000+500)*48*3.2e-11
+	const meters, leapYear, restores = 27e6, 366 * 86_400, 2
+	const plainsSavings, starts = 48 * 6 * 640 * 0x1p-32, (6000 + 500) * 48 * 3.2e-11
 	for _, shards := range []int{1, 12, 48, 384, topology.MaxShards} {
-		n, every := float64(shards), diskEvery.Seconds()
-		byMeters := n * poissonMean(meters/n, func(count uint64) float64 { return earningRate(shards, count, 0) })
-		byReadings := n * poissonMean(readings*every/n, func(count uint64) float64 { return earningRate(shards, 0, surely(count)/every) })
-		if risk := (byMeters+byReadings-leastTraffic)*year*verify.RiskPerTransmission + openings; risk > 0.001 || risk < 0.00099 {
+		n := float64(shards)
+		rate := n * poissonMean(meters/n, func(count uint64) float64 { return new(income).rate(shards, count, 0, diskEvery) })
+		earned, surplus := rate*(leapYear+300)*verify.PaidOut*verify.RiskPerTransmission, n*4*0x1p-32
+		if risk := earned + surplus + (1+restores)*plainsSavings + starts; risk > 0.001 || risk < 0.00099 {
 			t.Errorf("%d shards may risk %.8f a year", shards, risk)
+		}
+	}
+}
+
+func TestReadingsEarnByTheirMeanRateHoweverTheyAreBunched(t *testing.T) {
+	const shards, lasts, step = 12, 60 * 24 * time.Hour, time.Minute
+	for _, c := range []struct {
+		perSecond, want float64
+		every           time.Duration
+	}{
+		{30_000, 30_000, 15 * time.Minute}, // meters that all send at once
+		{60_000, 30_000, 15 * time.Minute},
+		{30_000, 30_000, 6 * 24 * time.Hour}, // backlogs
+		{60_000, 30_000, 3 * 24 * time.Hour},
+		{300_000, 148_500, step},
+	} {
+		var in income
+		var mean float64
+		for now := time.Duration(0); now < lasts; now += step {
+			var delivered uint64
+			if now%c.every == 0 {
+				delivered = uint64(c.perSecond * c.every.Seconds() / shards)
+			}
+			mean += shards * in.rate(shards, 1000, delivered, step) / float64(lasts/step)
+		}
+		if math.Abs(mean-c.want) > 1 {
+			t.Errorf("%+v earned for %.0f transmissions a second", c, mean)
 		}
 	}
 }

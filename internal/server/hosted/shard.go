@@ -57,6 +57,7 @@ type Shard struct {
 	inherited time.Duration // see noteInherited
 	ages      ages
 	budget    *verify.Budget
+	income    income
 	reported  verify.Totals
 
 	term *term // nil unless it leads

@@ -58,9 +58,9 @@ func (s *Shard) summarize() {
 	now := &summary{at: env.Process.Now(), delivered: s.Readings.End(), totals: s.state.Totals(), lags: s.state.Lags(), needed: s.state.Needed(), prefixes: s.state.Prefixes()}
 	now.needed, now.current = max(now.needed, s.summary.Load().needed), s.Replica.Status().Current
 	// A node that has just begun to lead may be counting from before a replay.
-	var delivering float64
-	if was := s.summary.Load(); s.leading && now.at > was.at {
-		delivering = surely(now.delivered-was.delivered) / (now.at - was.at).Seconds()
+	was, delivered := s.summary.Load(), uint64(0)
+	if s.leading && was.current && now.delivered > was.delivered {
+		delivered = now.delivered - was.delivered
 	}
 	// Shards' seconds begin at different surveys. If all shrank their tables at once, the old arrays would
 	// be counted beside the new ones, and the node would take that much more memory.
@@ -72,7 +72,7 @@ func (s *Shard) summarize() {
 		if newSecond {
 			now.worst = s.term.leader.Worst()
 		}
-		rate = earningRate(s.oneIn(), shard.Meters(s.state), delivering)
+		rate = s.income.rate(s.oneIn(), shard.Meters(s.state), delivered, now.at-was.at)
 		now.commitWait = s.term.commitWait(now.at)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
