@@ -287,3 +287,61 @@ func TestKeptFramesFarBehindAndFarApartAreAllDelivered(t *testing.T) {
 	r.run(time.Minute)
 	r.wantCounters(m, 2100, 700, 400, 100)
 }
+
+// All of them together take more trials than the budget can save. What was tried with a wrong key must be tried again.
+func TestLongSearchesFromSavingsGoOnWhereTheyStopped(t *testing.T) {
+	t.Parallel()
+	for _, wrongKey := range []bool{false, true} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.leader.Budget, r.leader.RetryRate = verify.NewBudget(r.now, 0), 1e6
+		r.leader.Budget.Open(1 << 12) // with too little for any far search
+		m.CounterUnknown = true
+		listed, strangers := m, uint32(16)
+		if wrongKey {
+			listed, strangers = newMeter(1, frame.Lean, 0), 0
+			listed.NwkSKey, listed.CounterUnknown = []byte("another mistake!"), true
+		}
+		r.put(listed)
+		r.offer(r.heard(m, 300_000, 0))
+		for fcnt := range strangers {
+			r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
+		}
+		r.run(time.Minute)
+		if wrongKey {
+			r.leader.Budget.SetRate(r.now, 30)
+			r.run(10 * time.Minute)
+			r.remove(listed)
+			r.put(m)
+			r.run(time.Second)
+		}
+		r.wantCounters(m)
+		r.leader.Budget.SetRate(r.now, 30_000.0/12)
+		for i := 0; i < 60 && len(r.readings) == 0; i++ {
+			r.run(time.Minute)
+		}
+		r.wantCounters(m, 300_000)
+	}
+}
+
+func TestAFarFrameIsPaidForAgainIfItsKeyIsMendedWhileTheBudgetIsEmpty(t *testing.T) {
+	r, m, listed := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
+	listed.NwkSKey = []byte("another mistake!")
+	open := func(shards int) {
+		r.leader.Budget = verify.NewBudget(r.now, 0)
+		r.leader.Budget.Open(shards)
+	}
+	earn := func() {
+		r.run(time.Minute)
+		r.leader.Budget.SetRate(r.now, 30_000.0/12)
+		r.run(10 * time.Minute)
+	}
+	open(1 << 12) // with too little for a far search
+	r.put(listed)
+	r.offer(r.heard(m, 300_000, 0))
+	earn()
+	open(1 << 30) // with nothing
+	r.remove(listed)
+	r.put(m)
+	earn()
+	r.wantCounters(m, 300_000)
+}

@@ -124,9 +124,6 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCau
 	if cause == afterSaving && (k.layoutOf(r).Profile() == frame.Plain || k.unpaid.spent[name]) {
 		return
 	}
-	if cause == afterPut {
-		delete(k.unpaid.spent, name)
-	}
 	here := s.byAddr[addr]
 	if here == nil {
 		here = &addrSearches{}
@@ -278,6 +275,8 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 		if f.basis != 0 { // the frame may now lie among the guesses that are over, or in the Window, which only a Retry tries
 			f.FarSearch = verify.FarSearch{}
 			k.markDue(one.addr, kept.Changed)
+		} else if stopped := k.unpaid.stopped[one.addr][name]; f.cause == afterSaving && stopped.basis == basis {
+			f.FarSearch = stopped.FarSearch
 		}
 		f.basis = basis
 	}
@@ -289,7 +288,11 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 	if f.cause == afterSearch {
 		result = f.Step(layout, f.report.Frame(), meters, searchTurn)
 	} else {
+		before := stoppedSearch{f.FarSearch, f.basis}
 		result, paid = k.Budget.PayForStep(now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
+		if f.FromSavings && !paid {
+			k.unpaid.noteStopped(one.addr, name, before)
+		}
 		if layout.Profile() != frame.Plain && !paid && !f.unpaid { // whatever the step has found
 			f.unpaid = true
 			delete(k.unpaid.spent, name)

@@ -148,6 +148,7 @@ func (k *retries) beginRetry(now time.Duration) {
 		}
 		if due&kept.Put != 0 {
 			k.far.restart(due.Addr())
+			delete(k.unpaid.stopped, due.Addr())
 		}
 		if due&kept.InHand == 0 {
 			addrs, why[due.Addr()] = append(addrs, due.Addr()), why[due.Addr()]|due
@@ -239,6 +240,9 @@ func (k *retries) newAttempt(r *Retry, clock time.Duration) *attempt {
 			a.meters[i] = k.copyMetersAt(frames[i].Layout, addr, r.why[addr]&(kept.Changed|kept.Advanced) != 0)
 		}
 		frames[i].Meters = k.withSilences(a.meters[i].meters, f.offset, clock)
+		if r.why[addr]&kept.Put != 0 && len(k.unpaid.spent) > 0 {
+			delete(k.unpaid.spent, nameOf(f.report))
+		}
 	}
 	a.resolver = k.Budget.NewResolver(frames, k.hintsAt(addr))
 	a.resolver.Unprompted = r.why[addr]&kept.Put != 0
@@ -313,7 +317,7 @@ func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 	} else {
 		k.reportEmptied(r, a.frames)
 	}
-	if why := r.why[addr]; why&kept.Saved != 0 && (result.Starved || why&kept.Changed != 0) { // it gets no paid searches now
+	if why := r.why[addr]; result.Starved && why&(kept.Saved|kept.Put) != 0 || why&kept.Saved != 0 && why&kept.Changed != 0 { // it gets no paid searches now
 		k.queueUnpaid(addr, 0)
 	}
 	switch {

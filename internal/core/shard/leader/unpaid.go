@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // What a far search finds with trials that the budget could not pay for needs a second frame, which may never come.
@@ -29,6 +30,16 @@ type unpaid struct {
 	review review
 	// spent names the frames whose last search was from savings, and went all the way.
 	spent map[uint64]bool
+	// stopped has the searches for which the savings ran out, by their frames' names. One address's may take
+	// more than can ever be saved, so each must go on from there. stops counts those that were added.
+	stopped map[frame.DevAddr]map[uint64]stoppedSearch
+	stops   int
+}
+
+// stoppedSearch is a farFrame as it was before the first step that went unpaid.
+type stoppedSearch struct {
+	verify.FarSearch
+	basis uint64
 }
 
 // review is a pass over the frames that wait, for addresses that the queues may lack.
@@ -105,6 +116,21 @@ func (u *unpaid) noteSpent(name uint64) {
 		u.spent = map[uint64]bool{}
 	}
 	u.spent[name] = true
+}
+
+// noteStopped must not depend on what the unpaid step has found.
+func (u *unpaid) noteStopped(addr frame.DevAddr, name uint64, s stoppedSearch) {
+	const most = 1 << 12
+	if _, known := u.stopped[addr][name]; !known {
+		if u.stops%most == 0 {
+			u.stopped = map[frame.DevAddr]map[uint64]stoppedSearch{}
+		}
+		u.stops++
+	}
+	if u.stopped[addr] == nil {
+		u.stopped[addr] = map[uint64]stoppedSearch{}
+	}
+	u.stopped[addr][name] = s
 }
 
 // searchUnpaid makes as many addresses due as the budget can pay for, once the last ones have had their searches.
