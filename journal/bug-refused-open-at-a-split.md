@@ -9,3 +9,4 @@
 **The fix.** If the system has no descriptor or memory, or denies permission, the step is repeated. After 10 s the process ends, and applies the entry again at its next start. The same holds for the tombstones. A bad sector still counts as damage.
 
 **The test.** `TestTheSameRefusalAtEveryNodesSplitLosesNothing` in the simulation. A refusal that begins earlier shows nothing, since the split then waits.
+`feed.TestALastingRefusalEndsTheProcessAndTheNextInheritsEverything` covers the panic after 10 s, and the second attempt.

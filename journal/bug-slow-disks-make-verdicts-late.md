@@ -10,4 +10,7 @@
 
 Refusing reports while the leader's syncs average over 1 s was tried as well, and changed neither figure. No refusal can help a report that was acknowledged before the disks turned slow, since its verdict needs a commit.
 
+**Why no fix exists.** A report is acknowledged, and from then on no disk finishes a sync for 10 s. In one history they all finish a moment later. In the other the leader loses power, and a clean copy reaches its successor, which delivers the reading.
+At the deadline the two look the same. The first needs a verdict by then, such as `unrecoverable`. In the second, that verdict is on no disk, and its offset goes to a different one. So a verdict must be late or may be taken back, and late is chosen.
+
 **Test.** `TestALeaderIsNotRelievedByOneThatCannotApplyEither`. `TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow` is an expected failure.

@@ -13,5 +13,6 @@ A leader that knows of no damage has sent no hole, so the other replica that bac
 
 **Test.** `TestALogIsAppliedBeforeItIsGivenUp`.
 
-**What is left.** A replica cannot apply its last entries, which it does not know to be committed, nor those after a gap, for which it lacks the state. If the one feed that has their readings is damaged just there, those are lost, though a log had them
-(`TestALogIsAppliedToItsVeryEnd`, an expected failure). The first kind looks the same to it as entries that a later leader overruled, and to apply those would give wrong readings.
+The flag at first came from the mender's last look, which may be old, since it takes the shards in turn. It now comes from the feeds (`TestAShardKnowsOfDamageBeforeTheMenderComesToIt`).
+
+The entries that a replica cannot apply by itself have [an entry of their own](bug-snapshot-drops-last-entries.md).

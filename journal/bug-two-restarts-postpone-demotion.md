@@ -12,3 +12,6 @@ An outdated note is never told: had the voter served since, the log beside that 
 The time in which both processes are down does not count. No vote could have been taken in it.
 
 **Tests.** `TestTwoRestartsAtOncePutOffNoDemotion`, and `TestAnAbsenceThatHasEndedIsNotRecalled` for the outdated note.
+
+94be405 does not renew the note of an absent voter, so one may be stale if a node goes back and is upgraded again. By the code, it counts only if that voter is away then, and the other voter has restarted too and knows no better.
+An upgrade of one node at a time, with all nodes ready, never meets that. At worst the voter is demoted early, which loses nothing.

@@ -10,5 +10,4 @@
 
 **Test.** `TestANodeThatCannotReadItsFeedsStopsLeading`.
 
-**What is left.** A file that cannot be opened is no damage. With half of its opens failing for want of descriptors, a node seems to have gone on leading, and a kept frame came 12.8 s after its keys (`TestSingleFaults`, seed 73070733 on 4a60c31f).
-`TestANodeThatCannotOpenItsFeedsStopsLeading` shows it, and is expected to fail as `leader-cannot-open-files`. No fix has been tried. One must not make all nodes unfit when they share the limit.
+A file that cannot be opened is no damage, and has [an entry of its own](bug-leader-cannot-open-files.md).

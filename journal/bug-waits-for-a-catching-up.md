@@ -4,12 +4,13 @@ Both are open, and lose nothing. **Found** by the release checks, whose testers 
 
 **T3: a node returns as another is lost, and may not skip.** Verdicts took up to 52 s on a link of 100 Mbit/s.
 
-- At format level 2 no fix exists. A commit needs the returning node to store the entry. Any node may still go back to a release that reads no record with a gap, and that release would drop a log which does not join its checkpoint, with acknowledged entries in it.
-  So the node must first have all earlier entries, which takes as long as the link needs. A cluster of 94be405 at level 3 skips throughout its upgrade.
+- At format level 2 no fix exists. A commit needs the returning node to store the entry. Any node may still go back to a release that reads no record with a gap, by way of 94be405, whose manual promises that. d50e014 does not start on a log with such a record.
+  So the node must first have all earlier entries, which takes as long as the link needs. Ordering skips at level 2 was tried, and ends the staged wait. But a node that will go back looks the same as one that will not. A cluster of 94be405 at level 3 skips throughout its upgrade.
 - While a shard's split is under way, a member that skipped the entry could not build the children, whose first state might then be on one disk. Allowing the skip was tried, and broke no test of splits. But it cannot shorten the wait, since a sealed parent takes no reports, and it is the children that lack a second replica. Sending the children's checkpoints first might end that. It was not built, since a mistake would lose a shard.
 
 **T5: a node is lost with its gap open, as the one that it stood in for returns.** One verdict took 14.6 s. If the second skipped too, only the leader would be whole, and the loss of its disk would stop the group for good.
-The planted bug "a skip past what is backed" is that fix, and shows it. A sound one must join one log from the pieces on three replicas, and was not built.
+That was tried, by letting a skip end at the leader's last applied entry. The staged wait ended, and `TestSecondNodeSkipsNothingThatOneDiskHolds` then never recovered from one lost disk.
+The [fetching of entries with no leader](bug-accept-loss-drops-entries-after-gap.md) does not mend that: it lengthens a whole log, and here neither survivor has one. A sound fix needs a log in two pieces, which was not built.
 
 **Test.** `TestANodeThatMayNotSkipStandsInAtOnce` and `TestANodeStandsInAtOnceForOneWithAGap` are expected failures.
 

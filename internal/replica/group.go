@@ -239,6 +239,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 		g.core.Place(p.members, p.preferred)
 	}
 	g.core.Bequeath(NodeID(g.heir.Load()))
+	g.core.Fourth(g.host.cfg.Fourth != nil && g.host.cfg.Fourth())
 	g.core.Shed(g.host.shedding.Load())
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {

@@ -55,6 +55,8 @@ type Config struct {
 	Zone func(NodeID) string
 	// Final, if set, says whether the cluster has reached the third level of formats. Until then no replica skips entries.
 	Final func() bool
+	// Fourth, if set, says whether it has reached the fourth. Until then a checkpoint does not say where terms ended.
+	Fourth func() bool
 	// Keys encrypt the log and the checkpoints. They may be nil.
 	Keys *seal.Keyring
 	// Marks may be nil. Every start then counts as one on a disk that may be old.

@@ -1,13 +1,13 @@
 package simulation
 
 import (
-	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -36,13 +36,7 @@ func failALeadersReads(t *testing.T, with error) {
 
 func TestANodeWhoseReadsHangStopsLeading(t *testing.T) {
 	scenario(t, 50, fillsFiles(3), func(c *cluster) {
-		leader := c.leader()
-		behind := c.other(leader)
-		c.archive.stalled = true
-		behind.shutDown()
-		c.awaitReadingFiles(leader, 6)
-		c.clients.After(0, c.stopFleet) // under load its feeds would back up, which ends its leading too
-		c.wait(10 * time.Second)
+		leader, behind := c.leaveBehind()
 		mended := c.Now() + 30*time.Second
 		leader.disk.Fault = func(op fake.Op, path string) error {
 			if op == fake.Read && strings.HasPrefix(path, dataDir+"/feeds") && c.Now() < mended {
@@ -59,37 +53,152 @@ func TestANodeWhoseReadsHangStopsLeading(t *testing.T) {
 	})
 }
 
-func TestANodeThatCannotOpenItsFeedsStopsLeading(t *testing.T) {
-	var stillLeads bool
-	c := newCluster(1)
-	fillsFiles(3)(&c.shape)
-	err := c.run(func() {
-		leader := c.leader()
-		behind := c.other(leader)
-		c.archive.stalled = true
-		behind.shutDown()
-		c.awaitReadingFiles(leader, 6)
-		c.clients.After(0, c.stopFleet)
-		c.wait(10 * time.Second)
-		mended := c.Now() + 30*time.Second
-		leader.disk.Fault = func(op fake.Op, path string) error {
-			if op == fake.Look && strings.HasPrefix(path, dataDir+"/feeds") && c.Now() < mended {
-				return syscall.EMFILE
-			}
-			return nil
-		}
-		behind.start()
-		c.wait(25 * time.Second)
-		stillLeads = c.replicaOn(leader, 0).GetLeader() == leader.id && !c.replicaOn(behind, 0).GetReady()
-		c.wait(10 * time.Second)
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "leader-cannot-open-files", func() error {
-		if stillLeads {
-			return errors.New("it still leads, and the returning node has no snapshot")
+const filesRefused = "refuses this node the files"
+
+// refuseOpens has a share of those under a path fail, until the returned function is called.
+func (m *machine) refuseOpens(under string, refused fake.Op, share float64) (mend func()) {
+	m.disk.Fault = func(op fake.Op, path string) error {
+		if op == refused && strings.HasPrefix(path, under) && m.c.chance(share) {
+			return syscall.EMFILE
 		}
 		return nil
+	}
+	return func() { m.disk.Fault = m.fault }
+}
+
+// leaveBehind returns the leader, and a node that is down and will need a snapshot.
+func (c *cluster) leaveBehind() (leader, behind *machine) {
+	leader = c.leader()
+	behind = c.other(leader)
+	c.archive.stalled = true
+	behind.shutDown()
+	c.awaitReadingFiles(leader, 6)
+	c.clients.After(0, c.stopFleet) // under load its feeds would back up, which ends its leading too
+	c.wait(10 * time.Second)
+	return leader, behind
+}
+
+func TestANodeThatCannotOpenItsFeedsStopsLeading(t *testing.T) {
+	scenario(t, 50, fillsFiles(3), func(c *cluster) {
+		leader, behind := c.leaveBehind()
+		mend := leader.refuseOpens(dataDir+"/feeds", fake.Look, pick(c, 0.5, 1))
+		behind.start()
+		c.await("another leader, and a snapshot", timing.Deadline, func() bool {
+			r := c.replicaOn(behind, 0)
+			return r.GetReady() && r.Leader != leader.id && c.alerts(leader, filesRefused)
+		})
+		mend()
+		c.await("the end of the alert", patience, func() bool { return !c.alerts(leader, filesRefused) })
+	})
+}
+
+func TestNodesThatAreAllRefusedTheirFeedsKeepALeader(t *testing.T) {
+	scenario(t, 100, fillsFiles(3), func(c *cluster) {
+		c.archive.stalled = true
+		c.awaitReadingFiles(c.leader(), 6)
+		for _, m := range c.active() {
+			defer m.refuseOpens(m.segments(readingsDir)[2], fake.Look, 1)()
+		}
+		c.archive.stalled = false
+		c.await("the alerts", patience, func() bool {
+			return !slices.ContainsFunc(c.active(), func(m *machine) bool { return !c.alerts(m, filesRefused) })
+		})
+		c.wait(3 * time.Second)
+		before := c.replicaOn(c.machine(1), 0)
+		c.wait(12 * time.Second)
+		if r := c.replicaOn(c.machine(1), 0); r.GetApplied() == before.GetApplied() || r.GetTerm() != before.GetTerm() {
+			c.fail("the shard stands still, or went from term %d to %d", before.GetTerm(), r.GetTerm())
+		}
+	})
+}
+
+func TestAHungReadOfTheLogRaisesAnAlert(t *testing.T) {
+	scenario(t, 100, threeNodes, func(c *cluster) {
+		behind := c.anyMachine()
+		behind.shutDown()
+		c.wait(2 * time.Second)
+		c.withoutMajority(func() {
+			others := slices.DeleteFunc(slices.Clone(c.active()), func(m *machine) bool { return m == behind })
+			for _, m := range others { // so that neither has the entries in memory
+				m.kill()
+				m.start()
+			}
+			c.wait(5 * time.Second)
+			mended := c.Now() + 20*time.Second
+			for _, m := range others {
+				m.disk.Fault = func(op fake.Op, path string) error {
+					if op == fake.Read && strings.HasPrefix(path, dataDir+"/replicas/log") && c.Now() < mended {
+						loop.Sleep(c.ctx, m.life, mended-c.Now())
+					}
+					return nil
+				}
+			}
+			behind.start()
+			alerted := func() bool {
+				return slices.ContainsFunc(others, func(m *machine) bool { return c.alerts(m, "A read from the disk") })
+			}
+			c.await("an alert", 18*time.Second, alerted)
+			c.await("its end", patience, func() bool { return !alerted() })
+		})
+	})
+}
+
+// holdGapOpen ends with the leader committing beside a node that has skipped, and unable to send it a snapshot.
+func (c *cluster) holdGapOpen() (leader, gapped, away *machine, mend func()) {
+	leader, gapped, away = c.trio()
+	c.archive.stalled = true
+	gapped.kill()
+	c.wait(timing.RetainEntries + 5*time.Second)
+	away.kill()
+	files := leader.segments(readingsDir)
+	mend = leader.refuseOpens(files[len(files)-3], fake.Look, 1)
+	gapped.start()
+	c.await("a gap", patience, func() bool { return strings.Contains(c.replicaOn(gapped, 0).GetWaiting(), "skipped") })
+	return leader, gapped, away, mend
+}
+
+func withGaps(s *shape) {
+	fillsFiles(3)(s)
+	s.rate, s.logSizedFor, s.keepVote = 100, 4<<20, timing.MarksLast
+}
+
+// The survivors have every commit between them, so no promise is excused.
+func TestAnAcceptedLossJoinsTheSurvivorsLogs(t *testing.T) {
+	scenario(t, 100, withGaps, func(c *cluster) {
+		c.withoutMajority(func() {
+			leader, gapped, away, mend := c.holdGapOpen()
+			c.wait(3 * time.Second)
+			for _, m := range c.active() {
+				m.unplug()
+			}
+			mend()
+			leader.disk.Restore(fake.Image{})
+			gapped.start()
+			away.start()
+			c.wait(4 * time.Second)
+			c.acceptLoss()
+			c.await("a leader", patience, func() bool { return c.replicaOn(gapped, 0).GetReady() })
+		})
+	})
+}
+
+func TestReadingsAfterAGapAreMendedByTheNodeThatWasAway(t *testing.T) {
+	scenario(t, 100, withGaps, func(c *cluster) {
+		c.withoutMajority(func() {
+			leader, gapped, away, mend := c.holdGapOpen()
+			had := len(leader.segments(readingsDir))
+			c.awaitReadingFiles(leader, had+2)
+			leader.lose(leader.segments(readingsDir)[had:][:1])
+			mend()
+			c.await("a snapshot with a hole", patience, func() bool { r := c.replicaOn(gapped, 0); return r.GetReady() && r.Damaged })
+			c.wait(3 * time.Second)
+			for _, m := range []*machine{leader, gapped} {
+				m.kill()
+				m.start()
+			}
+			c.wait(45 * time.Second) // longer than a log usually reaches back
+			away.start()
+			c.await("the mending", patience, func() bool { return !c.replicaOn(leader, 0).GetDamaged() })
+		})
 	})
 }

@@ -13,7 +13,7 @@ var (
 	someEntries = []*pb.Entry{newEntry(EntryID{3, 8}, pb.EntryNormal, []byte("abc")), newEntry(EntryID{4, 9}, pb.EntryConfChangeV2, nil)}
 	someMessage = Message{Append, flagShedding, Trusted, 0x11, 0x22, 4, EntryID{2, 7}, 6, 5, EntryID{1, 1}, someEntries, nil}
 	someRecord  = Record{Promises{4, 2, EntryID{1, 5}}, 6, false, EntryID{2, 7}, someEntries, nil}
-	somePoint   = Point{EntryID{4, 9}, newMembership(EntryID{1, 1}, &pb.ConfState{Voters: []uint64{1, 2}, Learners: []uint64{3}})}
+	somePoint   = Point{EntryID{4, 9}, newMembership(EntryID{1, 1}, &pb.ConfState{Voters: []uint64{1, 2}, Learners: []uint64{3}}), nil}
 )
 
 // format pairs an encoding with the function that parses and writes it again.
@@ -37,6 +37,10 @@ var formats = []format{
 		return r.AppendTo(nil), err
 	}},
 	{somePoint.AppendTo(nil), "0104090101080801080210032800", func(b []byte) ([]byte, error) {
+		p, err := ParsePoint(b)
+		return p.AppendTo(nil), err
+	}},
+	{Point{somePoint.Applied, somePoint.members, termEnds{{1, 1}, {3, 8}}}.AppendTo(nil), "0202010103080104090101080801080210032800", func(b []byte) ([]byte, error) {
 		p, err := ParsePoint(b)
 		return p.AppendTo(nil), err
 	}},

@@ -159,6 +159,9 @@ type Core struct {
 	applied EntryID
 	members membership
 	peers   map[NodeID]*peer
+	// termEnds are those before applied. They go into a Point only if fourth is set.
+	termEnds termEnds
+	fourth   bool
 	// absentee is as last kept.
 	absentee Absentee
 
@@ -181,6 +184,7 @@ type Core struct {
 	reign
 	succession
 	forcing
+	gathering
 	vouching
 	memory
 	deferral
@@ -199,7 +203,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.resume(p)
-	c.startedBlank = c.blank()
+	c.startedBlank, c.soundTo = c.blank(), c.log.base.Index
 	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)
@@ -258,6 +262,10 @@ func (c *Core) Step(from NodeID, m *Message) {
 		c.onVoteRequest(from, m)
 	case PreVoteReply, VoteReply:
 		c.onVoteReply(from, m)
+	case Fetch:
+		c.onFetch(from, m)
+	case FetchReply:
+		c.onFetchReply(from, m)
 	}
 	c.Flush()
 }
@@ -300,6 +308,9 @@ func (c *Core) send(to NodeID, m Message) {
 		}
 		m.Hint, m.Commit = p.earlier, m.Commit&bit(c.intact)
 		m.testimony = &testimony{c.testimony(), c.inherited}
+	}
+	if m.Kind == HeartbeatReply || m.Kind == AppendReply && m.has(flagReject) {
+		m.Config.Term = c.termInDoubt()
 	}
 	c.env.Send(to, m)
 }
@@ -346,6 +357,7 @@ func (c *Core) Tick(heartbeat bool) {
 		c.tickVouch()
 		c.tickElection()
 		c.tickForce()
+		c.tickFormerMember()
 	}
 	c.Flush()
 }

@@ -26,5 +26,5 @@ func firstTerm(era, salt uint64) uint64 {
 func Seed(voters []NodeID, era, salt uint64) (Point, Record) {
 	id := EntryID{firstTerm(era, salt), 1}
 	members := newMembership(id, &pb.ConfState{Voters: convert[uint64](voters)})
-	return Point{id, members}, Record{Promises: Promises{Term: id.Term}, Commit: id.Index, Prev: id}
+	return Point{Applied: id, members: members}, Record{Promises: Promises{Term: id.Term}, Commit: id.Index, Prev: id}
 }

@@ -22,13 +22,15 @@ type peer struct {
 	// gapped is too, and wholeTo is the last entry that it held in that term with no gap before it.
 	gapped  bool
 	wholeTo uint64
+	// termInDoubt is the last that it has named.
+	termInDoubt uint64
 	// streaming says that a snapshot is on its way to it.
 	streaming bool
 
-	// last, config and led come from its latest Hello, at greeted.
+	// last, config, led and lends come from its latest Hello, at greeted.
 	greeted      ticks
 	last, config EntryID
-	led          bool
+	led, lends   bool
 	// echoed is when it last answered one.
 	echoed ticks
 	// doubts says that its last roster does not reach back to this replica's mark.
@@ -142,6 +144,9 @@ func (c *Core) hello(to NodeID, flags Flags) {
 	if c.leader != 0 {
 		flags |= flagLed
 	}
+	if c.gap != nil || c.damaged && !c.members.has(to) {
+		flags |= flagLends
+	}
 	if c.role == raft.StateLeader && !c.members.has(to) {
 		flags |= flagOutsider
 	}
@@ -156,7 +161,7 @@ func (c *Core) helloAll() {
 
 func (c *Core) onHello(from NodeID, m *Message) {
 	p := c.peer(from)
-	p.greeted, p.last, p.config, p.led = c.now, m.Log, m.Config, m.has(flagLed)
+	p.greeted, p.last, p.config, p.led, p.lends = c.now, m.Log, m.Config, m.has(flagLed), m.has(flagLends)
 	c.review = true
 	removed := m.has(flagOutsider) && m.Config.Index >= c.members.id.Index
 	if from == c.leader && (removed || !p.led && (m.Term >= c.Term || m.Trust == Suspect)) {
@@ -174,7 +179,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	}
 	c.outsider = c.outsider || removed
 	if m.has(flagForce) && c.forceAt == 0 {
-		c.forceAt = c.now + forceDelay
+		c.beginForce()
 	}
 	// The best log may lie with a replica that never heard that it became a
 	// voter, and the others may be waiting for one that no longer is.
@@ -188,7 +193,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) || c.unreplayed() {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) || c.appliesFirst(from, m) {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})

@@ -33,9 +33,12 @@ type forcing struct {
 // every placed member must be among them.
 func (c *Core) Force() {
 	if c.leader == 0 && c.forceAt == 0 {
-		c.forceAt, c.spreadTo = c.now+forceDelay, c.now+forceDelay/2
+		c.beginForce()
+		c.spreadTo = c.now + forceDelay/2
 	}
 }
+
+func (c *Core) beginForce() { c.forceAt, c.gathering = c.now+forceDelay, gathering{} }
 
 // Outrank gives the newest era that the group can have had. An empty replica knows none, and if it
 // began an older one, the lost replicas would overrule it on their return.
@@ -72,7 +75,13 @@ func (c *Core) tickForce() {
 		return
 	}
 	if c.gap == nil {
-		c.beginLineage()
+		switch c.gather() {
+		case gatheredSome:
+			c.forceAt = c.now + 1
+		case gatheredAll:
+			c.beginLineage()
+		case sourceSilent:
+		}
 	} else if !c.saving { // the log that joined its checkpoint to its machine is gone
 		c.saving = true
 		c.env.Save()

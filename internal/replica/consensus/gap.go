@@ -31,6 +31,9 @@ const (
 // skipping is what a replica needs in order to skip, or to have another skip.
 type skipping struct {
 	final, damaged bool
+	// soundTo is what was backed when the machine last knew of no damage, or else where the log began at the start. What came later may have been applied by no
+	// sound replica, so the log is kept from there for a member that is away, which could apply it and mend the others.
+	soundTo uint64
 	// stopped is where the machine stands, while there is a gap.
 	stopped Point
 	// filling is receiving, for a replica with a gap: it goes on taking entries.
@@ -41,7 +44,11 @@ type skipping struct {
 func (c *Core) Final(on bool) { c.final = on }
 
 // Damaged says whether the machine's side files lack something that it has yet to fetch.
-func (c *Core) Damaged(on bool) { c.damaged = on }
+func (c *Core) Damaged(on bool) {
+	if c.damaged = on; !on && !c.loading {
+		c.soundTo = c.mark.backed
+	}
+}
 
 // resumes returns the point from which the log goes on, for a machine that is at p.
 func (s *Stored) resumes(p Point) (from Point, gap bool) {
@@ -57,7 +64,7 @@ func (c *Core) resume(p Point) {
 	if !gap {
 		c.gap = nil
 	}
-	c.stopped, c.applied, c.members, c.narrow = p, from.Applied, from.members, nil
+	c.stopped, c.applied, c.members, c.termEnds, c.narrow = p, from.Applied, from.members, from.termEnds, nil
 	c.rebase(from)
 }
 
@@ -128,8 +135,8 @@ func (c *Core) orderSkips() {
 		p, peer := c.progress(id), c.peer(id)
 		hopeless := p.State == tracker.StateSnapshot || peer.full && c.now-peer.lagged < slowFor
 		if p.Match < to && (hopeless || waited >= skipAfter) {
-			end := Point{c.log.id(to), c.members}
-			m := Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}}
+			end := Point{Applied: c.log.id(to), members: c.members}
+			m := Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Config: c.endOf(peer.termInDoubt), Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}}
 			if c.damaged {
 				m.Flags = flagDamaged
 			}
@@ -139,7 +146,7 @@ func (c *Core) orderSkips() {
 }
 
 func (c *Core) onSkip(from NodeID, m *Message) {
-	if len(m.Entries) != 1 || c.standsAside() || c.backlogged() || m.has(flagDamaged) && c.unreplayed() {
+	if len(m.Entries) != 1 || c.standsAside() || c.backlogged() || m.has(flagDamaged) && c.appliesFirst(from, m) {
 		return
 	}
 	end, err := ParsePoint(m.Entries[0].Data)
@@ -153,6 +160,7 @@ func (c *Core) onSkip(from NodeID, m *Message) {
 		c.rebase(end)
 		c.gap, c.filling, c.receiving = &end, c.filling || c.receiving, false
 		c.resume(stopped)
+		c.soundTo = end.Applied.Index
 		c.restartRaft()
 		c.write(c.log.last(), nil)
 	}

@@ -74,6 +74,9 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 			p.full, p.bridge = m.has(flagFull), m.has(flagBridge)
 			c.hearOfThird(from, m)
 		}
+		if m.Kind == HeartbeatReply || m.has(flagReject) {
+			p.termInDoubt = m.Config.Term
+		}
 		if !m.has(flagStalled) {
 			p.worked, p.served = c.now, c.now
 		}
@@ -268,6 +271,7 @@ func (c *Core) handOver() {
 
 func (c *Core) offer(to NodeID, m Message) {
 	c.stamp(&m)
+	m.Config = c.endOf(c.peer(to).termInDoubt)
 	c.peer(to).streaming = true
 	c.env.SendSnapshot(to, m)
 }
@@ -288,8 +292,10 @@ func (c *Core) SnapshotSent(to NodeID, ok bool) {
 func (c *Core) Retains() (at Position, ok bool) {
 	l := &c.log
 	oldest := l.lastIndex()
-	if c.final && c.mark.backed >= l.base.Index { // a follower may have to lead at any moment
-		oldest = min(oldest, c.mark.backed)
+	for _, index := range []uint64{c.mark.backed, c.soundTo} {
+		if c.final && index >= l.base.Index { // a follower may have to lead at any moment
+			oldest = min(oldest, index)
+		}
 	}
 	if c.role == raft.StateLeader {
 		c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

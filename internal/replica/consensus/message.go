@@ -9,7 +9,7 @@ import (
 // Kind says what a Message is. The numbers are part of the wire format.
 type Kind uint8
 
-// All but Hello, Offer and Skip are Raft's own messages.
+// All but Hello, Offer and those from Skip on are Raft's own messages.
 const (
 	// Hello tells of a replica that has no leader, or answers one.
 	Hello Kind = iota
@@ -26,6 +26,10 @@ const (
 	TimeoutNow
 	// Skip has a follower leave a gap in its log, up to the Point in its only entry.
 	Skip
+	// Fetch asks for the entries after the index in its Hint. It goes only to a replica that has sent flagLends.
+	Fetch
+	// FetchReply is like an Append, and repeats the Hint. Its entries begin later if the sender's log does.
+	FetchReply
 	kinds
 )
 
@@ -69,6 +73,7 @@ const (
 	flagBridge  = flagForce    // a HeartbeatReply from a replica that is in touch with the other voters too
 	flagFull    = flagLed      // a HeartbeatReply from a replica whose disk is full
 	flagGap     = flagAnswer   // a reply to a leader, from a replica whose log has a gap
+	flagLends   = flagReject   // a Hello from a replica with entries that the receiver may be the only one able to apply
 	flagDamaged = flagLed      // a Skip from a leader whose snapshots would have holes
 	flagSpared  = flagAnswer   // a Heartbeat to a replica, while the group can do without it
 )
@@ -97,6 +102,7 @@ type Message struct {
 	// by which a release without rosters judges its mark.
 	Hint uint64
 	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.
+	// In a Fetch or a reply to a leader, its Term may be the sender's termInDoubt. In an Offer, a Skip or a FetchReply, it is the end of that term.
 	Config  EntryID
 	Entries []*pb.Entry
 	// testimony is in a Hello and in elections, unless the sender's release has none.

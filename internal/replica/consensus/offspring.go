@@ -23,7 +23,7 @@ type Birth struct {
 func (c *Core) Beget() Birth {
 	c.write(c.log.last(), nil)
 	id := EntryID{Lineage(c.applied.Term)<<lineageShift + 1, 1}
-	return Birth{Point{id, newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0, c.birthMark(id)}
+	return Birth{Point{Applied: id, members: newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0, c.birthMark(id)}
 }
 
 // birthMark returns the mark of a child that has promised nothing. The child's rosters name any life that it has had elsewhere,

@@ -84,7 +84,7 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	c.role, c.leader = role, leader
 	if leader != 0 {
 		c.lastLeader, c.ledTerm, c.failures, c.forceAt = leader, c.Term, 0, 0
-		c.heirBehind, c.outranks = false, false
+		c.heirBehind, c.outranks, c.gathering = false, false, gathering{}
 	}
 	switch {
 	case role == raft.StateLeader && was != role:
@@ -263,6 +263,9 @@ func (c *Core) apply(m *pb.Message) {
 		}
 		c.assert(e.GetIndex() == c.applied.Index+1 && e.GetTerm() >= c.applied.Term, "entries are applied out of order")
 		c.assert(e.GetIndex() <= c.commit, "an entry is applied before it is committed")
+		if e.GetTerm() > c.applied.Term && c.applied.Index > 0 {
+			c.termEnds = c.termEnds.with(c.applied)
+		}
 		c.applied = idOf(e)
 		switch {
 		case e.GetType() == decreeType:
@@ -318,5 +321,9 @@ func (c *Core) Point() Point {
 	if c.gap != nil {
 		return c.stopped
 	}
-	return Point{c.applied, *cmp.Or(c.narrow, &c.members)}
+	p := Point{Applied: c.applied, members: *cmp.Or(c.narrow, &c.members)}
+	if c.fourth {
+		p.termEnds = c.termEnds
+	}
+	return p
 }

@@ -96,12 +96,22 @@ func Genesis(members []NodeID) Record {
 // Point is the place in the log that a checkpoint or snapshot stands for.
 // The zero value stands for the empty machine.
 type Point struct {
-	Applied EntryID
-	members membership
+	Applied  EntryID
+	members  membership
+	termEnds termEnds
 }
+
+// endsVersion opens a Point that has termEnds. Their count and they follow, and then a Point without.
+const endsVersion = 2
 
 // AppendTo appends the stored form of p to b.
 func (p Point) AppendTo(b []byte) []byte {
+	if len(p.termEnds) > 0 {
+		b = appendNumbers(b, endsVersion, uint64(len(p.termEnds)))
+		for _, end := range p.termEnds {
+			b = appendNumbers(b, end.Term, end.Index)
+		}
+	}
 	conf := mustMarshal(p.members.conf)
 	b = appendNumbers(b, formatVersion, p.Applied.Term, p.Applied.Index, p.members.id.Term, p.members.id.Index, uint64(len(conf)))
 	return append(b, conf...)
@@ -109,6 +119,15 @@ func (p Point) AppendTo(b []byte) []byte {
 
 // ParsePoint reads what Point.AppendTo wrote.
 func ParsePoint(b []byte) (Point, error) {
+	var ends termEnds
+	if d := (decoder{rest: b}); d.number() == endsVersion {
+		for range d.atMost(mostTermEnds) {
+			ends = append(ends, d.id())
+		}
+		if b = d.rest; d.err != nil {
+			return Point{}, d.err
+		}
+	}
 	d := newDecoder(b)
 	applied, changed, raw := d.id(), d.id(), d.bytes()
 	if err := d.finish(); err != nil {
@@ -118,7 +137,7 @@ func ParsePoint(b []byte) (Point, error) {
 	if err := proto.Unmarshal(raw, conf); err != nil {
 		return Point{}, err
 	}
-	return Point{applied, newMembership(changed, conf)}, nil
+	return Point{applied, newMembership(changed, conf), ends}, nil
 }
 
 // Stored is a replica's state as rebuilt from its records. The zero value is an empty disk.

@@ -55,12 +55,6 @@ func (c *Core) Loaded() {
 	c.noteBacklog()
 }
 
-// unreplayed says whether the log has committed entries that the machine is still to apply. A snapshot or a skip would drop
-// them, and if the leader's side files are damaged, they may be the last copy of what those had.
-func (c *Core) unreplayed() bool {
-	return c.gap == nil && c.applied.Index < c.commit && !c.receiving
-}
-
 // replaysFirst says whether a campaign must wait.
 func (c *Core) replaysFirst() bool {
 	if c.gap != nil {

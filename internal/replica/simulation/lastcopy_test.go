@@ -1,31 +1,51 @@
 package simulation
 
 import (
-	"fmt"
-	"strings"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // A damaged leader's snapshot has holes. So a log must be applied before a snapshot or a skip takes its place.
 
+// awaitUnheardCommit waits until all of a node's log is durable and committed, and it does not know that of the end.
+func (w *world) awaitUnheardCommit(n *node) {
+	if !w.until(time.Second, func() bool {
+		s := n.status()
+		return s.Commit < s.LastIndex && s.LastIndex <= w.leader().status().Commit && len(n.life.unsynced) == 0
+	}) {
+		w.fail("node %d hears of each commit at once", n.id)
+	}
+}
+
 // returnToADamagedLeader has a node return with a log that is slow to replay, and too old for it to fetch the rest.
 // It returns the last entry that it knew to be committed, the last that it had stored, and the last that it applied before it gave that log up.
-func (w *world) returnToADamagedLeader(needed bool) (known, stored, applied uint64) {
+func (w *world) returnToADamagedLeader(needed bool, restarts int) (known, stored, applied uint64) {
 	w.place(1, trio...)
 	w.settle()
 	a, b, c := w.node(1), w.node(2), w.node(3)
 	a.damaged = true
 	w.wait(3 * time.Second)
-	w.until(time.Second, func() bool { s := c.status(); return s.Commit < s.LastIndex && s.LastIndex <= a.status().Commit })
+	w.awaitUnheardCommit(c)
 	known, stored = c.status().Commit-2, c.status().LastIndex // its disk may lack the last news of commits
 	c.kill()
 	w.wait(time.Second)
 	w.compact()
 	w.wait(time.Second)
+	for range restarts {
+		a.kill()
+		b.kill()
+		w.start(a, b)
+		w.awaitAck(restartLimit)
+		w.wait(2 * time.Second)
+		w.compact()
+		w.wait(time.Second)
+	}
 	if needed {
 		b.kill()
 	}
@@ -41,19 +61,87 @@ func (w *world) returnToADamagedLeader(needed bool) (known, stored, applied uint
 
 func TestALogIsAppliedBeforeItIsGivenUp(t *testing.T) {
 	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
-		if known, _, applied := w.returnToADamagedLeader(w.chance(0.5)); applied < known {
+		if known, _, applied := w.returnToADamagedLeader(w.chance(0.5), 0); applied < known {
 			w.fail("lost: the entries from %d to %d", applied, known)
 		}
 	})
 }
 
-// It cannot know that its last entries were committed.
+// It has not heard that its last entries were committed, and those that know may have restarted since, more than once.
 func TestALogIsAppliedToItsVeryEnd(t *testing.T) {
-	knownbug.Expect(t, "snapshot-drops-last-entries", func() (lost error) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		if _, stored, applied := w.returnToADamagedLeader(w.chance(0.5), w.IntN(3)); applied < stored {
+			w.fail("lost: the entries after %d, up to %d", applied, stored)
+		}
+	})
+}
+
+// The world checks that all replicas apply the same entries.
+func TestOverruledEntriesAreNotAppliedBeforeASnapshot(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		old := w.overruleLeader()
+		stored := old.status().LastIndex
+		old.kill()
+		w.heal()
+		w.compact()
+		w.wait(time.Second)
+		old.start()
+		w.until(verdictLimit, func() bool { return old.status().LastIndex > stored })
+		if w.counts.snapshots == 0 || old.appliedTo >= stored {
+			w.fail("node %d took no snapshot, or applied entry %d", old.id, stored)
+		}
+	})
+}
+
+// overruleLeader leaves it cut off, with entries that the others have replaced.
+func (w *world) overruleLeader() *node {
+	w.awaitAck(time.Second)
+	old := w.leader()
+	w.isolate(old.id, true, true)
+	w.wait(3 * time.Second)
+	w.requireService()
+	return old
+}
+
+// fillGapWithHoles returns a node that is down, and the only one that could apply what the others have committed without it.
+func (w *world) fillGapWithHoles(spareLog bool) *node {
+	a, b, c := w.leaveGap()
+	a.damaged, c.damaged = true, true
+	w.intercept, w.snapshotTakes = nil, 0
+	w.await("the filling of the gap", verdictLimit, func() bool { return !c.status().Gap })
+	w.place([]id{a.id, c.id}[w.IntN(2)], trio...)
+	w.wait(timing.RetainEntries)
+	for _, n := range []*node{a, c} {
+		n.do(func(l *life) { l.checkpoint(spareLog) })
+	}
+	w.wait(time.Second)
+	return b
+}
+
+func (w *world) returnsBySnapshot(n *node) bool {
+	before := w.counts.snapshots
+	n.start()
+	w.settle()
+	return w.counts.snapshots > before
+}
+
+func TestEntriesAfterAGapAreKeptForASoundReplica(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		if b := w.fillGapWithHoles(true); w.returnsBySnapshot(b) {
+			w.fail("lost: node %d got a snapshot", b.id)
+		}
+	})
+}
+
+// A node keeps only so much log for the others.
+func TestEntriesAfterAGapOutlastTheLog(t *testing.T) {
+	knownbug.Expect(t, "damage-after-gap-outlasts-log", func() (lost error) {
 		w := newWorld(1, newToy)
+		w.keepVote = timing.MarksLast
 		if err := w.play(3, trio, func() {
-			if _, stored, applied := w.returnToADamagedLeader(false); applied < stored {
-				lost = fmt.Errorf("it gave up the entries after %d, up to %d", applied, stored)
+			w.settle()
+			if b := w.fillGapWithHoles(false); w.returnsBySnapshot(b) {
+				lost = errors.New("the one sound replica got a snapshot with holes")
 			}
 		}); err != nil {
 			t.Fatal(err)
@@ -62,26 +150,130 @@ func TestALogIsAppliedToItsVeryEnd(t *testing.T) {
 	})
 }
 
-// The two survivors have every entry between them, and a vouch would join their logs.
-func TestAnAcceptedLossKeepsTheEntriesAfterAGap(t *testing.T) {
-	knownbug.Expect(t, "accept-loss-drops-entries-after-gap", func() error {
-		w := newWorld(1, newToy)
-		w.keepVote = timing.MarksLast
-		err := w.play(3, trio, func() {
+func TestAFormerMemberAppliesWhatDamagedMembersLack(t *testing.T) {
+	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		return w, w.play(4, trio, func() {
+			w.place(1, trio...)
 			w.settle()
-			a, b, c := w.leaveGap()
-			for _, n := range w.nodes {
-				n.crash()
-			}
-			w.snapshotTakes, a.disk = 0, disk{}
-			w.start(b, c)
 			w.wait(time.Second)
-			w.force(b)
-			w.awaitAck(verdictLimit)
+			former := w.node(3)
+			w.awaitUnheardCommit(former)
+			owed := former.status().LastIndex
+			former.kill()
+			w.node(1).damaged = true
+			spareLog := seed%2 == 0
+			if w.wait(3 * time.Second); spareLog {
+				owed = w.node(1).status().Commit
+			}
+			w.place([]id{1, 4}[w.IntN(2)], 1, 2, 4)
+			w.settle()
+			for _, n := range w.nodes {
+				n.do(func(l *life) { l.checkpoint(spareLog) })
+			}
+			w.wait(time.Second)
+			former.start()
+			if w.wait(3 * time.Second); former.status().Applied < owed || !former.status().Removed {
+				w.fail("lost: the entries up to %d", owed)
+			}
 		})
-		if err != nil && !strings.Contains(err.Error(), "lost: reading") {
-			t.Fatalf("it failed in another way: %v", err)
+	})
+}
+
+// cutPowerAndLose leaves the other two unable to elect a leader.
+func (w *world) cutPowerAndLose(lost *node) {
+	for _, n := range w.nodes {
+		if n.crash(); n != lost {
+			n.start()
 		}
-		return err
+	}
+	w.intercept, w.snapshotTakes, lost.disk = nil, 0, disk{}
+	w.wait(time.Second)
+}
+
+// The two survivors have every entry between them, so the usual checks apply.
+func TestAnAcceptedLossKeepsTheEntriesAfterAGap(t *testing.T) {
+	gapScenario(t, func(w *world) {
+		a, b, c := w.leaveGap()
+		w.cutPowerAndLose(a)
+		w.weather = weather{latency: ms + w.upTo(40*ms), lost: 0.05, repeated: 0.2}
+		w.intercept = func(from, to id, m consensus.Message) bool { // as if they were large
+			if m.Kind != consensus.FetchReply || len(m.Entries) <= 5 {
+				return false
+			}
+			m.Entries = m.Entries[:5]
+			w.send(from, to, m)
+			return true
+		}
+		w.force([]*node{b, c}[w.IntN(2)])
+		w.awaitAck(verdictLimit)
+	})
+}
+
+func TestAnAcceptedLossPrefersTheEntriesAfterAGapToOverruledOnes(t *testing.T) {
+	gapScenario(t, func(w *world) {
+		w.place(1, trio...)
+		w.settle()
+		old, next, behind := w.node(1), w.node(2), w.node(3)
+		w.fallBehind(behind)
+		behind.start()
+		w.wait(2 * time.Second)
+		if w.overruleLeader() != old || !behind.status().Gap || old.status().LastIndex == old.status().Commit {
+			w.fail("there is no gap, or nothing was overruled")
+		}
+		w.heal()
+		w.cutPowerAndLose(next)
+		w.force(behind)
+		w.awaitAck(verdictLimit)
+	})
+}
+
+func TestAnAcceptedLossEndsIfTheSurvivorWithAGapFails(t *testing.T) {
+	gapScenario(t, func(w *world) {
+		a, b, c := w.leaveGap()
+		w.cutPowerAndLose(a)
+		w.force(b)
+		w.wait(900 * ms)
+		c.crash()
+		if w.wait(15 * time.Second); b.status().Lineage != 0 {
+			w.fail("lost: node %d went on alone", b.id)
+		}
+		c.start()
+		if w.wait(3 * time.Second); b.status().Lineage != 0 {
+			w.fail("a Force was carried out long after it was given")
+		}
+		w.force(b)
+		w.awaitAck(verdictLimit)
+	})
+}
+
+// Entries that are fetched with no leader must harm nothing, whatever else goes on.
+func TestRandomFetches(t *testing.T) {
+	forSeeds(t, *seeds/6, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		damage := func(*node) {
+			for _, n := range w.nodes {
+				n.damaged = w.chance(0.7)
+			}
+		}
+		move := func(*node) {
+			order := w.Perm(len(w.nodes))
+			w.place(0, id(order[0]+1), id(order[1]+1), id(order[2]+1))
+		}
+		if w.forced = seed%2 == 0; !w.forced {
+			return stormWithGaps(w, noBug, maxNodes, func() {}, damage, move, move)
+		}
+		forceBesideGap := func(n *node) {
+			if leader := w.leader(); leader != nil && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.status().Gap }) {
+				for _, each := range w.nodes {
+					if each.crash(); each != leader {
+						each.start()
+					}
+				}
+				w.force(n)
+				w.restartLater(leader)
+			}
+		}
+		return stormWithGaps(w, noBug, 3+int(seed%3), w.endForces, damage, forceBesideGap, forceBesideGap, forceBesideGap)
 	})
 }

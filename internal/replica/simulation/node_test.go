@@ -213,6 +213,7 @@ func (l *life) do(f func(*life)) {
 	case l.paused:
 		l.deferred = append(l.deferred, f)
 	default:
+		l.core.Fourth(!l.unfinished)
 		f(l)
 		l.core.Flush()
 		if !l.replayDue && l.core.Urgency() != consensus.NoReplay {

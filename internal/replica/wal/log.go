@@ -33,6 +33,7 @@ type Log struct {
 	durable    atomic.Uint64
 	deleting   loop.Lock
 	writer     uint32
+	reads      vfs.Reads
 
 	oldestWrite time.Time
 
@@ -79,6 +80,8 @@ type cut struct {
 type Stats struct {
 	// UnsyncedFor is the age of the oldest record that is not durable.
 	UnsyncedFor time.Duration
+	// ReadingFor is the age of the oldest Read that waits for the disk.
+	ReadingFor time.Duration
 	// UnsyncedBytes may not have reached the file system yet.
 	UnsyncedBytes uint64
 	// FsyncLatency is a moving average over the last few dozen batches, or the last few probes.
@@ -176,6 +179,7 @@ func (l *Log) Read(at uint64) ([]byte, error) {
 		end = l.segments[i].start + recordsAt(l.segments[i].seal)
 	}
 	l.mu.Unlock()
+	defer l.reads.End(l.reads.Begin(l.opts.Process))
 	// If the file is reused meanwhile, the CRC fails.
 	offset, room := int64(at-s.start), int64(end-at)
 	payload, err := s.readRecord(io.NewSectionReader(s.seal.ReaderAt(s.file), offset, room), offset, room, nil)
@@ -276,6 +280,7 @@ func (l *Log) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.stats
+	s.ReadingFor = l.reads.Longest(l.opts.Process)
 	s.LogBytes, s.UnsyncedBytes = int64(l.limit-l.oldest()), l.head-l.Durable()
 	if l.writing != 0 {
 		s.UnsyncedFor = l.now() - l.writing

@@ -22,9 +22,10 @@ func Alerts(set *Set) []string {
 	return slices.Concat(diskAlerts(set), damageAlerts(set), keptAlerts(set), twinAlerts(set))
 }
 
-// ReadsHang reports whether the disk has left a read of some feed unanswered. Such a node should lead no more than an Unreadable one.
+// ReadsHang reports whether the disk has left a read of the log or of some feed unanswered. Such a node should lead no more than an Unreadable one.
 func ReadsHang(set *Set) bool {
-	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Readings.Hung() || s.Verdicts.Hung() || s.kept.Hung() })
+	return set.env.Host.Health().ReadingFor >= timing.DiskHung ||
+		slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Readings.Hung() || s.Verdicts.Hung() || s.kept.Hung() })
 }
 
 // diskAlerts says what is wrong with the disk, and who is the cause.

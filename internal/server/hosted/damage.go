@@ -38,6 +38,16 @@ func scrub(ctx context.Context, set *Set) {
 	})
 }
 
+func probeFeeds(ctx context.Context, set *Set) {
+	loop.Every(ctx, set.env.Process, mendEvery, func() {
+		for _, s := range set.Shards() {
+			s.Readings.Probe()
+			s.Verdicts.Probe()
+			s.kept.Probe()
+		}
+	})
+}
+
 func mendFeeds(ctx context.Context, set *Set) {
 	failedAt := map[int]time.Duration{} // by shard
 	loop.Every(ctx, set.env.Process, mendEvery, func() {
@@ -102,13 +112,23 @@ func regainHistory(ctx context.Context, set *Set) {
 	}
 }
 
-// Unreadable reports whether the disk fails reads that no mending cures. Its node cannot try kept frames or send whole snapshots, so it should not lead.
-func Unreadable(set *Set) bool {
+// Unreadable reports whether the disk fails reads that no mending cures, or the feeds' files cannot be opened.
+// Its node cannot try kept frames or send whole snapshots, so it should not lead.
+func Unreadable(set *Set) bool { return readsFail(set) || filesWithheld(set) }
+
+func filesWithheld(set *Set) bool {
+	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Readings.Withheld() || s.Verdicts.Withheld() || s.kept.Withheld() })
+}
+
+func readsFail(set *Set) bool {
 	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.mender.unreadable.Load() })
 }
 
 func damageAlerts(set *Set) (alerts []string) {
-	if Unreadable(set) {
+	if filesWithheld(set) {
+		alerts = append(alerts, "The system refuses this node the files of its feeds. Check its limit on open files, the files' owner, and the disk.")
+	}
+	if readsFail(set) {
 		alerts = append(alerts, "Reads from the disk are failing, even of what has just been written. Mend the disk, or replace the node.")
 	}
 	var numbers []int
@@ -119,7 +139,7 @@ func damageAlerts(set *Set) (alerts []string) {
 		}
 	}
 	if numbers == nil {
-		return nil
+		return alerts
 	}
 	return append(alerts, fmt.Sprintf("Feed or tombstone files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers))
 }

@@ -68,13 +68,17 @@ func (m *mender) reset() {
 	m.holes.Store(nil)
 }
 
-// Mending implements replica.Mender.
-func (s *Shard) Mending() bool { return s.mender.mending.Load() }
+// Mending implements replica.Mender. The last look may be old, since the shards are mended in turn.
+func (s *Shard) Mending() bool { return s.mender.mending.Load() || s.mender.hasBadFiles() }
+
+// hasBadFiles never waits for the disk.
+func (m *mender) hasBadFiles() bool {
+	s := m.shard
+	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.tombstones.Damaged()
+}
 
 func (m *mender) damaged() bool {
-	s := m.shard
-	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.tombstones.Damaged() ||
-		s.summary.Load().current && (m.readings.lacking() || m.kept.lacking())
+	return m.hasBadFiles() || m.shard.summary.Load().current && (m.readings.lacking() || m.kept.lacking())
 }
 
 func (m *mender) mend(ctx context.Context) error {

@@ -105,7 +105,7 @@ func (n *Node) Open() (err error) {
 		Applied: n.feeds.Applied, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
-		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(topology.Third),
+		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(topology.Third), Fourth: n.layout.Reached(topology.Fourth),
 		Zone: func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
@@ -63,6 +64,7 @@ type Feed struct {
 	scrubbing bool   // it has chosen where to begin
 
 	noted atomic.Bool // the damageNote is on disk
+	reads vfs.Reads
 
 	unpacked []postponed // oldest first. It belongs to the writer, and to Reset, which stops that.
 
@@ -90,8 +92,8 @@ type Feed struct {
 	toMend       map[uint64]mendingStage // the first blocks of the segments that Mend should check
 	lostBefore   uint64                  // the end of the newest damaged segment that no replica has
 	start        startState
-	extending    int             // calls of Extend, which write segments before first
-	reading      []time.Duration // when the reads that wait for the disk began, in awake time and in order
+	extending    int // calls of Extend, which write segments before first
+	refusals     refusals
 }
 
 // page is a block in memory. Its published records never change, so readers use
@@ -226,6 +228,8 @@ func (f *Feed) write() {
 		f.writeErr = err
 		if err == nil {
 			f.written = number + uint64(len(blocks))
+		} else if vfs.Refused(err) && !errors.Is(err, syscall.ENOSPC) { // a full disk has its own rules
+			f.refusals.note(f.Process.Awake())
 		}
 		f.changed.Broadcast()
 	}

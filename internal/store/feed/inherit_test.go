@@ -2,11 +2,14 @@ package feed
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -99,4 +102,42 @@ func TestInheritingWaitsForNoSync(t *testing.T) {
 	if must(t, heir.Inherit(parent)); files.Syncs.Load() > 0 {
 		t.Errorf("it made %d syncs", files.Syncs.Load())
 	}
+}
+
+// sleepless adds up its pauses, and makes none.
+type sleepless struct {
+	loop.Process
+	slept time.Duration
+}
+
+func (p *sleepless) Wait(ctx context.Context, c <-chan struct{}, timeout time.Duration) bool {
+	if c != nil {
+		return p.Process.Wait(ctx, c, timeout)
+	}
+	p.slept += timeout
+	return false
+}
+
+func TestALastingRefusalEndsTheProcessAndTheNextInheritsEverything(t *testing.T) {
+	t.Parallel()
+	parent, process := newSmall(t, 600), &sleepless{Process: loop.System}
+	parent.disk.Fault = func(op fake.Op, path string) error {
+		if op == fake.Look && strings.HasPrefix(path, "/heir/") { // once a file has been linked
+			return syscall.EMFILE
+		}
+		return nil
+	}
+	func() {
+		defer func() {
+			if err, _ := recover().(error); !errors.Is(err, syscall.EMFILE) || process.slept.Round(time.Second) != 10*time.Second {
+				t.Fatalf("after %v, the panic was %v", process.slept, err)
+			}
+		}()
+		must(t, New("/heir", Options{FS: parent.FS, Process: process, SegmentBlocks: tinySegment}).Inherit(parent.Feed))
+	}()
+	parent.disk.Fault = nil
+	heir := New("/heir", parent.Options)
+	defer func() { parent.Close(); heir.Close() }()
+	must(t, heir.Inherit(parent.Feed))
+	expect(t, heir, 0, 600)
 }

@@ -68,7 +68,17 @@ func (r *Reader) sealed(number uint64) (block, error) {
 }
 
 // Damaged reports whether a block has been found corrupt or missing, and is not mended yet.
-func (f *Feed) Damaged() bool { return len(f.segmentsToMend()) > 0 }
+func (f *Feed) Damaged() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.forgetTrimmedDamage()
+	return len(f.toMend) > 0
+}
+
+// forgetTrimmedDamage needs f.mu.
+func (f *Feed) forgetTrimmedDamage() {
+	maps.DeleteFunc(f.toMend, func(first uint64, _ mendingStage) bool { return first < f.first })
+}
 
 // noteDamage notes a damaged block. The first puts every segment in doubt, since
 // damage seldom comes alone. It needs f.mu.
@@ -93,7 +103,7 @@ func (f *Feed) resistsMending(number uint64) bool {
 func (f *Feed) segmentsToMend() []uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.toMend, func(first uint64, _ mendingStage) bool { return first < f.first })
+	f.forgetTrimmedDamage()
 	return slices.Sorted(maps.Keys(f.toMend))
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -45,18 +44,7 @@ func (f *Feed) impatientReader() *Reader { return &Reader{feed: f, patience: tim
 func (f *Feed) copyingReader() *Reader { return &Reader{feed: f, patience: timing.DiskHung} }
 
 // Hung reports whether some read has been waiting for the disk for timing.DiskHung.
-func (f *Feed) Hung() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return len(f.reading) > 0 && f.Process.Awake()-f.reading[0] >= timing.DiskHung
-}
-
-func (f *Feed) endRead(began time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	i := slices.Index(f.reading, began)
-	f.reading = slices.Delete(f.reading, i, i+1)
-}
+func (f *Feed) Hung() bool { return f.reads.Longest(f.Process) >= timing.DiskHung }
 
 // Read returns records from an offset on, at most a block of them, and none at
 // or past the end. They are valid until the next call.
@@ -180,12 +168,18 @@ func (r *Reader) Shrink() { r.window = nil }
 func (r *Reader) block(number uint64) (block, error) {
 	b, err := r.read(number)
 	missing := errors.Is(err, fs.ErrNotExist)
-	if !missing && !errors.Is(err, ErrCorrupt) {
+	damaged := missing || errors.Is(err, ErrCorrupt)
+	if !damaged && !vfs.Refused(err) {
 		return b, err
 	}
 	f := r.feed
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if !damaged {
+		f.refusals.note(f.Process.Awake())
+		f.refusals.block = number
+		return nil, err
+	}
 	if number < f.first || number >= f.written {
 		return nil, ErrExpired
 	}
@@ -206,12 +200,12 @@ func (r *Reader) read(number uint64) (block, error) {
 		return b, nil
 	}
 	r.feed.mu.Lock()
-	written, began := r.feed.written, r.feed.Process.Awake()
-	r.feed.reading = append(r.feed.reading, began)
+	written := r.feed.written
 	r.feed.mu.Unlock()
+	began := r.feed.reads.Begin(r.feed.Process)
 	var err error
 	load := func() {
-		defer r.feed.endRead(began)
+		defer r.feed.reads.End(began)
 		err = files.read(number, w)
 		w.endAt(max(written, number+1)) // the rest of a pack may be from before a crash
 	}

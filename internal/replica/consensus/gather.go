@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A replica that no leader feeds fetches entries by itself, if it may be the only one that can apply them:
+//
+//   - After a loss, one survivor may have the beginning of the log, and another its end, behind a gap. They may be
+//     unable to elect a leader that would join the two. So the one that is to begin a lineage first fetches that end.
+//   - A former member may have the last sound side files. It fetches up to its removal, so that damaged members can mend theirs.
+//
+// It may yet vote, so its log must stay one that Raft could have made. That only ever becomes a prefix
+// of the other's, no entry is overwritten but by a committed one, and nothing is acknowledged to anyone.
+
+const (
+	fetchAgainAfter = second / 2
+	// gatherFor is how long to wait for an answer. A Force then ends undone, since the operator counted on that survivor.
+	gatherFor = 10 * second
+)
+
+type gathering struct {
+	source NodeID
+	// shared is the last entry that both logs are known to have.
+	shared              uint64
+	askedAt, answeredAt ticks
+	exhausted           []NodeID
+}
+
+type gathered uint8
+
+const (
+	gatheredSome gathered = iota
+	gatheredAll
+	sourceSilent
+)
+
+// gather should be called at each tick.
+func (c *Core) gather() gathered {
+	if c.source == 0 {
+		c.shared, c.askedAt, c.answeredAt = c.commit, 0, c.now
+		c.source = first(c.known(), func(id NodeID) bool {
+			return c.peer(id).lends && c.now-c.peer(id).greeted < forceDelay && !slices.Contains(c.exhausted, id)
+		})
+	}
+	switch {
+	case c.source == 0:
+		return gatheredAll
+	case len(c.unsynced) > 0:
+		c.answeredAt = c.now
+	case c.now-c.answeredAt >= gatherFor:
+		c.source = 0
+		return sourceSilent
+	case c.now-c.askedAt >= fetchAgainAfter:
+		c.askedAt = c.now
+		c.send(c.source, Message{Kind: Fetch, Term: c.Term, Hint: c.shared, Config: EntryID{Term: c.termInDoubt()}})
+	}
+	return gatheredSome
+}
+
+func (c *Core) tickFormerMember() {
+	if !c.outsider || c.forceAt != 0 || c.gap != nil || c.log.lastIndex() == 0 {
+		return
+	}
+	if slices.ContainsFunc(c.known(), func(id NodeID) bool { return c.peer(id).lends && c.commit < c.peer(id).config.Index }) {
+		c.gather()
+	}
+}
+
+func (c *Core) onFetch(from NodeID, m *Message) {
+	after := min(max(m.Hint, c.log.base.Index), c.log.lastIndex())
+	entries, _ := storage{c}.Entries(after+1, c.log.lastIndex()+1, maxAppendBytes) // if they cannot be read, it has no more to give
+	c.send(from, Message{
+		Kind: FetchReply, Term: c.Term, Echo: m.Boot, Hint: m.Hint, Config: c.endOf(m.Config.Term),
+		Log: c.log.id(after), Commit: c.commit, Entries: entries,
+	})
+}
+
+// onFetchReply waits for the disk, so that all is stored here before a new lineage has the source drop its log.
+func (c *Core) onFetchReply(from NodeID, m *Message) {
+	if from != c.source || m.Echo != c.boot || m.Hint != c.shared || c.receiving || c.gap != nil || len(c.unsynced) > 0 {
+		return
+	}
+	if commit := c.committedBy(m.Config); commit > c.commit {
+		c.commit = commit
+		c.restartRaft()
+	}
+	if len(m.Entries) > 0 && c.log.holds(m.Log) && c.join(m.Log, m.Entries, m.Commit) {
+		c.shared, c.askedAt, c.answeredAt = m.Log.Index+uint64(len(m.Entries)), 0, c.now
+	} else {
+		c.source, c.exhausted = 0, append(c.exhausted, from)
+	}
+}
+
+// join stores the entries that follow prev in a log which is committed so far. It returns false if they may not replace this log's.
+func (c *Core) join(prev EntryID, entries []*pb.Entry, committed uint64) bool {
+	for len(entries) > 0 && c.log.holds(idOf(entries[0])) {
+		prev, entries = idOf(entries[0]), entries[1:]
+	}
+	if len(entries) == 0 {
+		return true
+	}
+	if prev.Index < c.log.lastIndex() && (prev.Index < c.commit || committed <= prev.Index) {
+		return false
+	}
+	last := idOf(entries[len(entries)-1])
+	if c.Term < last.Term {
+		c.Term, c.Vote = last.Term, 0
+	}
+	c.commit = max(c.commit, min(committed, last.Index))
+	c.write(prev, entries)
+	c.env.Grew()
+	c.restartRaft()
+	return true
+}
