@@ -161,7 +161,9 @@ type Topology struct {
 	// It is 0 until the first split, and the length of shards then stands for it.
 	MetadataGroup uint32 `protobuf:"varint,9,opt,name=metadata_group,json=metadataGroup,proto3" json:"metadata_group,omitempty"`
 	// The newest era that any shard is known to have had. One that loses every replica begins again in a later one.
-	NewestEra     uint64 `protobuf:"varint,10,opt,name=newest_era,json=newestEra,proto3" json:"newest_era,omitempty"`
+	NewestEra uint64 `protobuf:"varint,10,opt,name=newest_era,json=newestEra,proto3" json:"newest_era,omitempty"`
+	// Random in each restore, to tell apart two that began in one second. Consumers do not get it.
+	RestoreSalt   uint64 `protobuf:"fixed64,11,opt,name=restore_salt,json=restoreSalt,proto3" json:"restore_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Topology) GetMetadataGroup() uint32 {
 func (x *Topology) GetNewestEra() uint64 {
 	if x != nil {
 		return x.NewestEra
+	}
+	return 0
+}
+
+func (x *Topology) GetRestoreSalt() uint64 {
+	if x != nil {
+		return x.RestoreSalt
 	}
 	return 0
 }
@@ -539,7 +548,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\x91\x03\n" +
+	"reweave.v1\"\xb4\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -552,7 +561,8 @@ const file_topology_proto_rawDesc = "" +
 	"\x0emetadata_group\x18\t \x01(\rR\rmetadataGroup\x12\x1d\n" +
 	"\n" +
 	"newest_era\x18\n" +
-	" \x01(\x04R\tnewestEra\"q\n" +
+	" \x01(\x04R\tnewestEra\x12!\n" +
+	"\frestore_salt\x18\v \x01(\x06R\vrestoreSalt\"q\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -47,6 +48,12 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreSalt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreSalt))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.NewestEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestEra))
@@ -436,6 +443,9 @@ func (m *Topology) SizeVT() (n int) {
 	}
 	if m.NewestEra != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestEra))
+	}
+	if m.RestoreSalt != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -874,6 +884,16 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreSalt", wireType)
+			}
+			m.RestoreSalt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreSalt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,9 +15,14 @@ and does not start if its credential and its data are of different ones. `cluste
 | New ids for each restore | The manual promises that they begin at 101, and users' scripts go by that |
 | Only revoking by time of issue | A renewal escapes it, the earlier nodes would still accept the later ones, and it cannot tell that a data directory is the rehearsal's |
 
-**Open, as `unnamed-restores-mix`.** Nodes of two restores still accept each other if their certificates do not tell them apart. That is so if 94be405 made both restores, if the two ran side by side in one second,
-or if both sides' credentials come from `credential issue node` and have not been renewed. That command has only the authority, which every restore shares, and must work while the cluster is down.
-So the certificate that it makes for a rehearsal's node is like the one for a real node, which must be accepted, and no check of certificates can mend this. Naming the restore in the peers' protocol could mend that last case, and was not tried.
-`TestTheNodesOfTwoRestoresRefuseEachOtherWithReissuedCredentials` shows it.
+**Certificates were not enough.** Two restores that ran side by side had one name. And `credential issue node` has only the authority, which every restore shares, so its certificates name none.
+A restore now also draws a random number, and a node that dials a peer gives the time and number from its own topology, as one more ALPN name. The peer refuses another restore's, and `status` has an alert.
+94be405 ignores that name, and keeps the number as an unknown field. A caller that gives no name is judged by its certificate alone.
 
-**Tests.** `TestTheNodesOfTwoRestoresRefuseEachOther`, `TestARestoreBarsEveryEarlierNodeAndNoLaterOne` and `TestARenewedNodeStaysInItsRestore`.
+**Open, as `unnamed-restores-mix`.** Nodes of two restores still accept each other if 94be405 made both. Their data then differs only in the topology's version and in the random parts of the shards' lineages.
+So does the data of one cluster that has accepted a loss on each side of a partition, and those nodes must rejoin. `TestTheNodesOfTwoRestoresByTheLastReleaseRefuseEachOther` shows it.
+
+They also do if one still runs 94be405, and the certificates do not tell them apart. Its handshake is then that of a real node that has been rolled back, which must be accepted.
+Likewise, a node whose topology file is corrupt has only its certificate to say which restore it belongs to.
+
+**Tests.** Those in `test/commands/rehearsal_test.go` and `internal/server/restore_test.go`, `TestARestoreBarsEveryEarlierNodeAndNoLaterOne` and `TestARenewedNodeStaysInItsRestore`.

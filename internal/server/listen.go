@@ -39,7 +39,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 
 	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
-	config.GetConfigForClient = s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass)
+	config.GetConfigForClient = s.refuseOtherRestores(s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass))
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -98,7 +98,7 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 			return err
 		}
 		if err := checkRelease(s.topology(), id.NodeID(), state.NegotiatedProtocol); err != nil {
-			s.tooOld.note(s.Logger, err)
+			s.refused.note(s.Logger, err)
 			return err
 		}
 		if topology.Find(s.topology(), id.NodeID()) == nil && s.doorman.seeking.Swap(false) {

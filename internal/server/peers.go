@@ -55,13 +55,17 @@ func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
 	return conn, err
 }
 
+func (p *peers) tlsFor(peer uint32, protocols ...string) *tls.Config {
+	return p.cred.PeerTLS(peer, append(protocols, restoreProtocol(p.topology()))...)
+}
+
 // Dial implements node.Network.
 func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Conn, error) {
 	raw, err := p.dialTCP(ctx, peer)
 	if err != nil {
 		return nil, err
 	}
-	config := p.cred.PeerTLS(peer, offered(protocol)...)
+	config := p.tlsFor(peer, offered(protocol)...)
 	config.DynamicRecordSizingDisabled = true
 	under := &corked{Conn: raw}
 	conn := tls.Client(under, config)
@@ -86,7 +90,7 @@ func (p *peers) Peer(peer, epoch uint32) (control.PeerClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if old := p.conns[peer]; old == nil || old.epoch != epoch {
-		conn, err := dialControl("passthrough:///peer", p.cred.PeerTLS(peer),
+		conn, err := dialControl("passthrough:///peer", p.tlsFor(peer),
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return p.dialTCP(ctx, peer) }))
 		if err != nil {
 			return nil, err

@@ -34,7 +34,7 @@ func checkRelease(top *api.Topology, peer uint32, negotiated string) error {
 	return nil
 }
 
-// refusals remembers the peers that checkRelease has lately refused, which go on dialling while they run.
+// refusals remembers the peers that have lately been refused, which go on dialling while they run.
 type refusals struct {
 	mu   sync.Mutex
 	last map[string]time.Time // by reason

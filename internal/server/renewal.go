@@ -16,7 +16,7 @@ import (
 func (s *server) Describe(request *api.StatusRequest, status *api.NodeStatus) {
 	own := s.Credential.Certificate()
 	status.CertificateExpiresUnix = own.NotAfter.Unix()
-	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.absentRenewalAlerts(), s.tooOld.alerts())
+	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.absentRenewalAlerts(), s.refused.alerts())
 	s.roster.NoteStep(request.AuthorityStep)
 	if request.Detail {
 		status.Credentials = &api.Credentials{OwnStep: pki.StepOf(own)}

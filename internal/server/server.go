@@ -38,7 +38,7 @@ type server struct {
 	*peers
 	gate    *gate
 	roster  *roster.Roster
-	tooOld  refusals
+	refused refusals
 	doorman doorman
 	// node is nil until it is open.
 	node atomic.Pointer[node.Node]

@@ -1,13 +1,16 @@
 package commands_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -16,7 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -68,18 +71,45 @@ func TestTheNodesOfTwoRestoresRefuseEachOtherWithReissuedCredentials(t *testing.
 	}
 	s.run("restore site.backup rehearsal --accept-repeats" + withPassphrase)
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
-	rehearsal, live := provision.Dir(filepath.Join(s.work, "rehearsal")), provision.Dir(filepath.Join(s.work, "new"))
-	s.check(errors.Join(os.RemoveAll(live.NodeData(103)), os.Rename(rehearsal.NodeData(103), live.NodeData(103))))
+	live := provision.Dir(filepath.Join(s.work, "new"))
 	for id := uint32(101); id <= 103; id++ {
 		s.check(provision.Issuer{Authority: s.Authority, Servers: s.Servers(), ValidFor: pki.DefaultValidity}.Issue(pki.NodeIdentity(id), live.NodeCredential(id)))
 	}
-	s.startRestored("new")
-	knownbug.Expect(t, "unnamed-restores-mix", func() error {
-		for giveUp := time.Now().Add(await.Patience); time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
-			if cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{}); err == nil && topology.Answers(cluster, 101) && topology.Answers(cluster, 103) {
-				return errors.New("a rehearsal's node has joined the real restore")
-			}
+	s.checkRehearsalIsRefused()
+}
+
+func TestTheNodesOfTwoRestoresOfOneSecondRefuseEachOther(t *testing.T) {
+	s := newSite(t)
+	s.run("backup site.backup" + withPassphrase)
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	_, passphrase, _ := strings.Cut(withPassphrase, "=")
+	file, second := must(os.ReadFile(filepath.Join(s.work, "site.backup"))), time.Now().Add(time.Hour)
+	for _, name := range []string{"rehearsal", "new"} {
+		b := must(backup.Open(bytes.NewReader(file), must(age.NewScryptIdentity(passphrase))))
+		b.Taken = second // no restore is dated before its backup
+		must(b.Restore(s.ctx, provision.Dir(filepath.Join(s.work, name)), nil, backup.Witnesses{AcceptRepeats: true}))
+	}
+	s.checkRehearsalIsRefused()
+}
+
+// checkRehearsalIsRefused starts the restore "new", with one node on the data of the restore "rehearsal", and then with that node empty.
+func (s *site) checkRehearsalIsRefused() {
+	rehearsal, live := provision.Dir(filepath.Join(s.work, "rehearsal")), provision.Dir(filepath.Join(s.work, "new"))
+	s.check(errors.Join(os.RemoveAll(live.NodeData(103)), os.Rename(rehearsal.NodeData(103), live.NodeData(103))))
+	stranger := s.startRestored("new")[2]
+	await.Until(s, "an alert that a node is refused", func() bool {
+		cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
+		if err == nil && topology.Answers(cluster, 101) && topology.Answers(cluster, 103) {
+			s.Fatal("a rehearsal's node has joined the real restore")
 		}
-		return nil
+		return slices.ContainsFunc(cluster.GetNodes(), func(n *api.NodeStatus) bool { return strings.Contains(strings.Join(n.Alerts, " "), "another restore") })
+	})
+	stranger.Kill()
+	s.check(errors.Join(os.RemoveAll(live.NodeData(103)), stranger.Start()))
+	await.Until(s, "the emptied node to join", func() bool {
+		cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
+		return err == nil && topology.Answers(cluster, 101) && topology.Answers(cluster, 103)
 	})
 }

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,11 @@ func Active(t *api.Topology) (nodes []*api.Node) {
 
 // RestoreOf returns the restore that a cluster comes from, or 0.
 func RestoreOf(t *api.Topology) int64 { return pki.RestoreIn(t.GetRevoked()) }
+
+// RestoreName is the same in all of a cluster's topologies. Unlike RestoreOf, it differs between two restores that began in one second.
+func RestoreName(t *api.Topology) string {
+	return fmt.Sprintf("%d.%x", RestoreOf(t), t.GetRestoreSalt())
+}
 
 // Restored returns the first topology of a cluster that takes a lost one's place,
 // on nodes with these addresses and zones.

@@ -80,6 +80,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	if err != nil {
 		return Restored{}, err
 	}
+	r.Topology.RestoreSalt = rand.Uint64()
 	err = fillAtOnce(dir, func(dir provision.Dir) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})

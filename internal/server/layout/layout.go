@@ -194,7 +194,7 @@ func (l *Layout) Seek(ctx context.Context, alone func() bool) {
 		if !alone() {
 			continue
 		}
-		if top := l.cfg.Ask(ctx); topology.Find(top, l.cfg.Node) != nil && topology.RestoreOf(top) == topology.RestoreOf(l.Get()) {
+		if top := l.cfg.Ask(ctx); topology.Find(top, l.cfg.Node) != nil && topology.RestoreName(top) == topology.RestoreName(l.Get()) {
 			l.Adopt(top)
 		}
 	}
