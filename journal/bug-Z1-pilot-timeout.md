@@ -11,3 +11,4 @@
 **The test.** `TestPilot`, under that load.
 
 A reviewer noted that this left single commands with no limit, so each command and each call of the harness now has the 2 minutes to itself.
+The tests' own calls were still without one, so a test's context now ends once 2 minutes pass with no step.

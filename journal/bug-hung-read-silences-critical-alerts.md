@@ -8,4 +8,4 @@
 
 **The fix.** A status takes only the readings that are in memory. And a node withdraws its judgement if the next takes over 10 s.
 
-**The test.** `feed.TestRecentRecordsNeedNoDisk` holds the new reader to memory. Only the tester's script shows the whole bug, and nothing tests the withdrawal.
+**The test.** `feed.TestRecentRecordsNeedNoDisk` holds the new reader to memory. `TestAStatusWaitsForNoRead`, in the simulation, asks a leader whose reads hang for its status. Both fail without the fix. Nothing tests the withdrawal.

@@ -9,3 +9,5 @@
 **The fix.** Such an error has the same details, and the Go client counts them.
 
 **The test.** `client.TestWhatAnUnavailableNodeDidIsCounted`.
+
+The test on real processes [no longer requires the exact count](changed-tests.md), and one in the simulation does.

@@ -31,7 +31,7 @@ An `o` marks an overlapping run.
 | The model missed places that were lost during a first import, or in a sealing entry. | 73040127, 73041110, 73041647, 73040821o, 73051596, 73051639, 73050493o, 73050926o, 73051453o |
 | The model missed that two leaps can come with no entry between them. | 73021772o |
 | The harness did not expect a node to exit just after its disk's refusals had ended. | 73051293o |
-| One node's read failed at a split, so its child lacked a block of kept frames. It said so, and could not mend that while its disk went on failing. The other two nodes had no damage. The check takes such a disk for a sound one, and is unchanged. | 73100209 |
-| **Not traced.** It looked like the pending session's header, but passed in a dozen repeats, whose steps came at other times. So a seed does not quite always give the same run. | 73040842o |
+| One node's read failed at a split, so its child lacked a block of kept frames. It said so, and could not mend that while its disk went on failing. The other two nodes had no damage. The check came 0.1 s after the disk was healed, and took it for one that had never failed. It now gives a child 15 s from the last failed read, and `TestKeptFramesThatANodeCannotReadAtASplitAreFetched` stages the case. | 73100209 |
+| This too was the pending session's header, and passes with that fix. It passed when it was run alone, because [a run depended on those before it](bug-runs-share-tables.md). | 73040842o |
 
 The planted bugs were each hunted until three seeds had caught them, on 5a188c3c. The hardest took 139 seeds of both kinds for that, so a hunt may now take 1,000.

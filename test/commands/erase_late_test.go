@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
@@ -19,8 +20,12 @@ func TestAFrameFromBeforeAnErasureIsNotDeliveredAfterIt(t *testing.T) {
 	s.check(station.Offer(fleet[0].report(0), heard)) // as from a spool
 	s.check(station.Flush(s.ctx))
 	s.transmit(station, 1, fleet...)
+	delivered := func(fcnt uint32) bool {
+		return slices.ContainsFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt == fcnt })
+	}
+	await.Until(t, "the later reading", func() bool { return delivered(1) })
 	knownbug.Expect(t, "U10-spooled-frame-outlives-erasure", func() error {
-		if slices.ContainsFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt == 0 }) {
+		if delivered(0) {
 			return errors.New("a frame that was heard before the erasure was delivered")
 		}
 		return nil

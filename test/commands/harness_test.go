@@ -55,6 +55,7 @@ type site struct {
 	*testing.T
 	*localcluster.Cluster
 	ctx   context.Context
+	stuck *time.Timer // ends ctx, unless another step begins or ends
 	admin *client.Client
 	work  string
 }
@@ -63,15 +64,16 @@ func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
 
 func newSiteOf(t *testing.T, nodes int, serveFlags ...string) *site {
 	t.Parallel()
-	// Each wait has its own limit. One for all of a test's steps together would measure the machine,
-	// so this ends a hung command only in time for the nodes' logs to be shown.
-	ctx := t.Context()
-	if deadline, has := t.Deadline(); has {
+	// Each step has its own limit. One for all of a test's steps together would measure the machine.
+	ctx, giveUp := context.WithCancel(t.Context())
+	stuck := time.AfterFunc(longestStep, giveUp)
+	t.Cleanup(giveUp)
+	if deadline, has := t.Deadline(); has { // in time for the nodes' logs to be shown
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-10*time.Second))
 		t.Cleanup(cancel)
 	}
-	s := &site{T: t, ctx: ctx, work: t.TempDir()}
+	s := &site{T: t, ctx: ctx, stuck: stuck, work: t.TempDir()}
 	var err error
 	s.Cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Dir: t.TempDir(), Binary: program, Shards: 6, Nodes: nodes,
@@ -113,6 +115,7 @@ func (s *site) awaitLeaders() {
 
 func (s *site) check(err error) {
 	s.Helper()
+	s.noteStep()
 	if err != nil {
 		s.Fatal(err)
 	}
@@ -274,9 +277,18 @@ func (s *site) delivered(count int) (all []line) {
 	return all
 }
 
+const longestStep = 2 * time.Minute
+
 // oneStep limits a single command or call.
 func (s *site) oneStep() context.Context {
-	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Minute)
+	s.noteStep()
+	ctx, cancel := context.WithTimeout(s.ctx, longestStep)
 	s.Cleanup(cancel)
 	return ctx
+}
+
+func (s *site) noteStep() {
+	if s.stuck != nil {
+		s.stuck.Reset(longestStep)
+	}
 }

@@ -259,7 +259,8 @@ func TestAnImportAndItsSilentMetersOutlastSplits(t *testing.T) {
 			}
 		}
 	}, nil)
-	if s.check(cmp.Or(err, splitting.Wait())); done.Added != meters {
+	// On a busy machine an answer may be lost, and its meters then count as known. The simulation requires the exact count.
+	if s.check(cmp.Or(err, splitting.Wait())); done.Added+done.Known != meters {
 		t.Errorf("the import says %v", done)
 	}
 

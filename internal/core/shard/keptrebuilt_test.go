@@ -104,6 +104,17 @@ func TestARebuiltFrameIsNotKeptBelowTheFourthLevelOrDeliveredAfterAnErasure(t *t
 	}
 }
 
+func TestARebuiltFrameThatIsKeptAfterAnErasureGoesInTime(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.erase(m)
+	r.tryInVain(r.searched(m, 0, true))
+	r.wait(3*24*time.Hour + 3*time.Hour)
+	if k := r.state.Kept(); k.Waiting > 0 || k.First < k.End || len(r.readings) > 0 {
+		t.Errorf("%+v", k)
+	}
+}
+
 func TestOnlyFramesThatCameIntactAreCountedAsExpiring(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	for fcnt := range uint32(100) {

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
@@ -83,7 +84,9 @@ func TestRunsSplitEveryShardAndFollowTheChildren(t *testing.T) {
 		if err != nil || r.Err() != nil {
 			t.Fatal(err, r.Err())
 		}
-		if r.Shards != shards || r.SplitSeconds == 0 || r.Refused > 0 || r.Delivered != r.Readings {
+		// A node rightly refuses reports while a busy machine holds up its commits. The simulation and the fault tests allow a split no such wait.
+		heldUp := max(r.AckMaxMs, r.PlayerLateMaxMs) >= float64(timing.CommitWait.Milliseconds())
+		if r.Shards != shards || r.SplitSeconds == 0 || r.Refused > 0 && !heldUp || r.Delivered != r.Readings {
 			t.Errorf("got %+v", r)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/space"
@@ -327,6 +328,8 @@ func (c *cluster) run(script func()) (err error) {
 }
 
 func (c *cluster) begin() {
+	// Nothing counts as noise until its length has tables, which all runs share. No run may depend on those before it.
+	repair.NewSolver(frame.FormatOf(c.otherLen))
 	c.clients = &host{Process: c.NewProcess(), c: c}
 	c.chores = loop.NewGroup(c.clients)
 	var nodes []*api.Node

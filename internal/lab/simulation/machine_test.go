@@ -44,6 +44,8 @@ type machine struct {
 	skew time.Duration
 	// spoilt says that its disk has lost something, or been full, since the run began.
 	spoilt bool
+	// mendedBy is when it must have fetched what a failed read has cost it, as at a split.
+	mendedBy time.Duration
 
 	// A sync takes syncTime, and nothing happens on the disk before hungUntil.
 	syncTime, hungUntil time.Duration
@@ -127,7 +129,10 @@ func (m *machine) fault(op fake.Op, path string) error {
 	}
 	if under := func(dir string) bool { return dir != "" && strings.HasPrefix(path, dir) }; m.life != nil && m.life.node != nil {
 		switch {
-		case op == fake.Delete && under(m.undeletable), op == fake.Read && under(m.unreadable) && m.c.chance(0.5):
+		case op == fake.Read && under(m.unreadable) && m.c.chance(0.5):
+			m.mendedBy = m.c.Now() + mendWithin
+			fallthrough
+		case op == fake.Delete && under(m.undeletable):
 			m.life.wasRefused = true
 			return syscall.EIO
 		case op == fake.Look && under(m.unreadable) && m.c.chance(0.5):

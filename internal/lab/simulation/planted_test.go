@@ -70,7 +70,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-var failure = regexp.MustCompile(`seed \d+: at .{0,200}`)
+var failure = regexp.MustCompile(`seed (\d+): at .{0,200}`)
 
 // hunt returns how the runs failed, or else why none did.
 func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, err error) {
@@ -93,8 +93,8 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 	}
 	var last string
 	for lines := bufio.NewScanner(out); lines.Scan(); last = lines.Text() {
-		if symptom := failure.FindString(lines.Text()); symptom != "" {
-			if symptoms = append(symptoms, symptom); len(symptoms) == *catches {
+		if symptom := failure.FindStringSubmatch(lines.Text()); symptom != nil && b.passesUnplanted(ctx, symptom[1]) {
+			if symptoms = append(symptoms, symptom[0]); len(symptoms) == *catches {
 				break
 			}
 		}
@@ -102,6 +102,12 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 	stop()
 	_ = run.Wait() // its output has said all
 	return symptoms, fmt.Errorf("it went unnoticed: the run ended with %q", last)
+}
+
+// passesUnplanted keeps a seed that fails anyway from counting as a catch. A hunt goes far past the seeds that other tests have run.
+func (b bug) passesUnplanted(ctx context.Context, seed string) bool {
+	words := strings.Fields(b.caughtBy)
+	return exec.CommandContext(ctx, must(os.Executable()), append(words[1:], "-test.run", "^("+words[0]+")$", "-seeds", "1", "-first", seed)...).Run() == nil
 }
 
 // overlay writes the edited files into a directory, and returns the file that tells go to use them.

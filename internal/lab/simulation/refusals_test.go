@@ -54,3 +54,24 @@ func TestTheSameRefusalAtEveryNodesSplitLosesNothing(t *testing.T) {
 		c.do("their keys", func() { k.importRightly(k.residents) })
 	})
 }
+
+func TestKeptFramesThatANodeCannotReadAtASplitAreFetched(t *testing.T) {
+	scenario(t, 50, func(s *shape) {
+		threeNodes(s)
+		s.fleetSize, s.damaged, s.diskBytes = 300, 0, 256<<20
+	}, func(c *cluster) {
+		k, m := c.keepFrames(1800), c.anyMachine()
+		m.shutDown() // so that it has none of them in memory
+		m.start()
+		c.settle()
+		m.writeOnly, m.readError, m.spoilt = dataDir+"/feeds/0/kept", syscall.EIO, true
+		c.splitAll()
+		m.writeOnly = ""
+		c.wait(mendWithin)
+		m.spoilt = false // so readKept requires every frame of it
+		if c.wait(2 * readKeptEvery); c.times("has been mended") == 0 {
+			c.fail("the split cost node %d nothing", m.id)
+		}
+		c.do("their keys", func() { k.importRightly(k.residents) })
+	})
+}

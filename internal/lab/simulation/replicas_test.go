@@ -22,7 +22,7 @@ import (
 // The audit sees a fault only once it has harmed a consumer, which may take more luck than a run
 // has. The checks here look inside the replicas, and fail at the entry that causes it.
 
-const readKeptEvery = 2 * time.Second
+const readKeptEvery, mendWithin = 2 * time.Second, 15 * time.Second
 
 // replicas is what the first replica of each shard had at each index of its log.
 type replicas struct {
@@ -119,7 +119,9 @@ func (c *cluster) checkState(in hosted.Inspection) {
 func (l *life) readKept(ctx context.Context) {
 	for loop.Sleep(ctx, l, readKeptEvery) {
 		for _, s := range l.shards {
-			if err := s.ReadKept(); err != nil && !errors.Is(err, feed.ErrClosed) && !vfs.Refused(err) && !l.gone && ctx.Err() == nil && !l.c.machine(l.id).spoilt {
+			err, m := s.ReadKept(), l.c.machine(l.id)
+			mending := l.c.Now() < m.mendedBy && l.numbers[s] >= l.c.shards && errors.Is(err, feed.ErrCorrupt)
+			if err != nil && !errors.Is(err, feed.ErrClosed) && !vfs.Refused(err) && !l.gone && ctx.Err() == nil && !m.spoilt && !mending {
 				l.c.fail("lost: node %d cannot read a frame that waits: %v", l.id, err)
 			}
 		}

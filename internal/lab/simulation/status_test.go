@@ -3,13 +3,17 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 // healthAt is `reweave status --nodes-only` at one node. It returns nil if that does not answer.
@@ -133,5 +137,31 @@ func TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate(t *testing.T) {
 			return fmt.Errorf("the metrics count %d late verdicts", late)
 		}
 		return nil
+	})
+}
+
+func TestAStatusWaitsForNoRead(t *testing.T) {
+	scenario(t, 100, fillsFiles(3), func(c *cluster) {
+		m := c.leader()
+		c.awaitReadingFiles(m, 1)
+		c.clients.After(0, c.stopFleet)
+		c.wait(10 * time.Second)
+		m.shutDown() // so that only the last few readings are in memory
+		m.start()
+		c.settle()
+		c.leader()
+		m.disk.Fault = func(op fake.Op, path string) error {
+			if op == fake.Read && strings.HasPrefix(path, dataDir+"/feeds") {
+				loop.Sleep(c.ctx, m.life, 10*time.Second)
+			}
+			return nil
+		}
+		c.do("a status", func() {
+			ctx, cancel := c.clients.WithTimeout(c.ctx, time.Second)
+			defer cancel()
+			_, err := control.NewPeerClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{Detail: true})
+			c.check(err)
+		})
+		m.disk.Fault = m.fault
 	})
 }

@@ -1,6 +1,7 @@
 package metersync
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,6 +86,42 @@ func TestJoinsThatAreRefusedNowAndThenKeepNoRoundSlow(t *testing.T) {
 			}
 			if p.perSecond() < most {
 				t.Errorf("four minutes after %d refusals, the round asks for %d devices a second", refusals, p.perSecond())
+			}
+		})
+	}
+}
+
+// This has the traffic of TestARoundLeavesRoomForJoinsUnderARateLimit, and no machine to slow it down.
+func TestARoundCrowdsOutOneJoinOfTwelveAtMost(t *testing.T) {
+	const limit, joins, callsEach = 50, 12, 2
+	for lag := time.Millisecond + 1; lag < 100*time.Millisecond; lag += time.Millisecond { // never at the same instant as the round
+		synctest.Test(t, func(t *testing.T) {
+			p, allowance, refused := newPacer(1000), rate.NewLimiter(limit, limit), 0
+			var calls atomic.Int64
+			ask := func(by cause) bool {
+				if calls.Add(callsEach); allowance.AllowN(time.Now(), callsEach) {
+					return true
+				}
+				p.limited(by, time.Second)
+				return false
+			}
+			go func() {
+				for p.wait(t.Context()); t.Context().Err() == nil; p.wait(t.Context()) {
+					if ask(byRound) {
+						p.answered()
+					}
+				}
+			}()
+			for join := range int64(joins) {
+				for calls.Load() <= 2*limit+join*limit/2 {
+					time.Sleep(lag)
+				}
+				for ; !ask(byEvent); refused++ {
+					time.Sleep(time.Second)
+				}
+			}
+			if refused > 1 {
+				t.Errorf("with a lag of %v, joins were refused %d times", lag, refused)
 			}
 		})
 	}

@@ -1,0 +1,28 @@
+# The tests that were changed with the fixes
+
+A model that had written none of these changes checked them on 8a898b7b.
+
+## Assertions that were wrong
+
+| test | why the old assertion was wrong | what holds its strength now |
+|---|---|---|
+| `TestAPilotForetellsTheGain` | It held one draw to 4 points. The manual allows the pilot to be 3 points low, and chance to add about 1.6 at this sample's size. A right pilot could therefore fail. | The mean of three draws has the same limit, and detects a bias of over 4 points more surely than one draw does. |
+| `TestARoundLeavesRoomForJoinsUnderARateLimit` | It allowed one refused join however long it ran. A round must try the limit again now and then, and each try may meet a join. | `TestARoundCrowdsOutOneJoinOfTwelveAtMost` has the old limit, for the pacer on a simulated clock. |
+| `TestARebuiltFrameIsNotKeptBelowTheFourthLevelOrDeliveredAfterAnErasure` | It required that no rebuilt frame be kept at an erased meter's address. Until keys verify a frame, nothing says whose it is, so that rule also gave up the frames of other meters there. The promises are that the frame is never delivered, and leaves the disks within four days. | That test requires the first, and `TestARebuiltFrameThatIsKeptAfterAnErasureGoesInTime` that the frame expires in time. |
+| The 2 minutes of a test of commands | [It measured the machine](bug-Z1-pilot-timeout.md). | Every step has that limit, the tests' own calls included. |
+| `TestRunsSplitEveryShardAndFollowTheChildren` | It allowed no refusal, but a leader must refuse reports while a commit is a second late. On one core beside ten busy loops, a run was refused 339 times, with waits of 2 s. | A refusal still fails it unless something waited for a second. `TestSplitsRefuseNothing` and the fault tests of splits allow none at all. |
+| `TestAnImportAndItsSilentMetersOutlastSplits` | It required every meter to count as added. On a busy machine a node can be given up after it has stored meters, and those [count as known](bug-U13-untrue-status.md). That bug has its own test. The one failure did not repeat in 30 runs under load, so its cause is not proved. | It requires the two counts to add up. `TestImportsBesideSplitsCountEachMeterOnce` requires the exact count in the simulation, where no answer is lost by chance. |
+
+## The simulation
+
+- **Hunts of 1,000 seeds were less strict.** Only the default seeds are known to pass, so a seed that failed anyway counted as a catch. A catch now counts only if its seed passes without the planted bug. That the default seeds catch each bug cannot be required, since any change to the code gives each seed another run.
+- **The bug of splits that was planted again is as strict.** With only its added edit, the scenario passes all 40 seeds of a hunt, so the catch is of the original slip.
+- **`checkGraces` is as strict as before, but seldom reached.** A second grace begins when a shard's clock sees the first one end, and the check now waits for that. It goes by the slowest shard. With a grace that is renewed for ever, 183 runs passed under either form. `TestAReplacedSessionLastsWhileItIsHeard` catches that.
+- **`TestAFullDiskStandsInForALostNode` became an expected failure** when [its fix was undone](bug-H3-full-disk-catches-up.md).
+
+The other changes from e4cd3486 to 8a898b7b add cases, or move code unchanged, as with Kafka's `listAsEmpty`. `TestASplitIsRefusedWhileItWouldDoHarm` lost a wait, which makes it stricter.
+
+## Fixes that were undone, to see their tests fail
+
+These all failed: `TestRecentRecordsNeedNoDisk`, `TestNoCopyWaitsForADiskThatHangs`, `TestARegrownMetadataGroupOutranksTheChangesThatItMissed` and `TestARestoreByTheLastReleaseShows`.
+`TestAnHeirFindsItsOwnRecordsAndShedsTheOthers` failed both with a sync at the split and with none at the checkpoint. Nothing required a status to use the reader that needs no disk, and `TestAStatusWaitsForNoRead` now does.
