@@ -1,11 +1,14 @@
-# A newer backup stops a PostgreSQL forwarder whose cursors were deleted
+# A newer backup stopped a forwarder whose cursors had been deleted
 
-**Who found it.** A tester, which was a model, found it on real processes of 16971f0f, while it tested the latest fixes.
+**Found** by a tester, which was a model, while it tested the latest fixes on 16971f0f.
 
-**How it showed.** An older backup was restored, and the table's cursors were deleted. After a backup from after a split was restored, the forwarder exited. Deleting the cursors again mended that, with nothing lost or doubled.
+**How it showed.** A backup from before a split was restored, and the table's cursors were deleted. After the restore of a backup from after the split, `forward postgres` exited with "offset 0 is no longer kept". Nothing was lost.
 
-**The cause.** By reading, the older cluster made no cursors for children that it lacked. A child with none begins at 0 once its parent has one, whatever rows the table has of it.
+**Cause.** Deleted cursors were made again only for the shards that the cluster had. When the children returned they had rows but no cursors, and were read from their start.
 
-**The fix.** This is open, and none has been tried. Such a child could begin after its rows, as when all cursors are new.
+**Fix.** In a restored cluster, the forwarder also makes a cursor after the rows of each shard that the cluster lacks. The table then has the cursors that it would have kept.
+Other clusters are left out, since such rows can there be another cluster's, and a later split would begin below their offsets.
 
-**The test.** `forward.TestAForwarderWithNewCursorsGoesOnInANewerBackupsChildren` is expected to fail.
+**Cost.** One look in the index for each shard, when deleted cursors are made again.
+
+**Test.** `TestAForwarderWithNewCursorsGoesOnInANewerBackupsChildren`.

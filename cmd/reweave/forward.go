@@ -132,7 +132,7 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 
 type storeFlags struct {
 	sourceFlags
-	Skip string `placeholder:"SPAN" help:"Move the stored cursor past these lost readings, which you have given to 'consumers skip'."`
+	Skip string `placeholder:"SPAN" help:"Give up these lost readings, as 'consumers skip' does, and move the stored cursor past them."`
 }
 
 func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store) (err error) {

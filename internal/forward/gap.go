@@ -3,6 +3,8 @@ package forward
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sort"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -64,6 +66,56 @@ func (s Source) FirstBatch(ctx context.Context, shard uint32, from client.Cursor
 		return first, nil
 	}
 	return nil, err
+}
+
+// skipLost passes the span that the operator has given up, if the store waits there. The next confirmation tells the cluster.
+func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cursors) error {
+	lost := f.lost
+	if lost == nil || cursors[lost.Shard] < lost.From || cursors[lost.Shard] >= lost.To {
+		return nil
+	}
+	consumer, err := f.Client.AwaitRegistration(ctx, f.Name)
+	if err != nil {
+		return err
+	}
+	if cursorsOf(consumer)[lost.Shard] < lost.To { // or else the operator has given it to `consumers skip` too
+		if lost, err = f.unreadablePart(ctx, &api.Span{Shard: lost.Shard, From: cursors[lost.Shard], To: lost.To}); err != nil {
+			return fmt.Errorf("cannot skip that span: %w", err)
+		} else if lost.From == lost.To {
+			f.Log.Warn("nothing is skipped, since the next reading is not lost", "shard", lost.Shard, "offset", lost.From)
+			return nil
+		}
+	}
+	return f.skip(ctx, conn, cursors, lost)
+}
+
+// unreadablePart cuts a span short where the cluster has its readings again, so that a mistyped one drops no sound ones. No node calls a reading
+// lost, since its last holder may only be away. So one counts as lost if it does not come, while the shard answers for what follows the span.
+func (f *storer) unreadablePart(ctx context.Context, span *api.Span) (*api.Span, error) {
+	const patience = 2 * time.Second
+	var failure error
+	comes := func(i int) bool {
+		trying, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		one := &api.Span{Shard: span.Shard, From: span.From + uint64(i), To: span.From + uint64(i) + 1}
+		if failure != nil || f.Client.Replay(trying, one, func(*api.ReadingBatch) error { return nil }) == nil {
+			return true
+		}
+		asking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if _, failure = f.FirstBatch(asking, span.Shard, client.Cursors{span.Shard: span.To}); failure != nil && asking.Err() != nil {
+			failure = storeError{failure}
+		}
+		return false
+	}
+	count := int(span.To - span.From)
+	if comes(0) {
+		count = 0
+	}
+	for count > 0 && comes(count-1) { // again, in case a slow answer has misled the search
+		count = sort.Search(count-1, comes)
+	}
+	return &api.Span{Shard: span.Shard, From: span.From, To: span.From + uint64(count)}, failure
 }
 
 // skip moves a store's cursor past readings that it will never get.

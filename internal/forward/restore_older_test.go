@@ -3,7 +3,6 @@
 package forward_test
 
 import (
-	"errors"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -237,10 +235,7 @@ func TestAForwarderWithNewCursorsGoesOnInANewerBackupsChildren(t *testing.T) {
 		n.Kill()
 	}
 	c.restore(newer, "--postgres", db.url)
-	knownbug.Expect(t, "newer-backup-stops-forwarder", func() error {
-		if !forward(3) {
-			return errors.New("the forwarder has ended")
-		}
-		return nil
-	})
+	if !forward(3) {
+		t.Error("the forwarder has ended")
+	}
 }

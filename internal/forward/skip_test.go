@@ -118,8 +118,6 @@ func TestATableAndATopicGoOnPastLostReadings(t *testing.T) {
 	kill()
 
 	lost := must(tail.ParseSpan(span))
-	early := start(t, c.forwardArgs(append(targets[0], "--skip", span)...)...)
-	awaitLogged(t, early, "consumers skip")
 	for _, target := range targets {
 		c.reweave("consumers", "skip", consumerName+"/"+target[0], span)
 	}
@@ -145,4 +143,34 @@ func TestATableAndATopicGoOnPastLostReadings(t *testing.T) {
 			t.Errorf("with --%s and --accept-repeats, it said: %s", target[0], said)
 		}
 	}
+}
+
+func TestSkipAloneGivesUpLostReadingsAndNoSoundOnes(t *testing.T) {
+	t.Parallel()
+	const sent, mistyped = 12000, 3
+	c, db, broker := startCluster(t), startPostgres(t), startKafka(t)
+	targets := [][]string{{"postgres", db.url}, {"kafka", broker.ListenAddrs()[0], "--user", "ops"}}
+	topic := follow(t, broker.ListenAddrs())
+	c.register(1)
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
+	defer station.Close()
+	for fcnt := uint32(1); fcnt <= sent; fcnt++ {
+		check(station.Offer(&api.Report{Id: uint64(fcnt), Frame: onAir(0, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
+		if fcnt%100 == 0 {
+			check(station.Flush(t.Context()))
+		}
+	}
+	c.loseFirstReadings(0)
+	waiting := c.forward(targets[0]...)
+	lost := must(tail.ParseSpan(c.awaitLostSpan()))
+	waiting.Kill()
+
+	for _, target := range targets {
+		start(t, c.forwardArgs(append(target, "--skip", fmt.Sprintf("%d:%d-%d", lost.Shard, lost.From, lost.To+mistyped))...)...)
+	}
+	sound := sent - int(lost.To)
+	await.Until(t, "the sound readings in each", func() bool {
+		return db.count("SELECT count(*) FROM reweave_readings WHERE feed_offset >= $1", lost.To) == sound && topic.count() >= sound
+	})
+	await.Until(t, "all to be confirmed", func() bool { return c.unconfirmed("postgres")+c.unconfirmed("kafka") == 0 })
 }

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 const (
@@ -124,6 +125,9 @@ func (s Source) Own(initial Initial) Initial {
 	return own
 }
 
+// Undone reports whether the cluster lacks a shard that a restore may have undone. The restore of a newer backup would bring it back.
+func (s Source) Undone(shard uint32) bool { return s.restored && !slices.Contains(s.shards, shard) }
+
 // storeError marks a failure that is worth waiting out.
 type storeError struct{ error }
 
@@ -191,6 +195,7 @@ func (f *storer) register(ctx context.Context, call func(context.Context, string
 	f.unused = f.unused || consumer.Unused
 	shards := shardmap.Of(topology)
 	f.first = f.Share.Of(shards.First())
+	f.shards, f.restored = shardmap.Numbers(shards.All()), pki.RestoreIn(topology.Revoked) != 0
 	return initialOf(consumer, shards), nil
 }
 
@@ -266,22 +271,6 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 		}
 	})
 	return all.Wait()
-}
-
-// skipLost goes no further than the cluster's own position for this name, so one mistyped span drops nothing.
-func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cursors) error {
-	lost := f.lost
-	if lost == nil || cursors[lost.Shard] < lost.From || cursors[lost.Shard] >= lost.To {
-		return nil
-	}
-	consumer, err := f.Client.AwaitRegistration(ctx, f.Name)
-	if err != nil {
-		return err
-	}
-	if cursorsOf(consumer)[lost.Shard] < lost.To {
-		return fmt.Errorf("the cluster still owes %s those readings: give the same span to `reweave consumers skip` first", f.Name)
-	}
-	return f.skip(ctx, conn, cursors, lost)
 }
 
 func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {

@@ -39,6 +39,9 @@ type Source struct {
 	unused bool     // the name has confirmed nothing, though it may begin where others have got to
 	begun  bool     // this process has had cursors in its store
 	first  []uint32 // the share's part of the shards that the cluster began with
+
+	shards   []uint32 // all that are live or sealed
+	restored bool     // the cluster comes from a backup
 }
 
 // CheckNew must come before the name is registered. A new name has to reach its

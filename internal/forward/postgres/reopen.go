@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +35,21 @@ func (t *Table) afterRows(ctx context.Context, tx pgx.Tx, from forward.Source, s
 		}
 	}
 	return confirmed, nil
+}
+
+// addUndone adds the cursors that follow the rows of undone shards. Should one of those return, it would otherwise be read from its start.
+func (t *Table) addUndone(ctx context.Context, tx pgx.Tx, from forward.Source, cursors client.Cursors) error {
+	for shard, next := uint32(math.MaxInt32), uint64(0); ; { // each step is one look in the index
+		err := tx.QueryRow(ctx, "SELECT shard, feed_offset + 1 FROM "+t.readings.Sanitize()+" WHERE shard < $1 ORDER BY shard DESC, feed_offset DESC LIMIT 1", shard).Scan(&shard, &next)
+		switch {
+		case errors.Is(err, pgx.ErrNoRows):
+			return nil
+		case err != nil:
+			return err
+		case from.Undone(shard):
+			cursors[shard] = next
+		}
+	}
 }
 
 func (t *Table) has(ctx context.Context, tx pgx.Tx, shard uint32, r *api.Reading) (found bool, err error) {

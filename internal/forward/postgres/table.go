@@ -224,7 +224,7 @@ func (c *connection) newCursors(ctx context.Context, tx pgx.Tx, from forward.Sou
 		}
 		own[shard] = next
 	}
-	return own, nil
+	return own, c.addUndone(ctx, tx, from, own)
 }
 
 func (t *Table) addCursors(ctx context.Context, tx pgx.Tx, cluster string, initial client.Cursors) error {
