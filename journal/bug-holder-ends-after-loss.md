@@ -18,7 +18,7 @@ A holder retries its confirmations through the outage, so one could come before 
 - Its name was registered in the lost history. A shard keeps no trace of a removed name, so its state is the same as if the operator had removed this one. In that history the holder must end, and must not bring the name back.
 - The holder that it had replaced never heard of that, resumed first, and was sent newer readings. A resuming client takes all between its place and the stream's start for its own, so taking it back would hand those over twice.
 
-A tester, which was a model, found a third case on e7e23713. A holder that had finished a sealed shard never resumes there, so a lost claim is not made again. It misses nothing, but its planned stop fails as if it were fenced, and that shard's readings stay unconfirmed for the next holder. No fix has been tried.
-`TestAHolderStopsCleanlyThoughASealedShardLostItsClaim` stages it. A fix would have `Release` take the holder back, as `Claim` does. That is a new rule of level 4, in the one command that lowers what a consumer was sent.
+**A planned stop failed too**, as a tester, which was a model, found on e7e23713. A holder that had finished a sealed shard never resumes there, so a lost claim was not made again, and its release was fenced.
+From level 4 on, `Release` takes the holder back as `Claim` does, and lists what is unconfirmed before its place. It does not if another holder has been sent any of what is given back, so it never lowers what was sent.
 
-**Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim`, `TestOnlyAHolderWhoseClaimWasLostIsReinstated`, and those in `internal/core/shard/lostclaim_test.go`. The last two of them are expected to fail, as `H7-holder-needs-restart`.
+**Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim`, `TestOnlyAHolderWhoseClaimWasLostIsReinstated`, and those in `internal/core/shard/lostclaim_test.go`. `TestAHolderGoesOnThroughTheLossOfItsName` is expected to fail, as `H7-holder-needs-restart`.

@@ -81,10 +81,8 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
 		op.Claim.Keeps = op.Claim.Keeps && l.fourth()
-		if op.Claim.Keeps && l.sealed() { // which has no fork to show a loss, and no reading newer than one
-			l.consumers.Reinstate(op.Claim, l.totals.Readings())
-		} else if op.Claim.Keeps && len(l.readingForks) > 0 {
-			l.consumers.Reinstate(op.Claim, l.readingForks.Last().At)
+		if fork, possible := l.lastLoss(); op.Claim.Keeps && possible {
+			l.consumers.Reinstate(op.Claim, fork)
 		}
 		return l.consumers.Claim(op.Claim)
 	case *control.Command_Advance:
@@ -92,6 +90,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Settle:
 		return l.consumers.Settle(op.Settle)
 	case *control.Command_Release:
+		if fork, possible := l.lastLoss(); l.fourth() && possible {
+			l.consumers.ReinstateToRelease(op.Release, fork)
+		}
 		return l.consumers.Release(op.Release)
 	case *control.Command_Ends:
 		return &control.Result{End: l.totals.Readings(), VerdictsEnd: l.totals.Verdicts()}

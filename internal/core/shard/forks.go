@@ -23,6 +23,14 @@ func (p *parts) addFork(base, readings, verdicts uint64) {
 	p.verdictForks = append(slices.Clip(p.verdictForks), numbering.Fork{At: verdicts, Base: base})
 }
 
+// lastLoss returns the position after which no reading is older than a loss, if the shard may have had one.
+func (l *lifecycle) lastLoss() (fork uint64, possible bool) {
+	if l.sealed() { // which has no fork to show a loss, and no reading newer than one
+		return l.totals.Readings(), true
+	}
+	return l.readingForks.Last().At, len(l.readingForks) > 0
+}
+
 // offsetsIn returns the fields of a command that hold an offset of a reading.
 func offsetsIn(command *control.Command) (fields []*uint64) {
 	if confirm := command.GetConfirm(); confirm != nil {
@@ -81,14 +89,29 @@ func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 }
 
 // executeAfterLoss is execute, but assumes that a new name has been sent all from before the last loss or restore.
+// The names that a loss may have taken return in one command, or the first could confirm readings that the others are owed.
 func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
+	if l.mayHaveLostConsumers() {
+		for _, other := range command.OtherConsumers {
+			l.executeAfterLoss(&control.Command{Op: &control.Command_Register{Register: other}, Provisional: true})
+		}
+	}
 	name := command.GetRegister()
 	isNew := name != "" && l.fourth() && l.consumers.Get(name).Code == uint32(codes.NotFound)
 	result := l.execute(command)
 	if isNew && result.Code == uint32(codes.OK) {
 		result.Sent = l.consumers.AssumeSentBefore(name, l.readingForks.Last().At)
 	}
+	if get, ok := command.Op.(*control.Command_GetConsumer); ok && result.Code == uint32(codes.NotFound) {
+		if result.MayHaveLostConsumers = l.mayHaveLostConsumers(); get.GetConsumer == "" {
+			result.Consumers = l.consumers.FinalNames()
+		}
+	}
 	return result
+}
+
+func (l *lifecycle) mayHaveLostConsumers() bool {
+	return l.fourth() && len(l.readingForks) > 0 && l.consumers.Needed() <= l.readingForks.Last().At
 }
 
 // toOffsets also splits the spans in doubt at each fork, so that they have no gaps.

@@ -77,16 +77,58 @@ func TestAHolderGoesOnThroughTheLossOfItsName(t *testing.T) {
 	})
 }
 
+// releaseAt has a holder give back the readings from an offset on, and describes the answer and how the name then stands.
+func (r *rig) releaseAt(holder, from uint64) string {
+	result := r.state.lifecycle.executeInOffsets(&control.Command{Op: &control.Command_Release{Release: &control.Release{Name: "c", Holder: holder, From: from}}})
+	return fmt.Sprint(codes.Code(result.Code), ", sent ", r.state.consumers.Get("c").Sent, ", ", r.standing(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: "c"}}))
+}
+
 // A holder that has finished a sealed shard never resumes there, so its release is the first that the shard hears of it.
 func TestAHolderStopsCleanlyThoughASealedShardLostItsClaim(t *testing.T) {
+	for thirdLevel, want := range map[bool]string{false: "OK, sent 5, OK at 5, doubts 0-5", true: "Aborted, sent 2, OK at 0"} {
+		r := (&rig{t: t, thirdLevel: thirdLevel}).start()
+		holder := r.beforeLostClaim()
+		r.state.children = []uint32{1, 2}
+		for range 2 {
+			if got := r.releaseAt(holder, 5); got != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		}
+	}
+}
+
+func TestAHolderWhoseClaimWasLostGivesBackNothingThatAnotherWasSent(t *testing.T) {
 	r := newRig(t)
 	holder := r.beforeLostClaim()
-	r.state.children = []uint32{1, 2}
-	knownbug.Expect(t, "H7-holder-needs-restart", func() error {
-		release := &control.Command{Op: &control.Command_Release{Release: &control.Release{Name: "c", Holder: holder, From: 5}}}
-		if code := codes.Code(r.state.lifecycle.executeInOffsets(release).Code); code != codes.OK {
-			return fmt.Errorf("its release got %v", code)
+	expect := func(holder, from uint64, want string) {
+		t.Helper()
+		if got := r.releaseAt(holder, from); got != want {
+			t.Errorf("got %q, want %q", got, want)
 		}
-		return nil
-	})
+	}
+	expect(holder, 3, "Aborted, sent 2, OK at 0") // no loss yet
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	expect(holder, 1, "Aborted, sent 2, OK at 0")
+	expect(holder, 3, "OK, sent 3, OK at 3, doubts 0-3")
+	expect(holder-1, 4, "Aborted, sent 3, OK at 3, doubts 0-3")
+}
+
+func TestOtherShardsNamesAreAddedOnlyJustAfterALoss(t *testing.T) {
+	for thirdLevel, want := range map[bool]string{false: fmt.Sprint("OK at ", numbering.Base(1, 7)), true: "NotFound at 0"} {
+		r := (&rig{t: t, thirdLevel: thirdLevel}).start()
+		registerWith := func(other string) string {
+			r.standing(&control.Command{Op: &control.Command_Register{Register: "c"}, OtherConsumers: []string{other}})
+			return r.standing(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: other}})
+		}
+		before := registerWith("before")
+		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+		lost := registerWith("lost")
+		r.beforeLostClaim()
+		for _, name := range []string{"c", "lost"} {
+			r.state.consumers.Confirm(&control.Position{Name: name, Offset: 1})
+		}
+		if late := registerWith("late"); lost != want || before != "NotFound at 0" || late != before {
+			t.Errorf("got %q before the loss, %q just after it, and %q later", before, lost, late)
+		}
+	}
 }

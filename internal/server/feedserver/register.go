@@ -2,6 +2,7 @@ package feedserver
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -32,7 +33,13 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 		return nil, status.Errorf(codes.Unavailable, "shard %d has no leader that answers, and %q must be registered in every shard, or it could miss readings there: try again", all[at], r.Name)
 	}
 	if !whole {
-		if _, err := shards.Everywhere(ctx, &control.Command{Op: register, Provisional: true}); err != nil {
+		lost, err := lostNames(ctx, shards, found)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := shards.InEach(ctx, func(shard int) *control.Command {
+			return &control.Command{Op: register, Provisional: true, OtherConsumers: lost[shard]}
+		}); err != nil {
 			return nil, err
 		}
 	}
@@ -48,6 +55,33 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << consumers.HolderTieBits)
 	}
 	return consumer, err
+}
+
+// lostNames returns, for each shard that may have lost some consumers, those that only other shards have.
+func lostNames(ctx context.Context, shards control.Shards, found []*control.Result) (map[int][]string, error) {
+	lost, everyName := map[int][]string{}, map[string]bool{}
+	if !slices.ContainsFunc(found, (*control.Result).GetMayHaveLostConsumers) {
+		return lost, nil
+	}
+	lists, _ := shards.Everywhere(ctx, &control.Command{Op: &control.Command_GetConsumer{}}) // each result is checked
+	for _, shard := range shards.Map.All() {
+		if lists[shard].GetCode() != uint32(codes.NotFound) { // as the empty name always is
+			return nil, status.Errorf(codes.Unavailable, "shard %d has not listed its consumers: try again", shard)
+		}
+		for _, name := range lists[shard].Consumers {
+			everyName[name] = true
+		}
+	}
+	for shard, list := range lists {
+		if list.GetMayHaveLostConsumers() {
+			lacking := maps.Clone(everyName)
+			for _, name := range list.Consumers {
+				delete(lacking, name)
+			}
+			lost[shard] = slices.Sorted(maps.Keys(lacking))
+		}
+	}
+	return lost, nil
 }
 
 func succeeded(r *control.Result) bool { return r != nil && r.Code == uint32(codes.OK) }
@@ -72,7 +106,7 @@ func (s *Server) shardsFor(ctx context.Context, name string, given []byte) (cont
 	}
 	execute := shards.Execute
 	shards.Execute = func(ctx context.Context, shard int, command *control.Command) (*control.Result, error) {
-		return execute(ctx, shard, &control.Command{Op: command.Op, Provisional: command.Provisional, Ticket: ticket})
+		return execute(ctx, shard, &control.Command{Op: command.Op, Provisional: command.Provisional, OtherConsumers: command.OtherConsumers, Ticket: ticket})
 	}
 	return shards, nil
 }

@@ -29,3 +29,19 @@ func (s *Registry) Reinstate(claim *control.Claim, fork uint64) {
 	}
 	c.holder, c.unused = claim.Holder, c.unused && len(c.inDoubt) == 0
 }
+
+// ReinstateToRelease is Reinstate for a holder that stops without having resumed. It stays fenced
+// if another has been sent any of what it gives back, so that its release never lowers sent.
+func (s *Registry) ReinstateToRelease(r *control.Release, fork uint64) {
+	s.Reinstate(&control.Claim{Name: r.GetName(), Holder: r.GetHolder(), Handled: new(r.GetFrom())}, min(fork, r.GetFrom()))
+}
+
+// FinalNames lists the consumers that every shard has had.
+func (s *Registry) FinalNames() (names []string) {
+	for _, c := range s.consumers {
+		if !c.provisional {
+			names = append(names, c.name)
+		}
+	}
+	return names
+}
