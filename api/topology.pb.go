@@ -90,7 +90,7 @@ const (
 	ShardState_SHARD_STATE_PENDING ShardState = 2
 	// Its children have its meters. Its feeds have ended, and can be read until they are trimmed.
 	ShardState_SHARD_STATE_SEALED ShardState = 3
-	// This number is the metadata group's.
+	// This number is the metadata group's, or that of a shard that an accepted loss undid.
 	ShardState_SHARD_STATE_NONE ShardState = 4
 )
 

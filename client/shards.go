@@ -66,7 +66,9 @@ func (c *Client) shardMap(ctx context.Context, heardOf ...uint32) (*shardmap.Map
 	t := c.topology
 	c.mu.Unlock()
 	var err error
-	if t == nil || slices.ContainsFunc(heardOf, func(shard uint32) bool { return int(shard) >= len(t.Shards) }) {
+	if t == nil || slices.ContainsFunc(heardOf, func(shard uint32) bool {
+		return int(shard) >= len(t.Shards) || t.Shards[shard].GetState() == api.ShardState_SHARD_STATE_NONE
+	}) {
 		t, err = c.Topology(ctx)
 	}
 	return shardmap.Of(t), err

@@ -17,7 +17,8 @@ The segments keep their format, and 94be405 ignores the file. It costs one small
 and one whose clock was right and whose power was off for 25 hours. They start with the same disk and the same clock, but their reports differ in age by a day. `TestReportsOfARunWhoseClockWasWrongAreDatedRight` is the expected failure.
 
 A jump also misdates reports if it comes while the agent is rolled back to 94be405, and the agent is upgraded again in the same boot. The jump is then added to the segments that 94be405 wrote after it.
-No fix was tried. `TestAJumpThatOnlyTheLastReleaseSawShiftsNoLaterSegment` is the expected failure.
+No rule can date those in every case, since 94be405 does not note when the clock jumped. Say that it ran from 9:00 to 13:00, and that its clock was set forward by an hour at some time between.
+A report stamped 10:30 was heard then if the jump came at 10:00, and at 11:30 if it came at 12:00. The disk and the clock are the same in both. A jump longer than the whole run could be placed, and no code does that. `TestAJumpThatOnlyTheLastReleaseSawShiftsNoLaterSegment` is the expected failure.
 
 **Three faults of the fix.** A tester, which was a model, found them by reading. The tests in `internal/station/spool/clock_test.go` showed each before it was mended.
 

@@ -17,9 +17,15 @@ A metadata group that began again on other nodes still took the time in seconds,
 **Open, as `second-loss-overruled`.** After a second accepted loss, or one in a restored cluster, the order rests on the clocks: the survivor's must not be behind the lost nodes' last change. If a lost side that had been forced before goes on serving and changes its topology later, its topology wins too.
 No choice of version mends that, since the survivor's state is the same whatever version the lost side has reached, and the last release's clients go by the version alone. `TestAnOverruledNodeBringsBackNoTopologyAfterASecondLoss` shows it.
 
-**Open, as `lost-nodes-return-split`.** Lost nodes may return with a shard that only they held, and had split without the survivor's knowledge. The shard is sealed, and the survivor's topology has no children for it.
+**Lost nodes could return with a split that the survivor had missed,** of a shard that only they held. The shard is sealed, and the survivor's topology has no children for it.
 On four real nodes, its meters' reports were then never acknowledged, `tail` ended with "there is no shard 11", and `status` said that every shard took reports. Nothing was deleted.
-The children cannot simply be taken in, since the survivor's side may have given their numbers to other shards. No fix of that was tried. `TestLostNodesReturnWithASplitThatTheSurvivorMissed` shows it.
 
-`status` went by the topology alone. A replica now names any children that its node's topology lacks. If the leader does, and the answering node's topology lacks them too, the shard is unavailable with the problem `split_lost`. `TestStatusTellsOfASplitThatTheTopologyLacks` checks that.
-The advice is to empty the shard's nodes and accept the loss again. The four-node test follows it, and then gets a reading from each of 60 meters. It costs what only those nodes hold, which stays in the directories that were moved aside.
+The shard's leader now has the metadata group take the children in, once they have leaders. Returning nodes can elect a leader just before a forced replica overrules them, so all of the shard's nodes must answer, and no node may have it in a later lineage.
+The numbers below the children's may be those of other lost splits, and stay unused. 94be405 cannot read such entries, so this needs level 4.
+
+The survivor's side must not have given the children's numbers to other shards. So after a loss or a restore, a split is refused while a shard waits, or while a node has a replica whose number is past the topology's.
+The price is that a node which returns with the children of an overruled shard may have to be emptied before the next split.
+
+Until the children are taken in, `status` calls the shard unavailable, with the problem `split_lost`. If they are lost too, its advice is to empty the shard's nodes and accept the loss again.
+
+**Tests.** `TestLostNodesReturnWithASplitThatTheSurvivorMissed`, `TestALostSplitIsRegainedOnlyUnderUnusedNumbers`, `TestNoSplitIsRegainedWhileItsShardMayHaveGoneOnElsewhere`, `TestAfterALossNoSplitTakesNumbersThatMayBeInUse` and `TestStatusTellsOfASplitThatTheTopologyLacks`.

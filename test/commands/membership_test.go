@@ -17,9 +17,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -155,33 +157,16 @@ func TestLostNodesReturnWithASplitThatTheSurvivorMissed(t *testing.T) {
 	for _, n := range s.Nodes()[1:] {
 		s.check(n.Start())
 	}
-	knownbug.Expect(t, "lost-nodes-return-split", func() (err error) {
-		await.Until(s, "a read of all shards", func() bool {
-			var said []byte
-			said, err = s.command("tail --no-follow --server " + s.Node(1).Address).CombinedOutput()
-			return err == nil || strings.Contains(string(said), "there is no shard")
-		})
-		return err
-	})
-
-	await.Until(s, "status to tell of the split", func() bool {
-		said, _ := s.command("status").CombinedOutput()
-		return strings.Contains(string(said), "Accept the loss again: stop nodes 2-4 ")
-	})
-	for _, n := range s.Nodes()[1:] {
-		n.Kill()
-		s.check(os.RemoveAll(n.Data))
-	}
-	for _, n := range s.Nodes()[1:] {
-		s.check(n.Start())
-	}
-	await.Until(s, "its advice to mend the cluster", func() bool {
-		_ = s.command("cluster accept-loss --yes").Run() // the nodes may still be starting
-		return s.command("status --nodes-only").Run() == nil
+	await.Until(s, "the cluster to serve with the returned children", func() bool {
+		cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
+		return err == nil && len(topology.LiveShards(cluster.Topology)) > 6 &&
+			!slices.ContainsFunc(health.Assess(cluster, time.Now()).Groups, func(g health.Group) bool { return g.State != health.Healthy })
 	})
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(60)...)
 	s.delivered(60)
-	s.run("tail --no-follow")
+	s.refused("cluster split", "node") // since some still have the overruled shards' children
+	s.run("backup site.backup" + withPassphrase)
+	s.run("restore site.backup new --accept-repeats" + withPassphrase)
 }
 
 // copyDisk returns a function that starts a node again on its data directory as it is now.

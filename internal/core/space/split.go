@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 const (
@@ -43,7 +45,30 @@ func CheckSplit(cluster *api.ClusterStatus, numbers []uint32) error {
 		}
 		refusal = cmp.Or(refusal, err)
 	}
-	return refusal
+	return cmp.Or(refusal, checkNumbersFree(cluster))
+}
+
+// checkNumbersFree keeps a split from giving out the numbers of one that an accepted loss took from the topology.
+func checkNumbersFree(cluster *api.ClusterStatus) error {
+	if !topology.FollowsLoss(cluster.Topology) {
+		return nil
+	}
+	groups, held := topology.Groups(cluster.Topology), map[uint32]bool{}
+	for _, node := range cluster.Nodes {
+		for _, r := range node.Replicas {
+			if int(r.Group) >= len(groups) || len(r.UnknownChildren) > 0 && topology.MayRegain(cluster.Topology, r.Group) {
+				return fmt.Errorf("node %d has returned with shard %d, of a split that an accepted loss undid. "+
+					"If that is still so once 'reweave status' finds every shard healthy, move the node's data directory aside, and let it catch up", node.Id, r.Group)
+			}
+			held[r.Group] = held[r.Group] || r.Ready
+		}
+	}
+	for _, number := range shardmap.Of(cluster.Topology).Live() {
+		if !held[uint32(number)] {
+			return fmt.Errorf("shard %d waits, and its missing nodes may have split it: start them, or accept its loss", number)
+		}
+	}
+	return nil
 }
 
 func checkSplitOn(node *api.NodeStatus, shards []*api.Placement, numbers []uint32) error {

@@ -35,7 +35,9 @@ func Leaders(t *api.Topology, alive func(node uint32) bool) []uint32 {
 	}
 
 	for g, able := range e.able {
-		e.usual = append(e.usual, groups[g].Nodes[0])
+		if e.usual = append(e.usual, 0); !Unused(groups[g]) {
+			e.usual[g] = groups[g].Nodes[0]
+		}
 		if slices.Contains(able, e.usual[g]) {
 			e.appoint(g, e.usual[g])
 		}

@@ -14,7 +14,7 @@ import (
 func Lost(cluster *api.ClusterStatus, group int) bool {
 	placement := Groups(cluster.Topology)[group]
 	ofGroup := func(r *api.ReplicaStatus) bool { return int(r.Group) == group }
-	return placement.State != pending && !slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
+	return placement.State != pending && !Unused(placement) && !slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
 		return n.Error == "" && (slices.Contains(placement.Nodes, n.Id) || slices.ContainsFunc(n.Replicas, ofGroup))
 	})
 }

@@ -33,7 +33,7 @@ func GroupsNeeding(status *api.ClusterStatus, id uint32) (needing []uint32) {
 	for number, g := range groups {
 		placement := placements[number]
 		switch {
-		case g.serves, placement.State == pending:
+		case g.serves, placement.State == pending, Unused(placement):
 		case !g.hasData && !mustReplace, g.hasData && slices.Contains(slices.Concat(g.voters, placement.Nodes), id):
 			needing = append(needing, uint32(number))
 		}

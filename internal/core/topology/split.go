@@ -57,21 +57,54 @@ func split(t *api.Topology, numbers []uint32) error {
 		case 2*of > finestRange:
 			return fmt.Errorf("shard %d has only one part in %d of all addresses, and cannot be split further", number, of)
 		}
-		if t.MetadataGroup == 0 {
-			t.MetadataGroup, t.Shards = uint32(len(t.Shards)), append(t.Shards, &api.Placement{State: noShard})
-		}
-		parent.State = splitting
-		for half := range 2 {
-			parent.Children = append(parent.Children, uint32(len(t.Shards)))
-			t.Shards = append(t.Shards, &api.Placement{
-				Nodes: slices.Clone(parent.Nodes), State: pending, Parent: &number, Range: &api.HashRange{Part: uint32(2*part + half), Of: uint32(2 * of)},
-			})
-		}
+		addChildren(t, number, part, of, uint32(len(Groups(t))))
 	}
 	if after := len(inState(t, live, pending)); after > MaxShards {
 		return fmt.Errorf("a cluster has at most %d shards, and this would make %d", MaxShards, after)
 	}
 	return nil
+}
+
+// addChildren gives a live shard two pending children, whose numbers begin at first and must be unused.
+func addChildren(t *api.Topology, number uint32, part, of int, first uint32) {
+	t.MetadataGroup = uint32(MetadataGroup(t))
+	for len(t.Shards) < int(first)+2 {
+		t.Shards = append(t.Shards, &api.Placement{State: noShard})
+	}
+	parent := t.Shards[number]
+	parent.State, parent.Children = splitting, []uint32{first, first + 1}
+	for half, child := range parent.Children {
+		t.Shards[child] = &api.Placement{
+			Nodes: slices.Clone(parent.Nodes), State: pending, Parent: &number, Range: &api.HashRange{Part: uint32(2*part + half), Of: uint32(2 * of)},
+		}
+	}
+}
+
+// Unused reports whether an entry of Groups is no group. Regain leaves such numbers.
+func Unused(p *api.Placement) bool { return p.GetState() == noShard }
+
+// Regain is Seal for a split that an accepted loss took from the topology, and whose shard has returned with lost nodes.
+// The numbers that it passes over are of other such splits. The last release cannot read those entries.
+func Regain(t *api.Topology, parent uint32, children []uint32) (*api.Topology, error) {
+	shards, groups := shardmap.Of(t), Groups(t)
+	taken := func(child uint32) bool {
+		return child >= MaxGroups || int(child) < len(groups) && !Unused(groups[child])
+	}
+	switch {
+	case t.Level < Fourth:
+		return nil, errors.New("the upgrade is not final")
+	case !MayRegain(t, parent) || len(children) != 2 || children[1] != children[0]+1 || slices.ContainsFunc(children, taken):
+		return nil, fmt.Errorf("shard %d cannot have the children %v", parent, children)
+	}
+	next := proto.CloneOf(t)
+	part, of := shards.Range(int(parent))
+	addChildren(next, parent, part, of, children[0])
+	return Seal(next, parent, children)
+}
+
+// MayRegain reports whether a shard may have been split although the topology does not say so.
+func MayRegain(t *api.Topology, number uint32) bool {
+	return FollowsLoss(t) && uint64(number) < uint64(len(t.Shards)) && t.Shards[number].State == live
 }
 
 // Seal returns the topology in which a splitting shard is sealed, and its children are live and free to move.

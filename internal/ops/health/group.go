@@ -108,7 +108,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.State = Healthy
 		}
 	}
-	return followSplits(groups)
+	return slices.DeleteFunc(followSplits(groups), func(g Group) bool { return topology.Unused(placements[g.ID]) })
 }
 
 // followSplits leaves out the children that have not begun. The topology calls a parent sealed only once its children

@@ -148,7 +148,8 @@ func splitLost(groups []Group) Problem {
 	slices.Sort(holders)
 	return Problem{Kind: "split_lost", State: Unavailable, Risk: AtRisk, Data: spooled,
 		What: "Nodes that were given up as lost had split " + nameGroups(groups) + ", and the cluster lacks the children. Those meters' reports are refused, and readers fail.",
-		Do: "Accept the loss again: stop " + nameNumbers("node", slices.Compact(holders)) + " together, move their data directories aside and keep them, and start the nodes empty. " +
+		Do: "Start or replace any node that is down, and make any upgrade final. The cluster then takes the children in. If it does not, accept the loss again: " +
+			"stop " + nameNumbers("node", slices.Compact(holders)) + " together, move their data directories aside and keep them, and start the nodes empty. " +
 			"Then run `reweave cluster accept-loss --yes`, and import your meter list again. " +
 			"In every shard, the cluster loses what only those nodes hold, so first let consumers read what they can."}
 }

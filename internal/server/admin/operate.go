@@ -97,7 +97,7 @@ func (s Service) changeAlone(command *control.Command) (*api.Topology, error) {
 // AcceptLoss forces each named group that no reachable node knows a leader of.
 func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	for _, group := range r.Groups {
-		if uint64(group) >= uint64(len(topology.Groups(s.Layout.Get()))) {
+		if groups := topology.Groups(s.Layout.Get()); uint64(group) >= uint64(len(groups)) || topology.Unused(groups[group]) {
 			return nil, status.Errorf(codes.InvalidArgument, "there is no group %d", group)
 		}
 	}

@@ -49,7 +49,7 @@ func (d *Dropper) step(ctx context.Context) {
 	var spared []int
 	for group, placement := range topology.Groups(top) {
 		h := d.Replicas.Get(group)
-		if h == nil || slices.Contains(placement.Nodes, d.ID) || !d.Router.Leader(group).Settled {
+		if h == nil || topology.Unused(placement) || slices.Contains(placement.Nodes, d.ID) || !d.Router.Leader(group).Settled {
 			continue
 		}
 		moved, damaged := d.askMembers(ctx, group, placement.Nodes)

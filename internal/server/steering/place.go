@@ -64,7 +64,9 @@ func (p *Placer) Step(ctx context.Context) {
 		p.chosen, p.heirs = p.Process.Now(), map[uint32][]uint32{}
 	}
 	for group, placement := range topology.Groups(top) {
-		p.placeGroup(group, placement)
+		if !topology.Unused(placement) {
+			p.placeGroup(group, placement)
+		}
 	}
 }
 
