@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"filippo.io/age"
@@ -192,6 +194,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	}
 	for _, eui := range made.Torn {
 		fmt.Printf("Meter %s was being registered while the backup ran: import it again.\n", frame.EUI64(eui))
+	}
+	for _, eui := range slices.Sorted(maps.Keys(made.Rekeyed)) {
+		fmt.Printf("Meter %s got another AppSKey after the backup: import it again, or use sync --confirm-keys.\n", frame.EUI64(eui))
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
 	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/hex"
 	"iter"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
@@ -20,6 +22,20 @@ import (
 type Delivery struct {
 	EUI, Session uint64
 	Addr, FCnt   uint32
+	// AppSKey is the one that it was decrypted with, if HasAppSKey.
+	AppSKey    frame.Fingerprint
+	HasAppSKey bool
+}
+
+// WithAppSKey takes a fingerprint as the forwarders store it. Earlier releases stored none.
+func (d Delivery) WithAppSKey(fingerprint *string) Delivery {
+	if fingerprint == nil {
+		return d
+	}
+	if b, err := hex.DecodeString(*fingerprint); err == nil && len(b) == len(d.AppSKey) {
+		d.AppSKey, d.HasAppSKey = frame.Fingerprint(b), true
+	}
+	return d
 }
 
 // Reopen begins a restore, and returns the offset of the first reading that the
@@ -54,11 +70,15 @@ func (s Restoring) LiveSessions() iter.Seq[*control.SessionRef] {
 func refsWhere(p *parts, wanted func(eui uint64, live bool) bool) iter.Seq[*control.SessionRef] {
 	return func(yield func(*control.SessionRef) bool) {
 		for r := range table.Row(p.sessions.Rows()) {
-			if m := p.sessions.At(r); wanted(m.EUI(), m.Live()) && !yield(&control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}) {
+			if m := p.sessions.At(r); wanted(m.EUI(), m.Live()) && !yield(refTo(m)) {
 				return
 			}
 		}
 	}
+}
+
+func refTo(m record.Session) *control.SessionRef {
+	return &control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}
 }
 
 // End ends sessions, as the removal of their meters does.
@@ -70,20 +90,36 @@ func (s Restoring) End(refs []*control.SessionRef) {
 
 // Close keeps a counter from being delivered again. A session that began after the
 // backup gets the row of an ended one, which it finds when it is registered again.
-func (s *State) Close(d Delivery) {
+// If the session's AppSKey has changed since the backup, Close suspends it and says so.
+func (s *State) Close(d Delivery) (rekeyed bool) {
 	origin := record.Origin{EUI: d.EUI, Session: d.Session, Addr: frame.DevAddr(d.Addr)}
 	r, known := s.sessions.RowOf(origin)
 	if !known {
 		r = s.addRow(origin, 0, true)
 	}
 	s.closeCounter(r, d.FCnt)
+	rekeyed = Restoring{s}.doubtKey(r, d)
 	// The backup may have the session under an EUI that was corrected later.
 	for other := range s.sessions.Find(origin.Addr) {
 		m := s.sessions.At(other)
 		if other != r && m.Live() && d.Session == record.SessionID(&api.Meter{DevEui: d.EUI, DevAddr: d.Addr, NwkSKey: m.NwkSKey()}) {
 			s.closeCounter(other, d.FCnt)
+			rekeyed = Restoring{s}.doubtKey(other, d) || rekeyed
 		}
 	}
+	return rekeyed
+}
+
+// doubtKey keeps a session from decrypting with a key that has been replaced. The new one is not in the backup.
+func (s Restoring) doubtKey(r table.Row, d Delivery) bool {
+	m := s.sessions.At(r)
+	if had := sessions.FingerprintOf(m); !d.HasAppSKey || had == nil || frame.Fingerprint(had) == d.AppSKey {
+		return false
+	}
+	ref := refTo(m)
+	ref.AppSKeyFingerprint = d.AppSKey[:]
+	s.lifecycle.execute(&control.Command{Op: &control.Command_Suspend{Suspend: &control.SessionRefs{Refs: []*control.SessionRef{ref}}}})
+	return true
 }
 
 func (p *parts) closeCounter(r table.Row, fcnt uint32) {

@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
@@ -14,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
@@ -94,4 +98,47 @@ func TestARestoreCountsNoLateReadingAsLost(t *testing.T) {
 	if lost := r.state.Totals().Tally().Lost; lost != 1 {
 		t.Errorf("%d readings count as lost, and only counter 3 never came", lost)
 	}
+}
+
+// rekeyedAfterTheBackup returns a restored shard, and its meter as it is now.
+func rekeyedAfterTheBackup(t *testing.T) (*rig, meter) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	old := m
+	old.Meter = proto.CloneOf(m.Meter)
+	old.AppSKey[0]++
+	r.put(old)
+	r.state.Reopen()
+	return r, m
+}
+
+func TestARestoreSuspendsASessionWhoseAppSKeyHasChangedSince(t *testing.T) {
+	r, m := rekeyedAfterTheBackup(t)
+	d := deliveryOf(m, 0).WithAppSKey(new(new(frame.Key(m.AppSKey)).Fingerprint().String()))
+	if !r.state.Close(d) {
+		t.Error("the change went unnoticed")
+	}
+	r.lead()
+	if got := r.send(m, 0, 1); len(got) > 0 {
+		t.Fatalf("delivered %v under the old key", got)
+	}
+	r.put(m)
+	r.run(time.Second)
+	r.wantCounters(m, 1)
+	if !bytes.Equal(r.delivered()[0].Payload, payload(1, 0)) {
+		t.Error("the payload is garbage")
+	}
+	if r.state.Close(d) {
+		t.Error("the same key counts as a change")
+	}
+}
+
+func TestARestoreKnowsOfAChangeOfAppSKeyThatNoReadingShows(t *testing.T) {
+	knownbug.Expect(t, "restore-revives-old-appskey", func() error {
+		r, m := rekeyedAfterTheBackup(t)
+		r.lead()
+		if got := r.send(m, 0); len(got) > 0 && !bytes.Equal(r.delivered()[0].Payload, payload(0, 0)) {
+			return errors.New("a reading is decrypted with the backup's key")
+		}
+		return nil
+	})
 }

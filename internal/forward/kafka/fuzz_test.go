@@ -35,7 +35,7 @@ func FuzzPosition(f *testing.F) {
 
 // FuzzStoredRecord follows a record's value through the files of a restore.
 func FuzzStoredRecord(f *testing.F) {
-	f.Add((&connection{Topic: new(Topic)}).record(3, &api.Reading{Offset: 1 << 60, DevEui: 1, DevAddr: 2, Session: 1 << 63, Fcnt: 4, Payload: []byte{5}}, "w2").Value)
+	f.Add((&connection{Topic: new(Topic)}).record(3, &api.Reading{Offset: 1 << 60, DevEui: 1, DevAddr: 2, Session: 1 << 63, Fcnt: 4, Payload: []byte{5}, AppSKeyFingerprint: []byte{6, 7, 8}}, "w2").Value)
 	f.Fuzz(func(t *testing.T, value []byte) {
 		s := &Stored{scratch: t.TempDir(), shards: map[uint32]*shardFile{}}
 		defer s.Close()
@@ -46,7 +46,7 @@ func FuzzStoredRecord(f *testing.F) {
 		_ = json.Unmarshal(value, &r) // as add has
 		var got []shard.Delivery
 		_, err := s.Delivered(t.Context(), r.Shard, r.Offset, func(_ uint64, d shard.Delivery) { got = append(got, d) })
-		want := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
+		want := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}.WithAppSKey(r.Fingerprint)
 		if err != nil || len(got) != 1 || got[0] != want || want.Session == 0 {
 			t.Fatalf("%s came back as %v: %v", value, got, err)
 		}

@@ -26,7 +26,7 @@ import (
 const clockError = 10 * time.Minute
 
 // Stored reads back which readings a topic has, and changes nothing. A topic is divided by
-// meter and a restore goes by shard, so they wait in files, at 32 bytes each.
+// meter and a restore goes by shard, so they wait in files, at 36 bytes each.
 type Stored struct {
 	position position
 	consumer string
@@ -142,7 +142,7 @@ func (s *Stored) add(record *kgo.Record) error {
 	if samples, era := s.shards[r.Shard].samples, r.Offset>>api.EraShift; samples[era] == nil {
 		samples[era] = &api.Reading{Shard: new(r.Shard), Offset: r.Offset, DevAddr: uint32(r.DevAddr)}
 	}
-	delivery := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
+	delivery := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}.WithAppSKey(r.Fingerprint)
 	return binary.Write(s.shards[r.Shard].buffered, binary.LittleEndian, storedReading{r.Offset, delivery})
 }
 

@@ -21,6 +21,8 @@ type Stored struct {
 	table   *Table
 	conn    *pgx.Conn
 	cursors map[uint32]uint64
+	// fingerprint selects that of a row's AppSKey. An earlier release's table may lack the column.
+	fingerprint string
 }
 
 // OpenStored connects to a table that holds a cluster's readings. The caller closes the result.
@@ -35,18 +37,23 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &Stored{t, conn, map[uint32]uint64{}}
+	s := &Stored{table: t, conn: conn, cursors: map[uint32]uint64{}}
 	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	var number uint32
 	var offset uint64
 	var owner string
-	if _, err := pgx.ForEachRow(rows, []any{&number, &offset, &owner}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&number, &offset, &owner}, func() error {
 		s.cursors[number] = offset
 		if owner != cluster {
 			return errors.New("it holds another cluster's readings")
 		}
 		return nil
-	}); err != nil {
+	})
+	if err == nil {
+		err = conn.QueryRow(opening, `SELECT coalesce(min(attname::text), 'NULL::text') FROM pg_attribute
+			WHERE attrelid = to_regclass($1) AND attname = 'app_s_key_fingerprint' AND atttypid = 'text'::regtype`, t.readings.Sanitize()).Scan(&s.fingerprint)
+	}
+	if err != nil {
 		s.Close(ctx)
 		return nil, fmt.Errorf("the table %s: %w", t.readings.Sanitize(), err)
 	}
@@ -58,13 +65,14 @@ func (s *Stored) Close(ctx context.Context) { s.conn.Close(ctx) }
 
 // Delivered visits a shard's readings from an offset on, in order, and returns its cursor.
 func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visit func(uint64, shard.Delivery)) (cursor uint64, err error) {
-	rows, _ := s.conn.Query(ctx, "SELECT feed_offset, dev_eui, session, dev_addr, fcnt FROM "+s.table.readings.Sanitize()+
+	rows, _ := s.conn.Query(ctx, "SELECT feed_offset, dev_eui, session, dev_addr, fcnt, "+s.fingerprint+" FROM "+s.table.readings.Sanitize()+
 		" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset", number, from) // ForEachRow has the error
 	var eui, session, addr string
+	var fingerprint *string
 	var fcnt uint32
 	var offset uint64
 	tally := forward.Tally{}
-	_, err = pgx.ForEachRow(rows, []any{&offset, &eui, &session, &addr, &fcnt}, func() (bad error) {
+	_, err = pgx.ForEachRow(rows, []any{&offset, &eui, &session, &addr, &fcnt, &fingerprint}, func() (bad error) {
 		parse := func(hex string, bits int) uint64 {
 			n, err := strconv.ParseUint(hex, 16, bits)
 			bad = errors.Join(bad, err)
@@ -72,7 +80,7 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 		}
 		d := shard.Delivery{EUI: parse(eui, 64), Session: parse(session, 64), Addr: uint32(parse(addr, 32)), FCnt: fcnt}
 		if bad == nil {
-			visit(offset, d)
+			visit(offset, d.WithAppSKey(fingerprint))
 			tally.Add(offset)
 		}
 		return bad

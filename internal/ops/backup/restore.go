@@ -64,6 +64,8 @@ type Restored struct {
 	Resent uint64
 	// Torn lists the meters whose sessions were being stored while the backup ran, and have been ended.
 	Torn []uint64
+	// Rekeyed has the meters that a witness has readings of under another AppSKey than the backup's.
+	Rekeyed map[uint64]bool
 }
 
 // Restore fills a new or empty directory with the files of a cluster on nodes at
@@ -73,6 +75,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}, listings: listings{maphash.MakeSeed(), map[uint32][]uint64{}}}
+	r.Rekeyed = map[uint64]bool{}
 	now := time.Now().Truncate(time.Second)
 	// This second names the restore, so no other may begin in it.
 	defer func() { time.Sleep(min(time.Until(now.Add(time.Second)), time.Second)) }()

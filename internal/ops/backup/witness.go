@@ -40,7 +40,9 @@ func (r *restorer) closeCounters(ctx context.Context, state shard.Restoring, num
 	others := map[uint32]bool{}
 	cursor, err = r.witnesses.All[s.witness].Delivered(ctx, s.number, s.from, func(offset uint64, d shard.Delivery) {
 		if owner := r.shardOf(d.Addr); owner == number {
-			state.Close(d)
+			if state.Close(d) {
+				r.Rekeyed[d.EUI] = true
+			}
 			r.Witnessed++
 		} else {
 			others[owner] = true
