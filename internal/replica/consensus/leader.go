@@ -222,10 +222,25 @@ func (c *Core) betterLeader() NodeID {
 			return id
 		}
 	}
-	if c.shedding || c.stalled() {
-		return first(c.members.voters, c.usable)
+	// That one is leaving. A newcomer gets a moment to answer first, so that this leader can give it that vote.
+	if id := first(c.members.voters, c.usable); id != 0 && (c.shedding && c.now-c.ledSince >= second || c.stalled()) {
+		return id
 	}
-	return 0
+	return c.reluctantLeader(wanted)
+}
+
+// reluctantLeader returns a voter that must lead though it would rather not, since only a successor can give this leader's vote
+// to the newcomer that is ready for it. A node that is starting sheds until it has its votes, so no other may ever come.
+// The successor may only hand back, so each term first gets time for its verdicts.
+func (c *Core) reluctantLeader(wanted []NodeID) NodeID {
+	if slices.Contains(wanted, c.opts.ID) || c.now-c.ledSince < settleSlowlyFor {
+		return 0
+	}
+	ready := every(wanted, func(id NodeID) bool { return !c.members.votes(id) && c.current(id, second) })
+	if in, _ := c.exchange(ready, []NodeID{c.opts.ID}); in == 0 {
+		return 0
+	}
+	return first(wanted, func(id NodeID) bool { return c.members.votes(id) && c.current(id, 2) && !c.peer(id).full })
 }
 
 func (c *Core) beginHandover(to NodeID) {

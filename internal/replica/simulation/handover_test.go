@@ -46,3 +46,23 @@ func TestAHandoverThatFailsIsTrouble(t *testing.T) {
 		}
 	})
 }
+
+// A node that is starting sheds until it has all its votes, and some of those may be this leader's to give up.
+func TestALeaderLeavesThoughTheOthersWouldRatherNotLead(t *testing.T) {
+	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		return w, w.play(4, trio, func() {
+			w.place(1, trio...)
+			w.settle()
+			for _, n := range w.nodes[1:] {
+				n.shedding = true
+			}
+			w.wait(time.Second)
+			before := w.counts.terms
+			w.place(0, 2, 3, 4)
+			if w.settle(); w.counts.terms > before+2 { // one admits the newcomer
+				w.fail("the move took %d elections", w.counts.terms-before)
+			}
+		})
+	})
+}
