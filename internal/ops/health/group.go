@@ -39,12 +39,18 @@ type Group struct {
 	splitting bool     // the topology has yet to say that its children serve
 	elected   bool     // some node is the leader, though it may not be able to serve yet
 	vouchable []uint32 // the nodes whose replicas would go on at an operator's word
+	voters    []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
 }
 
 // longestCommit is well past the wait at which a leader begins to refuse reports, so that a hiccup is no problem.
 const longestCommit = 3 * timing.CommitWait
 
 func (g Group) takesReports() bool { return !g.Metadata && !g.Sealed }
+
+// mayNeed reports whether a node may have a vote in the group. Any may, if no replica that answers knows.
+func (g Group) mayNeed(node uint32) bool {
+	return len(g.voters) == 0 || slices.Contains(g.voters, node) || slices.Contains(g.Placed, node)
+}
 
 // Wait is what one node's replica waits for.
 type Wait struct {
@@ -78,6 +84,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			if r.Ready && slices.Contains(g.Placed, node.Id) {
 				g.Ready = append(g.Ready, node.Id)
 			}
+			g.voters = append(g.voters, r.Voters...)
 			if r.Vouchable {
 				g.vouchable = append(g.vouchable, node.Id)
 			}

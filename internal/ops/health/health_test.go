@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -62,6 +63,15 @@ func TestAssess(t *testing.T) {
 			kill(s, 1)
 			for _, r := range slices.Concat(s.Nodes[1].Replicas, s.Nodes[2].Replicas) {
 				r.Leader, r.Ready, r.Vouchable = 0, false, true
+			}
+		}, Unavailable, 2, []string{"start node 1", "reweave cluster vouch"}},
+		{"the node that they wait for has been marked dead", func(s *api.ClusterStatus) {
+			kill(s, 1)
+			for _, p := range topology.Groups(s.Topology) {
+				p.Nodes = []uint32{2, 3}
+			}
+			for _, r := range slices.Concat(s.Nodes[1].Replicas, s.Nodes[2].Replicas) {
+				r.Leader, r.Ready, r.Vouchable, r.Voters = 0, false, true, []uint32{1, 2, 3}
 			}
 		}, Unavailable, 2, []string{"start node 1", "reweave cluster vouch"}},
 		{"a replica catches up", func(s *api.ClusterStatus) { s.Nodes[2].Replicas[1].Ready = false }, Degraded, 1,

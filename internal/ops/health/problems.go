@@ -158,7 +158,7 @@ func noLeader(groups []Group, down []uint32) Problem {
 	p := Problem{Kind: "no_leader", State: Unavailable, Details: waits(groups), Risk: AtRisk, Data: spooled,
 		What: "No leader in " + nameGroups(groups) + ". Reports for a shard without one are refused."}
 	needed := slices.DeleteFunc(slices.Clone(down), func(node uint32) bool {
-		return !slices.ContainsFunc(groups, func(g Group) bool { return slices.Contains(g.Placed, node) })
+		return !slices.ContainsFunc(groups, func(g Group) bool { return g.mayNeed(node) })
 	})
 	if len(needed) > 0 && !slices.ContainsFunc(groups, func(g Group) bool { return !g.elected }) {
 		p.Do = "A leader takes reports only once a second node holds its data. Start " + nameNumbers("node", needed) +
