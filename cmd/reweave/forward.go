@@ -123,10 +123,11 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.run(ctx, "mqtt", func(ctx context.Context, from forward.Source) error {
+		subscriber := &forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}
 		if c.Replay {
-			return forward.Replay(ctx, from, broker)
+			return subscriber.Replay(ctx)
 		}
-		return (&forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}).Run(ctx)
+		return subscriber.Run(ctx)
 	})
 }
 

@@ -78,11 +78,9 @@ func TestMQTTCatchesUpWithLiveTrafficAboveItsLeastPace(t *testing.T) {
 	stop()
 }
 
-func TestAReplayKeepsToTheRate(t *testing.T) {
-	t.Parallel()
-	c, broker := startCluster(t), startMosquitto(t)
-	sent := c.backlog(2000)
-	ctx, crash := context.WithCancel(t.Context())
+// takeAndCrash leaves readings unconfirmed under the MQTT forwarder's name.
+func (c *cluster) takeAndCrash(sent int) {
+	ctx, crash := context.WithCancel(c.t.Context())
 	defer crash()
 	var taken atomic.Int64
 	_ = c.admin.NewSubscription(consumerName+"/mqtt", client.SubscribeOptions{ManualConfirm: true}).Run(ctx, func(b *api.ReadingBatch) error {
@@ -91,6 +89,33 @@ func TestAReplayKeepsToTheRate(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAReplayLeavesOutWhatIsErasedBehindItsPace(t *testing.T) {
+	t.Parallel()
+	const readings = 100
+	c, broker := startCluster(t), startMosquitto(t)
+	c.backlogOfOneMeter(readings)
+	c.takeAndCrash(readings)
+	received := broker.subscribe(t)
+	c.forward("mqtt", broker.url())
+	await.Until(t, "all to be in doubt", func() bool { return len(c.inDoubt("mqtt")) == readings })
+	replay := start(t, c.forwardArgs("mqtt", broker.url(), "--replay", "--rate", "2")...)
+	await.Until(t, "a reading", func() bool { return len(received()) > 0 })
+	check(replay.Pause())
+	c.reweave("meters", "erase", fleet.EUI(0).String())
+	check(replay.Resume())
+	await.Until(t, "the rest", func() bool { return len(c.inDoubt("mqtt")) == 0 || len(received()) > readings/2 })
+	if n := len(received()); n > readings/2 {
+		t.Errorf("%d readings were published", n)
+	}
+}
+
+func TestAReplayKeepsToTheRate(t *testing.T) {
+	t.Parallel()
+	c, broker := startCluster(t), startMosquitto(t)
+	sent := c.backlog(2000)
+	c.takeAndCrash(sent)
 	received := broker.subscribe(t)
 	c.forward("mqtt", broker.url())
 	await.Until(t, "all to be in doubt", func() bool { return len(c.inDoubt("mqtt")) == sent })

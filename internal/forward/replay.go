@@ -12,34 +12,41 @@ import (
 
 // Replay sends its share of the readings in doubt again, labelled as replays, and
 // settles them. It does not take the subscription, so a forwarder may be running.
-func Replay(ctx context.Context, from Source, to Target) error {
-	consumer, err := from.owed(ctx, from.Client.GetConsumer)
+func (s *Subscriber) Replay(ctx context.Context) error {
+	consumer, err := s.owed(ctx, s.Client.GetConsumer)
 	if err != nil {
 		return err
 	}
 	doubts := consumer.InDoubt // parents before their children
-	conn, err := to.Connect(ctx)
+	conn, err := s.Target.Connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	var settled int64
 	for _, span := range doubts {
-		err := from.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
+		askedAt := time.Now() // a batch may have lain in the stream's buffers since then
+		err := s.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
 			items := itemsOf(b, true)
-			err := conn.Send(ctx, items)
+			for _, p := range items {
+				p.readAt = askedAt
+			}
+			var err error
+			for unsent := items; len(unsent) > 0 && err == nil; {
+				unsent, err = s.sendPortion(ctx, conn, unsent)
+			}
 			if err == nil {
 				err = awaitAnswers(ctx, items)
 			}
 			spans := deliveredSpans(items)
 			settled += count(spans)
-			return errors.Join(err, from.settle(ctx, spans))
+			return errors.Join(err, s.settle(ctx, spans))
 		})
 		if err != nil {
 			return fmt.Errorf("replaying shard %d: %w", span.Shard, err)
 		}
 	}
-	from.Log.Info("replayed", "consumer", from.Name, "readings", settled)
+	s.Log.Info("replayed", "consumer", s.Name, "readings", settled)
 	if left := count(doubts) - settled; left > 0 {
 		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
 	}

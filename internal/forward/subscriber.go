@@ -270,17 +270,21 @@ func (s *Subscriber) waitForPredecessor(b *api.ReadingBatch) {
 // send heeds ctx only between two portions, where none is in flight.
 func (s *Subscriber) send(ctx, work context.Context, book *tracker, items []*Item) (err error) {
 	for len(items) > 0 && err == nil {
-		due := s.Pace.portion(items)
-		if s.Pace != nil { // or else readings wait in the target's care
-			s.reread(work, due)
-		}
-		err, items = s.conn.Send(work, due), items[len(due):]
+		items, err = s.sendPortion(work, s.conn, items)
 		if book.confirmDelivered(); len(items) > 0 {
 			err = cmp.Or(err, ctx.Err())
 		}
 	}
 	book.confirmDelivered() // of empty batches
 	return err
+}
+
+func (s *Subscriber) sendPortion(ctx context.Context, conn Conn, items []*Item) (rest []*Item, _ error) {
+	due := s.Pace.portion(items)
+	if s.Pace != nil { // or else readings wait in the target's care
+		s.reread(ctx, due)
+	}
+	return items[len(due):], conn.Send(ctx, due)
 }
 
 // resend keeps trying the readings that the target refused while it took later ones, which cannot be given back. It returns the last failure.

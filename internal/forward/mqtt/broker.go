@@ -121,6 +121,7 @@ func (b *Broker) open(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	dropUnsentOnClose(socket)
 	user := b.url.User.Username()
 	s, err := openSession(socket, &packets.Connect{
 		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "reweave" + rand.Text()[:16], CleanStart: true, KeepAlive: uint16(2 * timeout / time.Second),
@@ -130,6 +131,14 @@ func (b *Broker) open(ctx context.Context) (*session, error) {
 		socket.Close()
 	}
 	return s, err
+}
+
+// dropUnsentOnClose keeps the kernel from sending a closed connection's messages later, when they would follow newer ones.
+func dropUnsentOnClose(socket net.Conn) {
+	if secured, is := socket.(*tls.Conn); is {
+		socket = secured.NetConn()
+	}
+	_ = socket.(*net.TCPConn).SetLinger(0) // fails only if closed, as the login then does
 }
 
 type conn struct {

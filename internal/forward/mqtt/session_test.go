@@ -1,8 +1,11 @@
 package mqtt
 
 import (
+	"errors"
+	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -66,5 +69,33 @@ func TestAMetersNextReadingDoesNotOvertakeARefusedOne(t *testing.T) {
 	err = s.publish(t.Context(), &Config{Application: "a"}, items)
 	if err == nil || items[0].Fate() != forward.Unsent || items[1].Fate() != forward.Delivered || items[2].Fate() != forward.Unsent {
 		t.Errorf("fates %v, %v and %v: %v", items[0].Fate(), items[1].Fate(), items[2].Fate(), err)
+	}
+}
+
+// A reset shows that the kernel has given the connection up, with whatever it had yet to send.
+func TestAClosedConnectionSendsNothingLater(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	ended := make(chan error, 1)
+	go func() {
+		far, err := listener.Accept()
+		if err == nil {
+			defer far.Close()
+			_, _ = (&packets.Connack{Properties: &packets.Properties{}}).WriteTo(far)
+			_, err = io.Copy(io.Discard, far)
+		}
+		ended <- err
+	}()
+	broker, _ := New(Config{URL: "mqtt://" + listener.Addr().String(), Application: "a"})
+	s, err := broker.open(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.close()
+	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with %v", err)
 	}
 }

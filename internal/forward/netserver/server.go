@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -87,23 +89,30 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	defer s.rereadIn(from.Client.Replay)()
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return (&forward.Subscriber{Source: from, Target: s, Behind: s.behind}).Run(ctx) })
-	both.Go(func() error {
-		err := from.Client.ReadVerdicts(ctx, client.ReadOptions{Start: client.Newest, Share: from.Share}, func(b *api.VerdictBatch) error {
-			s.consider(b)
-			return nil
-		})
-		if ctx.Err() == nil {
-			return fmt.Errorf("reading the audit feed: %w", err)
-		}
-		return nil
-	})
+	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
 	return both.Wait()
 }
 
-// Replay is forward.Replay to this server.
+// followCopies goes back to the newest verdicts whenever those at its place are no longer kept.
+func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.Share) error {
+	for {
+		err := feed(ctx, client.ReadOptions{Start: client.Newest, Share: share}, func(b *api.VerdictBatch) error {
+			s.consider(b)
+			return nil
+		})
+		if ctx.Err() != nil {
+			return nil
+		} else if status.Code(err) != codes.OutOfRange {
+			return fmt.Errorf("reading the audit feed: %w", err)
+		}
+		time.Sleep(resendAfter)
+	}
+}
+
+// Replay is forward.Subscriber.Replay to this server.
 func (s *Server) Replay(ctx context.Context, from forward.Source) error {
 	defer s.searchIn(from.Client.ReadVerdicts)()
-	return forward.Replay(ctx, from, s)
+	return (&forward.Subscriber{Source: from, Target: s}).Replay(ctx)
 }
 
 func (s *Server) behind(shard uint32, readings uint64) {

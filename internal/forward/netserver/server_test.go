@@ -1,12 +1,17 @@
 package netserver
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
@@ -137,5 +142,17 @@ func TestOneGatewaysBacklogGoesInOrderAndPaced(t *testing.T) {
 	}
 	if next != 800 {
 		t.Errorf("%d frames came", next)
+	}
+}
+
+func TestVerdictsThatAreNoLongerKeptDoNotStopTheForwarder(t *testing.T) {
+	s, _ := start(t)
+	answers := []codes.Code{codes.OutOfRange, codes.PermissionDenied}
+	err := s.followCopies(t.Context(), func(context.Context, client.ReadOptions, func(*api.VerdictBatch) error) error {
+		defer func() { answers = answers[1:] }()
+		return status.Error(answers[0], "")
+	}, client.Share{})
+	if status.Code(err) != codes.PermissionDenied {
+		t.Errorf("it ended with %v", err)
 	}
 }
