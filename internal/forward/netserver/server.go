@@ -95,18 +95,17 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 
 // followCopies goes back to the newest verdicts whenever those at its place are no longer kept.
 func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.Share) error {
-	for {
+	for ctx.Err() == nil {
 		err := feed(ctx, client.ReadOptions{Start: client.Newest, Share: share}, func(b *api.VerdictBatch) error {
 			s.consider(b)
 			return nil
 		})
-		if ctx.Err() != nil {
-			return nil
-		} else if status.Code(err) != codes.OutOfRange {
+		if ctx.Err() == nil && status.Code(err) != codes.OutOfRange {
 			return fmt.Errorf("reading the audit feed: %w", err)
 		}
-		time.Sleep(resendAfter)
+		time.Sleep(flushEvery)
 	}
+	return nil
 }
 
 // Replay is forward.Subscriber.Replay to this server.
