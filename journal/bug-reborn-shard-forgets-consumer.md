@@ -13,7 +13,6 @@ Doing it in `accept-loss` was rejected: the shard may take no command until node
 
 **Cost.** One more round of the shards for such a registration. A name that is being removed at that very moment can return in that shard. `consumers list` shows it, and it must be removed again.
 
-**What remains breaks no promise.** A loss can take one name's registration from a shard that keeps others, or from every shard. That name then begins like a new one, after what the others have confirmed meanwhile.
-Its registration is part of what the operator gave up, and the manual says to restart such a consumer before the others.
+**What remains** is [`lost-name-misses-readings`](bug-lost-name-misses-readings.md): a loss can take one name from every shard, or from a shard whose other consumers go on at once.
 
 **Tests.** `TestAShardThatBeginsAgainKeepsReadingsForEveryConsumer` and `TestOtherShardsNamesAreAddedOnlyJustAfterALoss`.

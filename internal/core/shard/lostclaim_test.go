@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -131,4 +132,18 @@ func TestOtherShardsNamesAreAddedOnlyJustAfterALoss(t *testing.T) {
 			t.Errorf("got %q before the loss, %q just after it, and %q later", before, lost, late)
 		}
 	}
+}
+
+func TestANameThatEveryShardHasLostMissesNoLaterReading(t *testing.T) {
+	r := newRig(t)
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	r.beforeLostClaim()
+	r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
+	knownbug.Expect(t, "lost-name-misses-readings", func() error {
+		result := r.state.lifecycle.executeInOffsets(&control.Command{Op: &control.Command_Register{Register: "lost"}})
+		if result.Confirmed == result.End && len(result.InDoubt) == 0 {
+			return errors.New("the readings since the loss are neither owed to it nor in doubt")
+		}
+		return nil
+	})
 }

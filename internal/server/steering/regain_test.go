@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 func TestNoSplitIsRegainedWhileItsShardMayHaveGoneOnElsewhere(t *testing.T) {
@@ -18,6 +19,20 @@ func TestNoSplitIsRegainedWhileItsShardMayHaveGoneOnElsewhere(t *testing.T) {
 	} {
 		if err := checkNotOverruled(cluster, []uint32{1, 2, 3}, 7, 0); (err == nil) != (name == "sound") {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAParentThatBeganAgainEmptyBeginsNoChildThatHasServed(t *testing.T) {
+	shards := shardmap.Of(&api.Topology{Shards: []*api.Placement{{Children: []uint32{2, 3}}}})
+	for _, c := range []struct {
+		served   bool
+		sessions uint64
+		spared   int
+	}{{true, 0, 2}, {true, 1, 0}, {false, 0, 0}} {
+		cluster := map[uint32]*api.NodeStatus{1: {Replicas: []*api.ReplicaStatus{{LastIndex: 2, Totals: &api.ShardTotals{Sessions: c.sessions}}}}}
+		if begun := splitOf(shards, 0, cluster, c.served).Begun; len(begun) != c.spared {
+			t.Errorf("%+v: the split leaves out %v", c, begun)
 		}
 	}
 }

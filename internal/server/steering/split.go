@@ -102,7 +102,7 @@ func (s *Splitter) seal(ctx context.Context, top *api.Topology, number int) erro
 			s.ordered = top
 			s.Logger.Info("splitting a shard", "shard", number, "again", again)
 		}
-		_, err = s.Router.Execute(ctx, number, &control.Command{Op: &control.Command_Split{Split: splitOf(shards, number, cluster)}})
+		_, err = s.Router.Execute(ctx, number, &control.Command{Op: &control.Command_Split{Split: splitOf(shards, number, cluster, topology.IsSealed(top, number))}})
 	}
 	return splitWaits(number, err)
 }
@@ -198,12 +198,15 @@ func replicaOf(node *api.NodeStatus, group int) *api.ReplicaStatus {
 }
 
 // splitOf leaves out a child that some node has. Begun again, in its parent's new lineage, it would overrule all that it has stored since.
-func splitOf(shards *shardmap.Map, number int, cluster map[uint32]*api.NodeStatus) *control.Split {
+// If the children have served, a parent with no sessions to hand down leaves out both. They then wait for their nodes, or for their own loss to be accepted.
+func splitOf(shards *shardmap.Map, number int, cluster map[uint32]*api.NodeStatus, served bool) *control.Split {
+	nodes := slices.Collect(maps.Values(cluster))
+	spared := served && !slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return replicaOf(node, number).GetTotals().GetSessions() > 0 })
 	part, of := shards.Range(number)
 	split := &control.Split{Range: &api.HashRange{Part: uint32(part), Of: uint32(of)}}
 	for _, child := range shards.Children(number) {
 		split.Children = append(split.Children, uint32(child))
-		if slices.ContainsFunc(slices.Collect(maps.Values(cluster)), func(node *api.NodeStatus) bool { return replicaOf(node, child).GetLastIndex() > 0 }) {
+		if spared || slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return replicaOf(node, child).GetLastIndex() > 0 }) {
 			split.Begun = append(split.Begun, uint32(child))
 		}
 	}
