@@ -1358,8 +1358,8 @@ type Erase struct {
 	Sessions []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// From the fourth level on: it is refused as the erasure would be, and otherwise does nothing.
 	OnlyCheck bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
-	// With only_check: the result's refs are these meters' ended sessions, which takes a pass over all rows.
-	FindEnded     []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
+	// With only_check: the result's refs are these meters' sessions, live or ended, which takes a pass over all rows.
+	Find          []uint64 `protobuf:"fixed64,4,rep,packed,name=find,proto3" json:"find,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,9 +1415,9 @@ func (x *Erase) GetOnlyCheck() bool {
 	return false
 }
 
-func (x *Erase) GetFindEnded() []uint64 {
+func (x *Erase) GetFind() []uint64 {
 	if x != nil {
-		return x.FindEnded
+		return x.Find
 	}
 	return nil
 }
@@ -1993,8 +1993,10 @@ type Result struct {
 	// describe: those that are buried. put: those that were left out for a conflict, and are not live.
 	Refs []*SessionRef `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
 	// strike: the meters that were registered.
-	Struck   []uint64           `protobuf:"fixed64,5,rep,packed,name=struck,proto3" json:"struck,omitempty"`
-	Sessions []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Struck []uint64 `protobuf:"fixed64,5,rep,packed,name=struck,proto3" json:"struck,omitempty"`
+	// strike, list, from the fourth level on: the shard has given up a history, so its meters may have sessions that it does not list.
+	MayLackListings bool               `protobuf:"varint,150,opt,name=may_lack_listings,json=mayLackListings,proto3" json:"may_lack_listings,omitempty"`
+	Sessions        []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// The consumer after the command. Spans have no shard number.
 	Confirmed   uint64        `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Sent        uint64        `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -2091,6 +2093,13 @@ func (x *Result) GetStruck() []uint64 {
 		return x.Struck
 	}
 	return nil
+}
+
+func (x *Result) GetMayLackListings() bool {
+	if x != nil {
+		return x.MayLackListings
+	}
+	return false
 }
 
 func (x *Result) GetSessions() []*api.SessionInfo {
@@ -2315,14 +2324,13 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\x9c\x01\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\x91\x01\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
 	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
 	"\n" +
-	"only_check\x18\x03 \x01(\bR\tonlyCheck\x12\x1d\n" +
-	"\n" +
-	"find_ended\x18\x04 \x03(\x06R\tfindEnded\">\n" +
+	"only_check\x18\x03 \x01(\bR\tonlyCheck\x12\x12\n" +
+	"\x04find\x18\x04 \x03(\x06R\x04find\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"y\n" +
@@ -2364,13 +2372,14 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x83\a\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xb0\a\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
 	"\tstandings\x18\x03 \x03(\x0e2\x1c.reweave.control.v1.StandingR\tstandings\x122\n" +
 	"\x04refs\x18\x04 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12\x16\n" +
-	"\x06struck\x18\x05 \x03(\x06R\x06struck\x123\n" +
+	"\x06struck\x18\x05 \x03(\x06R\x06struck\x12+\n" +
+	"\x11may_lack_listings\x18\x96\x01 \x01(\bR\x0fmayLackListings\x123\n" +
 	"\bsessions\x18\x06 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x10\n" +

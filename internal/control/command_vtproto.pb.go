@@ -1603,12 +1603,12 @@ func (m *Erase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FindEnded) > 0 {
-		for iNdEx := len(m.FindEnded) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.Find) > 0 {
+		for iNdEx := len(m.Find) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FindEnded[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Find[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FindEnded)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Find)*8))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -2180,6 +2180,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackListings {
+		i--
+		if m.MayLackListings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Consumers) > 0 {
 		for iNdEx := len(m.Consumers) - 1; iNdEx >= 0; iNdEx-- {
@@ -3210,8 +3222,8 @@ func (m *Erase) SizeVT() (n int) {
 	if m.OnlyCheck {
 		n += 2
 	}
-	if len(m.FindEnded) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FindEnded)*8)) + len(m.FindEnded)*8
+	if len(m.Find) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Find)*8)) + len(m.Find)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3516,6 +3528,9 @@ func (m *Result) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayLackListings {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6957,7 +6972,7 @@ func (m *Erase) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.FindEnded = append(m.FindEnded, v)
+				m.Find = append(m.Find, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -6986,8 +7001,8 @@ func (m *Erase) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.FindEnded) == 0 {
-					m.FindEnded = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.Find) == 0 {
+					m.Find = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -6996,10 +7011,10 @@ func (m *Erase) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.FindEnded = append(m.FindEnded, v)
+					m.Find = append(m.Find, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field FindEnded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Find", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -8963,6 +8978,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Consumers = append(m.Consumers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackListings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackListings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

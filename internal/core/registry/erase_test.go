@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 func TestARepeatedErasureTakesNoRoomAndARefusedOneRemovesNothing(t *testing.T) {
@@ -32,5 +33,29 @@ func TestARepeatedErasureTakesNoRoomAndARefusedOneRemovesNothing(t *testing.T) {
 	}
 	if err := erase(2, 1); err != nil || c.states[0].Erased().Len() != erased.Most {
 		t.Errorf("a repeat in a full list gave %v", err)
+	}
+}
+
+func TestARemovalEndsTheSessionsThatALostHomeHadListed(t *testing.T) {
+	for how := range 3 {
+		c, g := newCluster(2)
+		home, unlisted := g.homeOf(1), lean(1, 1, 1)
+		for g.shardOf(unlisted.DevAddr) == home {
+			unlisted.DevAddr++
+		}
+		mustPut(t, g, unlisted)
+		empty, _ := newCluster(1)
+		c.states[home], c.leaders[home] = empty.states[0], empty.leaders[0]
+		if _, err := c.states[home].Apply(c.leaders[home].Fork(numbering.Base(1, 0))); err != nil {
+			t.Fatal(err)
+		}
+		mustPut(t, g, lean(100, 2, 2))
+		remove := g.RemoveMeters
+		if how == 2 {
+			remove = g.EraseMeters
+		}
+		if _, err := remove(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: how == 1}); err != nil || c.hear(t, g, unlisted, 1, 0) != 0 {
+			t.Errorf("case %d: it still delivers, or %v", how, err)
+		}
 	}
 }

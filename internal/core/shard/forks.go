@@ -84,6 +84,8 @@ func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 		if result.Code == uint32(codes.OK) {
 			l.toOffsets(result)
 		}
+	case *control.Command_Strike, *control.Command_List:
+		result.MayLackListings = l.fourth()
 	}
 	return result
 }
