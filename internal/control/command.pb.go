@@ -924,6 +924,7 @@ type SessionRef struct {
 	// end, with keep_settings: that of the one which the server has now, if it has this session.
 	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
+	// wake: unless it is 0, its successor has taken over its silence.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1067,7 +1068,10 @@ type Put struct {
 	// For each meter: its interval applies to a live session too.
 	SetInterval []bool `protobuf:"varint,30,rep,packed,name=set_interval,json=setInterval,proto3" json:"set_interval,omitempty"`
 	// For each meter, up to the last that has one: the silence of the session that it replaces. Fourth level only.
-	Silences      []*api.Silence `protobuf:"bytes,31,rep,name=silences,proto3" json:"silences,omitempty"`
+	// For a session that has had readings, it is the part before the first that its lower counters may yet fill.
+	Silences []*api.Silence `protobuf:"bytes,31,rep,name=silences,proto3" json:"silences,omitempty"`
+	// Likewise: it has been replaced, and stays so. Fourth level only.
+	Mends         []bool `protobuf:"varint,32,rep,packed,name=mends,proto3" json:"mends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1151,13 @@ func (x *Put) GetSetInterval() []bool {
 func (x *Put) GetSilences() []*api.Silence {
 	if x != nil {
 		return x.Silences
+	}
+	return nil
+}
+
+func (x *Put) GetMends() []bool {
+	if x != nil {
+		return x.Mends
 	}
 	return nil
 }
@@ -2301,7 +2312,7 @@ const file_command_proto_rawDesc = "" +
 	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\"f\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
-	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"\x83\x02\n" +
+	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"\x99\x02\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -2310,7 +2321,8 @@ const file_command_proto_rawDesc = "" +
 	"keepLength\x12\x1a\n" +
 	"\breplaces\x18\x05 \x03(\bR\breplaces\x12!\n" +
 	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\x12/\n" +
-	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\"I\n" +
+	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\x12\x14\n" +
+	"\x05mends\x18  \x03(\bR\x05mends\"I\n" +
 	"\tConfigure\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xd1\x01\n" +
 	"\x0eSettingsChange\x120\n" +

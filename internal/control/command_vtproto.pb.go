@@ -1276,6 +1276,21 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Mends) > 0 {
+		for iNdEx := len(m.Mends) - 1; iNdEx >= 0; iNdEx-- {
+			i--
+			if m.Mends[iNdEx] {
+				dAtA[i] = 1
+			} else {
+				dAtA[i] = 0
+			}
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Mends)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Silences) > 0 {
 		for iNdEx := len(m.Silences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Silences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2487,6 +2502,7 @@ func (m *Put) ResetVT() {
 			mm.Reset()
 		}
 		f6 := m.Silences[:0]
+		f7 := m.Mends[:0]
 		m.Reset()
 		m.Meters = f0
 		m.KeepSettings = f1
@@ -2495,6 +2511,7 @@ func (m *Put) ResetVT() {
 		m.Replaces = f4
 		m.SetInterval = f5
 		m.Silences = f6
+		m.Mends = f7
 	}
 }
 func (m *Put) ReturnToVTPool() {
@@ -3128,6 +3145,9 @@ func (m *Put) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Mends) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Mends))) + len(m.Mends)*1
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6354,6 +6374,76 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 32:
+			if wireType == 0 {
+				var v int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Mends = append(m.Mends, bool(v != 0))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen
+				if elementCount != 0 && len(m.Mends) == 0 && cap(m.Mends) < elementCount {
+					m.Mends = make([]bool, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Mends = append(m.Mends, bool(v != 0))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mends", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(18), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(28), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -245,20 +245,51 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			t.Errorf("if a disabled meter returns with %s, %d are missing, want %d", c.name, got, c.want)
 		}
 	}
-	knownbug.Expect(t, "U7-backlog-after-a-second-put", func() error {
-		if got := newlyMissing(func(old, rejoined meter) {
-			s.delivered(delivered)
+	raised := func(m meter, next uint32) *api.Meter {
+		row := m.joined()
+		row.NextFcnt = next
+		return row
+	}
+	mend := func(next uint32) func(old, rejoined meter) {
+		return func(old, rejoined meter) {
 			put(rejoined, 0, false)
-			mended := old.joined()
+			mended := raised(old, next)
 			mended.Type = new("mended")
 			must(s.admin.PutMeters(s.ctx, mended))
-			send(rejoined, 4, 0, 1, 2, 3, 4, 5)
-			send(old, 0, 1, 2, 3)
-		}); got > 0 {
-			return fmt.Errorf("every reading came, and %d are missing", got)
+			send(rejoined, 4, 5)
 		}
-		return nil
-	})
+	}
+	for name, meanwhile := range map[string]func(old, rejoined meter){
+		"the old session is mended": mend(0),
+		"it is mended and raised":   mend(3),
+		"one call raises it and adds the new one": func(old, rejoined meter) {
+			must(s.admin.PutMeters(s.ctx, raised(old, 4), raised(rejoined, 6)))
+			send(rejoined, 4, 5)
+		},
+		"the new one is heard, and then promoted": func(_, rejoined meter) {
+			put(rejoined, 0, true)
+			send(rejoined, 4, 5)
+			s.delivered(delivered)
+			put(rejoined, 6, false)
+		},
+		"the meter is disabled and enabled": func(old, rejoined meter) {
+			must(s.admin.DisableMeters(s.ctx, old.eui))
+			enable(rejoined, 0)
+			enable(rejoined, 0)
+			send(rejoined, 4, 5)
+		},
+	} {
+		for unheard := range 2 { // of each session
+			if got := newlyMissing(func(old, rejoined meter) {
+				s.delivered(delivered)
+				meanwhile(old, rejoined)
+				send(rejoined, 4, []uint32{0, 1, 2, 3, 4}[unheard:]...)
+				send(old, 0, []uint32{1, 2, 3}[:3-unheard]...)
+			}); got != 2*unheard {
+				t.Errorf("if %s before a backlog comes, %d are missing, want %d", name, got, 2*unheard)
+			}
+		}
+	}
 	knownbug.Expect(t, "U7-rejoin-changes-interval", func() error {
 		if got := newlyMissing(func(_, rejoined meter) {
 			s.delivered(delivered)

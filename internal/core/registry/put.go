@@ -111,7 +111,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		err = g.reinstate(ctx, &listed)
 	}
 	if err == nil {
-		stored, err = g.store(ctx, meters, listed)
+		stored, err = g.store(ctx, meters, listed, known)
 	}
 	response := listed.count(stored)
 	response.MixedKeys, response.RemovedDevEuis, response.Conflicts = mixed, removed, append(response.Conflicts, twins...)
@@ -143,7 +143,7 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	}
 	rolls, err := g.listings(ctx, euisOf(listed.refs))
 	if err == nil {
-		err = g.wake(ctx, meters, listed, rolls, stored.suspended)
+		err = g.wake(ctx, meters, listed, rolls, stored)
 	}
 	if err != nil {
 		return err

@@ -212,7 +212,7 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 			session.State = api.SessionState_SESSION_STATE_PENDING
 		}
 		if !isLive(session) {
-			session.AppSKeyFingerprint = nil
+			session.AppSKeyFingerprint, session.Silence = nil, nil
 		}
 		// A session that was removed and added again is listed twice.
 		info.Sessions = append(slices.DeleteFunc(info.Sessions, func(old *api.SessionInfo) bool { return old.Session == session.Session }), session)

@@ -73,6 +73,7 @@ type completed struct {
 	*api.Meter
 	noProfile, noType, noLength, noInterval bool
 	replaces                                bool         // its meter has another session
+	mends                                   bool         // it has been replaced, and stays so
 	silence                                 *api.Silence // that it inherits
 }
 
@@ -142,6 +143,9 @@ func putCommand(meters []completed) *control.Command {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)
 		put.Replaces, put.SetInterval = append(put.Replaces, m.replaces), append(put.SetInterval, !m.noInterval)
+		if m.mends {
+			put.Mends = append(append(put.Mends, make([]bool, len(put.Meters)-1-len(put.Mends))...), true)
+		}
 		if m.silence != nil {
 			for len(put.Silences) < len(put.Meters)-1 {
 				put.Silences = append(put.Silences, &api.Silence{})

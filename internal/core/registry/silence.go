@@ -7,36 +7,76 @@ import (
 
 // handOverSilences lets a new session account for the time since its meter was last heard, in place of the session that it replaces.
 // The keys may be late, so that the meter has long been sending in the new one. It returns the time up to which each replaced session still accounts.
-func (k kin) handOverSilences(sessions []completed, listed enrolment) (expectedUntil map[name]int64) {
-	replaced := map[uint64]name{}
-	for _, ref := range listed.earlier {
-		if k.rows[nameOf(ref)].GetSilence().GetHeritable() {
-			replaced[ref.DevEui] = nameOf(ref)
-		}
-	}
-	overtaken := map[name]bool{}
+func (k kin) handOverSilences(sessions []completed, listed enrolment, known knownMeters) (expectedUntil map[name]int64) {
+	replaced, overtaken := k.silentBefore(sessions, listed, known), map[name]bool{}
 	for _, ref := range listed.overtaken {
 		overtaken[nameOf(ref)] = true
 	}
 	expectedUntil = map[name]int64{}
 	for i, c := range sessions {
-		old, replaces := replaced[c.DevEui]
-		if !replaces || c.Pending || c.GetIntervalS() != k.rows[old].IntervalS {
+		was := replaced[c.DevEui]
+		if was == nil || c.Pending || c.GetIntervalS() != was.IntervalS {
 			continue
 		}
-		switch own := nameOf(record.RefOf(c.Meter)); {
-		case own == old || overtaken[own]:
-		case k.rows[own].GetSilence() == nil:
-			sessions[i].silence, expectedUntil[old] = k.rows[old].Silence, k.rows[old].Silence.SinceUnixMs
+		switch own, old := nameOf(record.RefOf(c.Meter)), nameOfSession(c.DevEui, was); {
+		case overtaken[own]:
+		case own == old && !isLive(was): // it returns, and its shard takes its silence up again
+			delete(replaced, c.DevEui)
+		case own == old:
+			if was.LastDay > 0 && c.NextFcnt > was.NextFcnt { // those that this passes count as lost
+				was.Silence.SinceUnixMs += intervalsOf(was, c.NextFcnt-was.NextFcnt, was.Silence.SinceUnixMs)
+				was.NextFcnt = c.NextFcnt
+			}
+		case !isLive(k.rows[own]) || k.rows[own].Silence == nil:
+			sessions[i].silence = was.Silence
+			expectedUntil[old], expectedUntil[own] = was.Silence.SinceUnixMs, was.Silence.SinceUnixMs // the call may replace it too
+		case !isLive(was): // this call is a repeat
+			expectedUntil[old] = was.Silence.SinceUnixMs
 		default: // it was heard while it was pending, or this call is a repeat
-			expectedUntil[old] = begunAt(k.rows[own])
+			sessions[i].silence, expectedUntil[old] = earlyPart(was.Silence, k.rows[own])
 		}
 	}
 	return expectedUntil
 }
 
+// silentBefore returns, by meter, the session whose silence a new one goes on with: one that it replaces, or else the last that was disabled.
+func (k kin) silentBefore(sessions []completed, listed enrolment, known knownMeters) map[uint64]*api.SessionInfo {
+	before := map[uint64]*api.SessionInfo{}
+	for _, c := range sessions {
+		for _, s := range known[c.DevEui] {
+			if !isLive(s) && s.Silence != nil {
+				before[c.DevEui] = s
+			} else if !isLive(s) {
+				delete(before, c.DevEui)
+			}
+		}
+	}
+	for _, ref := range listed.earlier {
+		if s := k.rows[nameOf(ref)]; isLive(s) && s.Silence.GetHeritable() {
+			before[ref.DevEui] = s
+		}
+	}
+	return before
+}
+
+// earlyPart divides a silence that a session's first reading has ended. Its lower counters may yet fill the last part, if it has any.
+func earlyPart(whole *api.Silence, s *api.SessionInfo) (_ *api.Silence, restUntilMs int64) {
+	begunMs := begunAt(s)
+	if s.LastDay == 0 || s.NextFcnt <= s.Silence.CountersSinceFirst+1 {
+		return nil, begunMs
+	}
+	zeroMs := begunMs - intervalsOf(s, s.NextFcnt-s.Silence.CountersSinceFirst-1, begunMs)
+	sinceMs := max(whole.SinceUnixMs, zeroMs-intervalsOf(s, 1, zeroMs))
+	return &api.Silence{SinceUnixMs: sinceMs, LastStation: whole.LastStation, Heritable: true}, zeroMs
+}
+
+// intervalsOf returns the length of so many of a session's intervals, or of as many as are shorter than a limit.
+func intervalsOf(s *api.SessionInfo, count uint32, limitMs int64) (ms int64) {
+	intervalMs := 1000 * int64(max(s.IntervalS, 1))
+	return min(int64(count), (limitMs-1)/intervalMs) * intervalMs
+}
+
 // begunAt estimates when a session that has a silence had its first reading.
 func begunAt(s *api.SessionInfo) (unixMs int64) {
-	intervalMs := 1000 * int64(max(s.IntervalS, 1))
-	return s.Silence.SinceUnixMs - min(int64(s.Silence.CountersSinceFirst), (s.Silence.SinceUnixMs-1)/intervalMs)*intervalMs
+	return s.Silence.SinceUnixMs - intervalsOf(s, s.Silence.CountersSinceFirst, s.Silence.SinceUnixMs)
 }

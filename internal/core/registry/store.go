@@ -117,7 +117,7 @@ func isLive(s *api.SessionInfo) bool {
 func wasRemoved(s *api.SessionInfo) bool { return !isLive(s) && len(s.AppSKeyFingerprint) > 0 }
 
 // store puts sessions in their shards.
-func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
+func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment, known knownMeters) (storing, error) {
 	k, err := g.kinOf(ctx, meters, listed)
 	if err != nil {
 		return storing{}, err
@@ -129,7 +129,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		}
 	}
 	sessions, changes := s.plan(meters, listed, k)
-	s.expectedUntil = k.handOverSilences(sessions, listed)
+	s.expectedUntil = k.handOverSilences(sessions, listed, known)
 	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
 	_, err = control.Scatter(ctx, g.Shards, changes, func(c *control.SettingsChange) int { return g.shardOf(c.Ref.DevAddr) }, func(changes []*control.SettingsChange) *control.Command {
 		return &control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: changes}}}
@@ -185,7 +185,7 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 			if !mends(m, row) {
 				continue
 			}
-			s.mended[own] = true
+			s.mended[own], c.mends = true, true
 		case c.replaces && (!m.Pending || was == nil):
 			k.settings[m.DevEui] = settingsOf(m) // for its next session in this call
 			if offered != nil && isLive(row) {

@@ -12,7 +12,7 @@ import (
 // wake gives their grace to the sessions that a call's meters had when they were disabled. Only their
 // shards know which those are, so it names all that the homes list and the call has not met.
 // It names a suspended pending one too, which the call does not replace, but may explain.
-func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolment, rolls []*control.SessionRef, suspended map[name]bool) error {
+func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolment, rolls []*control.SessionRef, stored storing) error {
 	if len(rolls) == len(euisOf(rolls)) { // no meter has a second session
 		return nil
 	}
@@ -22,7 +22,7 @@ func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolmen
 	}
 	former := map[uint64][]*control.SessionRef{}
 	for _, ref := range rolls {
-		if !met[nameOf(ref)] || ref.Pending && suspended[nameOf(ref)] {
+		if !met[nameOf(ref)] || ref.Pending && stored.suspended[nameOf(ref)] {
 			former[ref.DevEui] = append(former[ref.DevEui], ref)
 		}
 	}
@@ -32,6 +32,7 @@ func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolmen
 			continue
 		}
 		for _, ref := range former[m.DevEui] {
+			ref.ExpectedUntilUnixMs = stored.expectedUntil[nameOf(ref)]
 			ref.AppSKeyFingerprint, refs = fingerprintOf(m), append(refs, ref)
 		}
 		delete(former, m.DevEui)

@@ -21,6 +21,7 @@ type past struct {
 	row          table.Row // of its own session, if that is stored
 	stored, live bool
 	succeeds     bool // it inherits another session's silence
+	mended       bool // it has been replaced, and stays so
 	// Other meters' sessions.
 	liveOthers, endedOthers []table.Row
 	// A tombstone that is in memory, at recentRow, and one from the archive, where it stays for good.
@@ -50,11 +51,21 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	}
 	result := &control.Result{}
 	l.restarted, l.lastNew = map[table.Row]bool{}, 0
-	defer l.sessions.DropExpiries(l.restarted)
+	var mended []table.Row
+	defer func() {
+		l.sessions.DropExpiries(l.restarted)
+		for _, r := range mended {
+			l.sessions.Supersede(r, l.clock)
+		}
+	}()
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := l.pastOf(m, archived)
 		p.succeeds = l.fourth() && i < len(put.Silences) && put.Silences[i].GetHeritable()
+		p.mended = l.fourth() && flagged(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
+		if p.mended {
+			mended = append(mended, p.row)
+		}
 		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
 		keep.Interval = !l.third() || p.live && !flagged(put.SetInterval, i)
 		twin := l.level > entry.First && len(p.liveOthers) > 0
@@ -73,10 +84,10 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			result.Outdated = append(result.Outdated, record.RefOf(m))
 		case !l.putOne(m, &p, keep, result):
 			return sessions.ErrTooManyKinds
-		case m.GetIntervalS() > 0 && !m.Pending: // a pending session may never be used
+		case m.GetIntervalS() > 0 && !m.Pending && !p.mended: // a pending session may never be used
 			r, _ := l.sessions.RowOf(p.Origin)
 			if p.succeeds {
-				l.accounts.Schedule.Inherit(r, put.Silences[i].SinceUnixMs, l.nowMs, put.Silences[i].LastStation)
+				l.accounts.Schedule.Inherit(r, min(put.Silences[i].SinceUnixMs, l.nowMs), l.nowMs, put.Silences[i].LastStation)
 			}
 			l.accounts.Schedule.Expect(r, l.nowMs, flagged(put.Replaces, i))
 		}
@@ -129,9 +140,15 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	if m.Pending && p.live {
 		proved = sessions.ProvedOf(l.sessions, r)
 	}
-	next := l.sessions.At(r).Next()
-	if l.start(r, m, kind, keep.Header, proved); !p.live {
-		l.accounts.Schedule.Return(r, l.sessions.At(r).Next()-next, l.nowMs, !m.Pending && !p.succeeds)
+	next, returns, replaced := l.sessions.At(r).Next(), !p.live || l.dormant.Has(r), l.sessions.At(r).Is(record.Superseded)
+	l.start(r, m, kind, keep.Header, proved)
+	switch passed := l.sessions.At(r).Next() - next; {
+	case p.mended:
+		l.accounts.Schedule.PassRetired(r, passed, l.nowMs)
+	case returns:
+		l.accounts.Schedule.Return(r, passed, l.nowMs, !m.Pending && !p.succeeds)
+	case replaced:
+		l.accounts.Schedule.StopExpecting(r, 0)
 	}
 	if len(p.liveOthers) > 0 {
 		l.sessions.NoteTwin(r)
@@ -189,7 +206,6 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	was := [record.SessionBytes]byte(l.sessions.At(r))
 	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
 		l.restarted[r] = true
-		l.accounts.Schedule.StopExpecting(r, 0)
 	}
 	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)

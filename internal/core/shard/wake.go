@@ -23,6 +23,9 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 			continue
 		}
 		if l.dormant.Wake(l.sessions, r, func(m *api.Meter) bool {
+			if ref.ExpectedUntilUnixMs != 0 {
+				l.accounts.Schedule.HandOver(r, l.nowMs)
+			}
 			p := l.pastOf(m, noneArchived)
 			if !p.live {
 				if len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, l.stillClaims) { // its frames may be a twin's

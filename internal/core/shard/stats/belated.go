@@ -55,15 +55,56 @@ func (s *Schedule) Retire(r table.Row, untilMs, nowMs int64) {
 // Return must follow the put of a session that had ended, which has passed some counters. If it is to go on with its own silence,
 // the readings that it left unheard are overdue again, but for those that now count as lost. So its backlog, or a gap, counts only once.
 func (s *Schedule) Return(r table.Row, passed uint32, nowMs int64, goesOn bool) {
-	b, m := s.of(r), record.Session(s.sessions.Rows.At(r))
-	if !b.isRetired() {
+	if !s.of(r).isRetired() {
 		return
 	}
-	o, left := s.silenceOrigin(m, b, nowMs), uint32(le.Uint16(b[6:])&mostOwed)
-	silenceMs := max(nowMs-b.unixMs(nowMs)-int64(min(left, passed))*o.stepMs, 0)
-	if s.StopExpecting(r, 0); goesOn && o.stepMs > 0 && nowMs > 0 {
+	silence := s.LeftSilence(r, passed, nowMs)
+	if goesOn = goesOn && silence != nil; goesOn {
+		s.HandOver(r, nowMs)
+	}
+	if s.StopExpecting(r, 0); goesOn {
+		s.Inherit(r, silence.SinceUnixMs, nowMs, silence.LastStation)
+	}
+}
+
+// unheardOf returns the readings that a retired session left unheard. It reports false if there is no telling when they were due.
+func (s *Schedule) unheardOf(r table.Row, nowMs int64) (o origin, left uint32, ok bool) {
+	b := s.of(r)
+	if !b.isRetired() {
+		return o, 0, false
+	}
+	o = s.silenceOrigin(s.sessions.Rows.At(r), b, nowMs)
+	return o, uint32(le.Uint16(b[6:]) & mostOwed), o.stepMs > 0 && nowMs > 0
+}
+
+// LeftSilence returns one in which those of an ended session are overdue again, but for some that a put has passed. It may return nil.
+func (s *Schedule) LeftSilence(r table.Row, passed uint32, nowMs int64) *api.Silence {
+	o, left, ok := s.unheardOf(r, nowMs)
+	if !ok {
+		return nil
+	}
+	passed = min(left, passed)
+	silenceMs := max(nowMs-s.of(r).unixMs(nowMs)-int64(passed)*o.stepMs, 0)
+	silenceMs = min(silenceMs, lagMs+int64(left-passed+1)*o.stepMs) // none was due while it had ended
+	return &api.Silence{SinceUnixMs: nowMs - silenceMs, LastStation: o.station, Heritable: true}
+}
+
+// HandOver takes those back, since a session has inherited that silence and counts them again.
+func (s *Schedule) HandOver(r table.Row, nowMs int64) {
+	if o, left, ok := s.unheardOf(r, nowMs); ok {
 		s.belated.add(o, unheardAt, uint64(left))
-		s.Inherit(r, nowMs-min(silenceMs, lagMs+int64(left-min(left, passed)+1)*o.stepMs), nowMs, o.station) // none was due while it had ended
+	}
+}
+
+// PassRetired is for a put that passes some counters of a replaced session. They now count as lost, and so not as unheard.
+func (s *Schedule) PassRetired(r table.Row, passed uint32, nowMs int64) {
+	if _, heard := s.accounts.FirstDelivered(r); !heard || passed == 0 {
+		return
+	}
+	if o, left, ok := s.unheardOf(r, nowMs); ok {
+		b, sent := s.edit(r), min(left, passed)
+		b.set(b.unixMs(nowMs)+int64(sent)*o.stepMs, b.station(), beatExact|uint16(left-sent))
+		s.belated.add(o, unheardAt, uint64(sent))
 	}
 }
 

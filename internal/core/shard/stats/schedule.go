@@ -277,14 +277,27 @@ func (s *Schedule) DescribeSilence(r table.Row, nowMs int64, info *api.SessionIn
 
 // Inherit is Expect for a session that goes on with the silence of the one that it replaces. Its own
 // readings may turn out to fill that, and the other may be in a shard which would never hear of them.
+// One that was heard while it was pending counts the silence up to its first reading, as beforeFirst would have.
 func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
-	if intervalMs := s.sessions.IntervalMs(s.sessions.Rows.At(r)); intervalMs > 0 && !s.of(r).isSet() {
-		var number uint16
-		if station != 0 {
-			number = s.numberOf(station)
-		}
-		s.edit(r).set(sinceMs, number, beatKnown|uint16(min(OverdueAfter(nowMs-sinceMs, intervalMs), mostOwed)))
+	m := record.Session(s.sessions.Rows.At(r))
+	intervalMs := s.sessions.IntervalMs(m)
+	if intervalMs == 0 {
+		return
 	}
+	if b := s.of(r); b.isSet() {
+		first, heard := s.accounts.FirstDelivered(r)
+		begunMs := b.unixMs(nowMs) - min(int64(m.Next()-first-1), longestSilence/intervalMs)*intervalMs
+		if early := min(dueIn(begunMs-sinceMs, intervalMs), uint64(first), mostOwed); heard && early > 0 && s.accounts.Ledgers.of(r).early() == 0 {
+			s.countUnheard(origin{station: station, deviceType: s.accounts.typeOf(m), firstMs: sinceMs + intervalMs, stepMs: intervalMs}, early)
+			s.accounts.Ledgers.edit(r).setEarly(uint16(early))
+		}
+		return
+	}
+	var number uint16
+	if station != 0 {
+		number = s.numberOf(station)
+	}
+	s.edit(r).set(sinceMs, number, beatKnown|uint16(min(OverdueAfter(nowMs-sinceMs, intervalMs), mostOwed)))
 }
 
 // StopExpecting counts a session's overdue readings for good. It must come before the session loses
