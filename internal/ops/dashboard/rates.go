@@ -76,7 +76,8 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 		p.Lost += rate(before.Lost, after.Lost, seconds) - rate(after.Lost, before.Lost, seconds)
 		p.Failed += rate(failed(was.totals), failed(is), seconds)
 		airtime.AirtimeUs += uint64(rate(before.AirtimeUs, after.AirtimeUs, seconds))
-		airtime.AirtimeWithoutUs += uint64(rate(before.AirtimeWithoutUs, after.AirtimeWithoutUs, seconds))
+		// The retries fall when a split hands them on, which must not hide the rest.
+		airtime.AirtimeWithoutUs += uint64(rate(was.totals.AirtimeAsPlainUs, is.AirtimeAsPlainUs, seconds) + rate(was.totals.AirtimeRetriesUs, is.AirtimeRetriesUs, seconds))
 	}
 	if overdue := assessed.Totals.Overdue; known && r.overdue > 0 && !r.partial && !assessed.Totals.Partial { // its first estimate is of many seconds
 		p.Lost += rate(r.overdue, overdue, now.Sub(r.at).Seconds())

@@ -65,14 +65,14 @@ func (s Service) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest
 		all.Later, all.AsOfUnixMs = append(all.Later, part.Later...), min(all.AsOfUnixMs, part.AsOfUnixMs)
 		all.Complete, all.Erased = all.Complete && part.Complete, all.Erased || part.Erased
 	}
-	return cut(all, usedBy(all.Later, false), r.SinceUnixMs), nil
+	return cut(all, usedBy(all.Later, false), r.SinceUnixMs, neighbours), nil
 }
 
 // cut keeps the newest of a history. The readings from before its period only show where a gap begins, so it is complete without some.
-func cut(h *api.MeterHistory, unlisted []usedCounter, sinceMs int64) *api.MeterHistory {
+func cut(h *api.MeterHistory, unlisted []usedCounter, sinceMs int64, bounds func([]*api.Reading, []usedCounter) []*api.Reading) *api.MeterHistory {
 	found := h.Readings
 	h.Readings, h.Failures = latest(found), latest(h.Failures)
-	h.Later = neighbours(h.Readings, append(unlisted, usedBy(found[:len(found)-len(h.Readings)], false)...))
+	h.Later = bounds(h.Readings, append(unlisted, usedBy(found[:len(found)-len(h.Readings)], false)...))
 	h.Complete = h.Complete && (len(h.Readings) <= mostInHistory || h.Readings[0].TimeUnixMs < sinceMs) && len(h.Failures) <= mostInHistory
 	return h
 }
@@ -142,7 +142,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 		return nil, err
 	}
 	found.Complete = readingsDone && failuresDone
-	return cut(found, unlisted, sinceMs), nil
+	return cut(found, unlisted, sinceMs, endsOfRuns), nil
 }
 
 // newestTimes bounds what a search keeps. It cannot stop at a count instead, since a backlog is stored after newer records.

@@ -23,17 +23,32 @@ func usedBy(readings []*api.Reading, listed bool) []usedCounter {
 	return used
 }
 
-// neighbours returns those of the unlisted readings that bound a gap beside a listed one. It goes by counters, since
-// a station's clock may date them in any order. Each session's lowest is there too, as it follows the parent shard's last.
-func neighbours(listed []*api.Reading, unlisted []usedCounter) (beside []*api.Reading) {
+// neighbours returns those of the unlisted readings that bound a gap beside a listed one, and each session's
+// lowest. It goes by counters, since a station's clock may date them in any order.
+func neighbours(listed []*api.Reading, unlisted []usedCounter) []*api.Reading {
+	return unlistedWhere(listed, unlisted, func(below, _, above usedCounter) bool { return below.listed || above.listed })
+}
+
+// endsOfRuns is neighbours for one shard. Any counter that it lacks may be listed by its parent or its child.
+func endsOfRuns(listed []*api.Reading, unlisted []usedCounter) []*api.Reading {
+	return unlistedWhere(listed, unlisted, func(below, u, above usedCounter) bool {
+		return below.listed || above.listed || above.session != u.session || below.fcnt+1 != u.fcnt || above.fcnt != u.fcnt+1
+	})
+}
+
+func unlistedWhere(listed []*api.Reading, unlisted []usedCounter, wanted func(below, u, above usedCounter) bool) (some []*api.Reading) {
 	all := slices.Concat(usedBy(listed, true), unlisted)
 	slices.SortFunc(all, func(a, b usedCounter) int {
 		return cmp.Or(cmp.Compare(a.session, b.session), cmp.Compare(a.fcnt, b.fcnt))
 	})
 	for i, u := range all {
-		if !u.listed && (i == 0 || all[i-1].session != u.session || all[i-1].listed || i+1 < len(all) && all[i+1].listed) {
-			beside = append(beside, &api.Reading{Session: u.session, Fcnt: u.fcnt, TimeUnixMs: u.unixMs})
+		var above usedCounter
+		if i+1 < len(all) {
+			above = all[i+1]
+		}
+		if !u.listed && (i == 0 || all[i-1].session != u.session || wanted(all[i-1], u, above)) {
+			some = append(some, &api.Reading{Session: u.session, Fcnt: u.fcnt, TimeUnixMs: u.unixMs})
 		}
 	}
-	return beside
+	return some
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernmoor.example/reweave/internal/ops/meterlist"
@@ -156,7 +157,8 @@ func (s *Server) part(ctx context.Context, registry *url.URL, d metersync.Device
 
 // Get implements metersync.Server.
 func (s *Server) Get(ctx context.Context, d metersync.Device) (device meterlist.Device, err error) {
-	if d.Listed == nil {
+	asksAfresh := d.Listed == nil
+	if asksAfresh {
 		identity, err := s.part(ctx, s.identity, d, identityFields, "")
 		if err != nil || identity.IDs.DeviceID == "" {
 			return device, err
@@ -171,6 +173,16 @@ func (s *Server) Get(ctx context.Context, d metersync.Device) (device meterlist.
 	application, err := s.part(ctx, s.cluster.JoinPath("as"), d, applicationFields, d.Listed.ApplicationServer)
 	if err != nil {
 		return device, err
+	}
+	// A device may be deleted, and another made under its id, between any two of these questions.
+	for _, eui := range []string{network.IDs.EUI, application.IDs.EUI} {
+		switch {
+		case strings.EqualFold(eui, device.EUI):
+		case !asksAfresh:
+			return s.Get(ctx, metersync.Device{Application: d.Application, ID: d.ID})
+		case eui != "":
+			return device, errors.New("the server's registries have different EUIs for it")
+		}
 	}
 	device.Version, device.ShortCounter = network.Version, network.Settings.LongCounter != nil && !*network.Settings.LongCounter
 	device.RestartsCounter = network.Settings.ResetsCounter
