@@ -17,6 +17,8 @@ A later tester pointed out that counters which the put had passed were all lost 
 **The old session's backlog.** Its readings stayed missing if they came after the rejoin, since its shard had nothing to take back. A replaced session now keeps the number that it owed, and counts those that come as `belated`, in two tables of their own. A sum over all shards takes them off. A negative count in the usual accounts would have wrapped in every partial sum.
 
 **What remains.** `U7-rejoin-changes-interval` is open. A rejoin that also changes the interval inherits nothing, since a past day's figures would change with it. Readings that waited for its keys then stay missing. Nothing says when the meter took the new interval.
+Inheriting all the same was tried. A daily meter that had missed 9 readings rejoined at 15 minutes, and 999 were then missing. A right count needs the new session to store the old one's interval and type beside its own, which was not built.
+Mending a replaced session's interval likewise drops its count, and mending its type takes the backlog off the new type. Those two were reasoned, and not run.
 The count can also be one too low for a meter that has both late keys and a backlog, if it sent at once after its join.
 
 **The test.** `commands.TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, which also has the expected failure.

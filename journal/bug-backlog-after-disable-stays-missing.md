@@ -1,4 +1,4 @@
-# A backlog stayed missing after its meter had been disabled (partly open)
+# A backlog stayed missing after its meter had been disabled
 
 **Who found it.** A tester, which was a model, showed it on real processes of 7ca4e8d1, while it tested the registry and the accounts.
 
@@ -8,8 +8,15 @@
 
 **The fix.** At level 4 an ended session remembers how many it counted, as a replaced one does. If it is put again they become overdue once more, and if it wakes as a replaced one its backlog takes them back. That takes no memory.
 
-**What remains.** `U7-backlog-after-a-second-put`, in which only figures are wrong. With the fix, the tester's script still gives 9 or 10 missing in four of its seven failing cases:
-a replaced session is mended; one call raises the old session and adds the new one; a pending session's earlier frames come after its promotion; or a meter rejoins unnoticed, and is then disabled and enabled.
-In each, the silence is counted by a session that does not get the readings, or has forgotten the count. No fix was written for those, and none is shown to be impossible.
+**Four more cases** were known as `U7-backlog-after-a-second-put`. In each, a session that did not get the readings counted the silence, or had forgotten its count.
 
-**The test.** `TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, whose case of a mended session is an expected failure.
+| before the backlog came | the fix |
+|---|---|
+| The replaced session was mended. | The put says that it stays replaced, so it keeps its count. |
+| One call raised the old session and added the new one. | The new one inherits the silence less the counters that the call passes. |
+| A pending session was heard, and then promoted. | It counts the part of the silence that its lower counters may fill, and the old one the rest. |
+| The meter rejoined unnoticed, and was disabled and enabled. | The new session inherits what the disabled one left unheard, which takes that back as it wakes. |
+
+A mending that changes the interval or the type is part of [`U7-rejoin-changes-interval`](bug-U7-late-rejoin-missing.md).
+
+**The test.** `TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, with and without true losses.

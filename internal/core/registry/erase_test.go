@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -8,6 +9,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -38,18 +41,7 @@ func TestARepeatedErasureTakesNoRoomAndARefusedOneRemovesNothing(t *testing.T) {
 
 func TestARemovalEndsTheSessionsThatALostHomeHadListed(t *testing.T) {
 	for how := range 3 {
-		c, g := newCluster(2)
-		home, unlisted := g.homeOf(1), lean(1, 1, 1)
-		for g.shardOf(unlisted.DevAddr) == home {
-			unlisted.DevAddr++
-		}
-		mustPut(t, g, unlisted)
-		empty, _ := newCluster(1)
-		c.states[home], c.leaders[home] = empty.states[0], empty.leaders[0]
-		if _, err := c.states[home].Apply(c.leaders[home].Fork(numbering.Base(1, 0))); err != nil {
-			t.Fatal(err)
-		}
-		mustPut(t, g, lean(100, 2, 2))
+		c, g, unlisted := rejoinedAfterItsHomeWasLost(t)
 		remove := g.RemoveMeters
 		if how == 2 {
 			remove = g.EraseMeters
@@ -58,4 +50,31 @@ func TestARemovalEndsTheSessionsThatALostHomeHadListed(t *testing.T) {
 			t.Errorf("case %d: it still delivers, or %v", how, err)
 		}
 	}
+}
+
+func rejoinedAfterItsHomeWasLost(t *testing.T) (*cluster, Registry, *api.Meter) {
+	c, g := newCluster(2)
+	home, unlisted := g.homeOf(1), lean(1, 1, 1)
+	for g.shardOf(unlisted.DevAddr) == home {
+		unlisted.DevAddr++
+	}
+	mustPut(t, g, unlisted)
+	empty, _ := newCluster(1)
+	c.states[home], c.leaders[home] = empty.states[0], empty.leaders[0]
+	if _, err := c.states[home].Apply(c.leaders[home].Fork(numbering.Base(1, 0))); err != nil {
+		t.Fatal(err)
+	}
+	mustPut(t, g, lean(100, 2, 2))
+	return c, g, unlisted
+}
+
+func TestARejoinReplacesTheSessionThatALostHomeHadListed(t *testing.T) {
+	c, g, unlisted := rejoinedAfterItsHomeWasLost(t)
+	c.now += 2 * sessions.Grace
+	knownbug.Expect(t, "unlisted-session-never-replaced", func() error {
+		if c.hear(t, g, unlisted, 1, 0, 1) == 2 {
+			return errors.New("it delivers after its grace")
+		}
+		return nil
+	})
 }
