@@ -15,10 +15,12 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
 // onAir is an address and network key, with the devices that have had them.
@@ -79,7 +81,7 @@ func (d *device) hold(s *onAir, application byte) *holding {
 }
 
 func (h *holding) meter() *api.Meter {
-	return with(lean(h.addr, h.network, h.application), &api.Meter{DevEui: h.device.eui, InUse: true, Pending: h == h.device.pending})
+	return with(lean(h.addr, h.network, h.application), &api.Meter{DevEui: h.device.eui, InUse: true, IntervalS: new(uint32(10)), Pending: h == h.device.pending})
 }
 
 // call makes one that fails halfway, and repeats it.
@@ -157,7 +159,7 @@ func (w *world) probe(s *onAir, fcnt uint32, profile frame.Profile) *api.Reading
 	if profile == frame.Plain {
 		report.Crc = api.RadioCRC_RADIO_CRC_GOOD
 	}
-	w.leaders[number].Admit(w.now, leader.Nobody, record.AppendReport(nil, report, 1, api.DayMs))
+	w.leaders[number].Admit(w.now, leader.Nobody, record.AppendReport(nil, report, 1, w.unixMs()))
 	for range 2 { // and a copy that is held gets its verdict
 		_, err = w.leaders[number].RunAlone(w.now)
 		w.must(err)
@@ -171,6 +173,8 @@ func (w *world) probe(s *onAir, fcnt uint32, profile frame.Profile) *api.Reading
 	w.must(err)
 	return reading
 }
+
+func (w *world) unixMs() int64 { return api.DayMs + w.now.Milliseconds() }
 
 func (w *world) must(err error) {
 	if err != nil {
@@ -276,8 +280,18 @@ func (w *world) checkAll() {
 	for _, s := range w.senders {
 		w.check(s)
 	}
+	var all api.Tally
 	for _, state := range w.states {
 		w.must(state.Check())
+		totals, overdue := state.Totals(), stats.NewOverdue(nil, w.unixMs())
+		for done := false; !done; {
+			done = state.SurveyOverdue(overdue)
+		}
+		overdue.AddTo(totals)
+		all.Unheard, all.Belated = all.Unheard+totals.Unheard, all.Belated+totals.Belated
+	}
+	if all.Belated > all.Unheard {
+		w.t.Fatalf("%d of %d unheard readings have been taken back", all.Belated, all.Unheard)
 	}
 }
 
@@ -285,6 +299,10 @@ func TestDeliveriesFollowWhatBecomesOfDevices(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{t: t}
 		w.cluster, w.g = newCluster(2)
+		w.g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+			command.UnixMs = w.unixMs()
+			return w.execute(ctx, number, command)
+		}
 		for eui := range rapid.Uint64Range(1, 3).Draw(t, "devices") {
 			d := &device{eui: 1 + eui}
 			d.current, w.devices = d.hold(w.newSender(0), w.newKey()), append(w.devices, d)
