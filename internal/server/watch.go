@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/health"
 )
@@ -23,21 +24,26 @@ const (
 // watchCluster does on every node what `reweave status` does, and hands the problems to the metrics and the
 // log. So there is one list of what can be wrong, in package health, and whatever it finds raises an alert.
 func (s *server) watchCluster(ctx context.Context) {
-	n, logAt := s.node.Load(), map[string]time.Time{}
+	n := s.node.Load()
+	s.watch(ctx, n.ID, n.ClusterStatus, n.Metrics().SetHealth)
+}
+
+func (s *server) watch(ctx context.Context, self uint32, status func(context.Context) *api.ClusterStatus, show func(health.Report)) {
+	logAt := map[string]time.Time{}
 	for wait := judgeEvery; loop.Sleep(ctx, loop.System, wait); {
 		// Should this round hang, the last judgement must not go on to outrank the other nodes'.
-		stale := time.AfterFunc(judgeEvery, func() { n.Metrics().SetHealth(health.Report{}) })
-		cluster, now := n.ClusterStatus(ctx), time.Now()
+		stale := time.AfterFunc(judgeEvery, func() { show(health.Report{}) })
+		cluster, now := status(ctx), time.Now()
 		if ctx.Err() != nil {
 			stale.Stop()
 			return
 		}
 		wait = min(max(judgeEvery, time.Duration(len(cluster.Nodes))*judgeEach), judgeEveryAtMost)
-		s.roster.Learn(n.ID, cluster, now)
+		s.roster.Learn(self, cluster, now)
 		s.roster.NoteReports(health.ClusterReports(cluster, now))
 		report := health.Assess(cluster, now)
 		stale.Stop()
-		n.Metrics().SetHealth(report)
+		show(report)
 		logAt = logProblems(s.Logger, report.Problems, logAt, now)
 	}
 }

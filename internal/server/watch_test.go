@@ -1,13 +1,18 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/server/roster"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 func TestASecondProblemOfOneKindIsLoggedToo(t *testing.T) {
@@ -27,4 +32,36 @@ func TestASecondProblemOfOneKindIsLoggedToo(t *testing.T) {
 			t.Errorf("want %q once in:\n%s", alert, &logged)
 		}
 	}
+}
+
+func TestAJudgementIsWithdrawnWhileTheNextOneHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		seen, err := roster.Open(vfs.System, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &server{roster: seen}
+		s.Logger = slog.New(slog.DiscardHandler)
+		var shown atomic.Pointer[health.Report]
+		answer := make(chan struct{})
+		go s.watch(t.Context(), 1, func(ctx context.Context) *api.ClusterStatus {
+			select {
+			case <-answer:
+			case <-ctx.Done():
+			}
+			return &api.ClusterStatus{
+				Nodes:    []*api.NodeStatus{{Id: 1, Alerts: []string{"the disk is slow"}}},
+				Topology: &api.Topology{Nodes: []*api.Node{{Id: 1}}, Metadata: &api.Placement{Nodes: []uint32{1}}},
+			}
+		}, func(r health.Report) { shown.Store(&r) })
+		for range 2 {
+			answer <- struct{}{}
+			if time.Sleep(2*judgeEvery - time.Second); len(shown.Load().Problems) == 0 {
+				t.Error("a judgement is not shown for as long as the next one may take")
+			}
+			if time.Sleep(2 * time.Second); len(shown.Load().Problems) > 0 {
+				t.Error("a stale judgement is still shown")
+			}
+		}
+	})
 }

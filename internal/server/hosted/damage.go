@@ -77,11 +77,10 @@ func mendFeeds(ctx context.Context, set *Set) {
 // regainHistory has each feed find out whether it has lost the start of its history, and fetch it. They take turns,
 // since one that has yet to ask serves nobody from its start. Gigabytes may come, so it rests for most of the time.
 func regainHistory(ctx context.Context, set *Set) {
-	const rests = 3 // times as long as it works
 	env, failedAt, files := set.env, map[*feed.Feed]time.Duration{}, 0
-	for pause := mendEvery; loop.Sleep(ctx, env.Process, pause); {
+	workAndRest(ctx, env.Process, func() (worked time.Duration, more bool) {
 		maps.DeleteFunc(failedAt, func(_ *feed.Feed, at time.Duration) bool { return env.Process.Now()-at >= mendRetry })
-		before, worked := files, time.Duration(0)
+		before := files
 		for _, s := range set.Shards() {
 			room := func() historyRoom {
 				live, sealed := historyParts(env, set.Shards())
@@ -102,13 +101,25 @@ func regainHistory(ctx context.Context, set *Set) {
 			regain(s.Readings, func() uint64 { return room().readings })
 			regain(s.Verdicts, func() uint64 { return room().verdicts })
 		}
-		if pause = min(rests*worked, timing.Deadline); files > before {
-			continue
+		if files > before {
+			return worked, true
 		}
 		if files > 0 {
 			env.Logger.Info("fetched old history that this node lacked", "files", files)
 		}
-		pause, files = mendEvery, 0
+		files = 0
+		return 0, false
+	})
+}
+
+// workAndRest repeats a round of fetching, which says how long it has worked, and whether more may be left.
+func workAndRest(ctx context.Context, p loop.Process, round func() (worked time.Duration, more bool)) {
+	const rests = 3 // times as long as it works
+	for pause := mendEvery; loop.Sleep(ctx, p, pause); {
+		pause = mendEvery
+		if worked, more := round(); more {
+			pause = min(rests*worked, timing.Deadline)
+		}
 	}
 }
 
