@@ -39,8 +39,18 @@ A rebuilt frame therefore counts in `status` and the metrics only once its tag h
 **Cost.** Such a frame takes about 100 bytes, and as much again for each copy. Together they may fill only half of the room for kept frames. Checkpoints have another bit for each kept frame. A request whose candidates all fail gets one more pass over their flags.
 
 **What remains.** A frame whose best candidate is more likely wrong than right still needs its keys at once. With them, the meter's counter and history pick it out from dozens of others, and the tag settles it.
-Keeping all those others would take 54,000 frames a second by the table's last row, or 2.8 TB in 72 hours, where half of the room is at most 32 GiB.
-Keeping the unexplained copies, to search them again when keys come, was not built. With a tenth of the receptions noise, those are over 200 GB.
+
+**What was tried for that.** These are from `sim score` on the same normal day, scaled to 72 hours at 30,000 readings a second. The room for rebuilt frames is at most 32 GiB.
+
+| attempt | kept in vain, for 100,000 readings | room |
+|---|---|---|
+| The leader keeps every candidate that fails. | 166,817 | 2,900 GB |
+| The search expects a new session at each vacant address. Candidates there with one of the first four counters were counted as kept. | 9,007 | 160 GB |
+| The copies that stay unexplained were counted as kept, to be searched again when keys come. That search was not built. | 32,537 | 260 GB |
+
+The first gains little, too. A search that is told of no meter at any address lists the right frame for 1,691 readings in place of 2,277, and 96% of those candidates are likely already. The second cost the registered fleet 6 readings, and 31 in the storm.
+
+**Why no fix is whole.** An unexplained copy whose keys come tomorrow is the same report as a stranger's, whose keys never come. Once such copies fill any given room, the first must be refused if it is not to be lost, and the second must not be, or strangers fill the spools.
 
 The copies' verdict stays `noise` if the keys take over 4 s. That breaks no promise, since a report gets only one.
 

@@ -11,3 +11,5 @@
 **What remains.** While other ranges' frames are being dropped, it still goes by that memory. A frame that is kept twice takes more room, but gives one reading, so no promise breaks.
 
 **Test.** `TestFramesThatComeFastAreKeptOnce`.
+
+**A lead that went with it.** Before this fix, late keys took 70 to 136 s after a flood of ten million kept frames. The same script with six million, on e0b075d8, delivered all 100 readings in about a second, and again after a restart of each node. The larger flood was not run again.

@@ -16,11 +16,32 @@ A copy that looks like noise also goes to its gatherer now, or it would never me
 | `full`, normal | 2,277 | 34 to 36 | 43 to 52 | 1,196 |
 | `full`, storm | 23,014 | 77 to 80 | 114 to 127 | 16,560 |
 
-The time for a lost reading did not change beyond chance on the normal day, and rose from 57 to 68 µs in the storm. In a fleet of 27M meters, about three quarters of the noise now travels to a gatherer, where two fifths did.
+The time for a lost reading did not change beyond chance on the normal day, and rose from 57 to 68 µs in the storm. At first all likely noise travelled to a gatherer, and `TestMostNoiseIsNeverSearched` was loosened for that.
+Now a copy stays if over half of its chunks fail their checks, and the test has its old limit of 300 strays. These are its strays, and the frames rebuilt of 3,000 `lean` ones of a new range, each heard twice with up to 10 damaged bytes:
+
+| likely noise travels with | strays | one burst in each copy | two bursts |
+|---|---|---|---|
+| Any failed checks | 387 | 2,583 | 2,263 |
+| At most two (chosen) | 296 | 2,583 | 2,260 |
+| At most two, side by side | 245 | 2,583 | 2,203 |
+| At most one | 194 | 2,573 | 2,145 |
 
 **What remains.** Such a frame has seven equations fewer, and no counter to go by, so fewer are found. That is part of [`L10-unsure-repair-before-keys`](bug-L10-damaged-before-keys.md).
 
-A node that is overloaded still loses them, since the CPU for searching noise would be taken from the fleet's own repairs. `TestFramesOfANewRangeAreRepairedInAnOverload` is the expected failure.
+A node that is overloaded still loses them. `TestFramesOfANewRangeAreRepairedInAnOverload` is the expected failure.
+
+**What was tried for overload.** Leaders passed on all likely noise at every level, it travelled, and it got its search. These are from `sim run` with a storm of `full` frames, 200,000 meters and `--noise 0.25`, for 15 s. Three nodes shared three cores with the player, whose own lateness is most of each wait.
+
+| readings a second | measure | as it is | with the attempt |
+|---|---|---|---|
+| 16,000, four runs each | CPU for a report | 36 to 40 µs | 43 to 47 µs |
+| | Wait for a receipt, 99th percentile | 0.5 to 2.3 s | 1.9 to 4.7 s |
+| | The fleet's lost readings that were recovered | 70% | 70% |
+| 30,000, two runs each | The same | 45 and 51% | 32 and 52% |
+
+So strangers' frames would take a sixth more CPU from a cluster that has none left, and the fleet's own reports would wait in the spools for it. The search would still be the last in line, and be shed in a deeper overload. It was taken out again.
+
+**Why no fix is whole.** Take a damaged frame whose range gets its first meter tomorrow, and the same bytes from another network. Until tomorrow the two histories are the same.
+A node with no CPU for it can only refuse it, store it or drop it. To refuse fills the spools with strangers' frames in the second history, and to drop loses a reading in the first. To store it [takes more room than there is](bug-L10-damaged-before-keys.md).
 
 **Tests.** `TestFramesOfARangeThatTheSearchDoesNotKnowAreRepaired` and `TestARebuiltFrameOfANewRangeIsKept`.
-`TestMostNoiseIsNeverSearched` keeps its limit on Full searches. Its limit on strays now holds for a busy node, and a calm one may send each frame once.

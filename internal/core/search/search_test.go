@@ -148,8 +148,7 @@ func TestACleanCopyEndsTheSearchAndExplainsMisaddressedCopies(t *testing.T) {
 
 func TestMostNoiseIsNeverSearched(t *testing.T) {
 	const frames = 500
-	// While there is CPU to spare, each frame may go to its gatherer once, since it may be of a new range.
-	for level, mostStrays := range map[admit.Level]int{admit.Calm: frames, admit.Batch: frames * 6 / 10} {
+	for _, level := range []admit.Level{admit.Calm, admit.Batch} {
 		run(t, func(t *testing.T, r *rig) {
 			r.setLevel(level)
 			for range frames {
@@ -158,7 +157,7 @@ func TestMostNoiseIsNeverSearched(t *testing.T) {
 				r.hear(2, data)
 			}
 			r.wait(2 * timing.Hold)
-			if r.searches["full"] > frames*3/10 || r.strays > mostStrays || len(r.delivered) > 0 || level > admit.Calm && r.searches["new_range"] > 0 {
+			if r.searches["full"] > frames*3/10 || r.strays > frames*6/10 || len(r.delivered) > 0 || level > admit.Calm && r.searches["new_range"] > 0 {
 				t.Errorf("at level %v: searches %v, %d strays", level, r.searches, r.strays)
 			}
 		})

@@ -26,8 +26,15 @@ func channelOf(r record.Report) uint64 {
 func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign }
 
 // worthGathering reports whether a copy is sent on if it stays unexplained. One that looks foreign may have lost its tail, or be of a new range, and
-// be just what a sibling with a damaged address lacks. But most are noise, so they travel only while there is CPU to spare.
-func (p *Pool) worthGathering(c *Copy) bool { return c.travels() || c.foreign() && p.calm() }
+// be just what a sibling with a damaged address lacks. But most are noise, so they travel only while there is CPU to spare,
+// and only if most of their bytes may be sound.
+func (p *Pool) worthGathering(c *Copy) bool {
+	if !c.foreign() || !p.calm() {
+		return c.travels()
+	}
+	layout := c.Report.Layout(p.cfg.Format)
+	return c.Report.MarksIn(layout).Count() <= layout.Chunks()/2
+}
 
 func (c *Copy) stray() *control.Stray {
 	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}
