@@ -8,3 +8,5 @@
 So the share depends on how the machine's speed and the acknowledgements' timing vary, as well as on the nodes. The two were not separated.
 
 **The fix.** None. A mean of two samples would have raised the worst run to 86%, but it lowers the bar, so the test is unchanged.
+
+Four more runs on caa4a9b9, also beside other work, kept 95, 122, 95 and 97%. Their backlogs took at most 82 of the 180 s that are allowed.

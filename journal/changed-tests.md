@@ -26,3 +26,9 @@ The other changes from e4cd3486 to 8a898b7b add cases, or move code unchanged, a
 
 These all failed: `TestRecentRecordsNeedNoDisk`, `TestNoCopyWaitsForADiskThatHangs`, `TestARegrownMetadataGroupOutranksTheChangesThatItMissed` and `TestARestoreByTheLastReleaseShows`.
 `TestAnHeirFindsItsOwnRecordsAndShedsTheOthers` failed both with a sync at the split and with none at the checkpoint. Nothing required a status to use the reader that needs no disk, and `TestAStatusWaitsForNoRead` now does.
+
+## Expected failures on real clocks
+
+Those of 8a898b7b were read, and repeated under load: the commands' 20 times, four of the forwarders' 15 times, and the pilot's 8 times. None failed. The test of `U10-spooled-frame-outlives-erasure` read the feed without waiting for it, and now waits.
+
+One ordinary test keeps a small chance of failing. In `TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal`, the low end of `spread`'s range was 75.9 to 77.5% in 8 runs, and must not pass 78.4. That is about three standard deviations.
