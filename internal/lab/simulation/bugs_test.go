@@ -45,7 +45,7 @@ var bugs = []bug{
 	// These were written after the random runs, to see whether they find what nobody had listed.
 	{"a tombstone in memory closes nothing", randomRun, []edit{{"core/shard/put.go", "{p.archived, p.recent}", "{p.archived}"}}},
 	{"a session that moves to another row leaves its gaps", randomRun, []edit{{"core/shard/counters/counters.go", "s.gaps.Rekey(uint32(from), uint32(to))", "s.gaps.drop(from)"}}},
-	{"a session that is added again ends with its old grace", randomRun, []edit{{"core/shard/lifecycle.go", "l.sessions.DropExpiries(early)", ""}}},
+	{"a session that is added again ends with its old grace", randomRun, []edit{{"core/shard/lifecycle.go", "l.sessions.DropExpiries(e.early)", ""}}},
 	{"kept frames expire after a day", randomRun, []edit{{"core/shard/kept/store.go", "For = 72 * time.Hour", "For = 24 * time.Hour"}}},
 	{"a frame that is kept just after its import is not tried", randomRun, []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
 	{"a filled gap is not checkpointed", randomRun, []edit{{"core/shard/counters/gaps.go", "g, i := gap(gs.Edit(at)),", "g, i := gap(gs.At(at)),"}}},
