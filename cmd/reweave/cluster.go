@@ -177,6 +177,7 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		fmt.Println("Recent changes to meters may have been lost. Repeat the removals and erasures of meters that the admin log lists, and then run sync, or import your list of meters.")
 		top, err := admin.Topology(ctx)
 		if err != nil {
 			return err

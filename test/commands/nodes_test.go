@@ -100,7 +100,7 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 		return bytes.Count(said, []byte("\ngroup ")) == 6
 	})
 	s.refused("cluster accept-loss", "add --yes")
-	s.run("cluster accept-loss --yes", "Restarted 7 of 7")
+	s.run("cluster accept-loss --yes", "Restarted 7 of 7", "Repeat the removals and erasures of meters")
 	// Node 2's machine is gone for good.
 	address := must(localcluster.FreeAddress())
 	s.run("cluster replace --no-wait 2 "+address, "Node 4 ")
