@@ -128,7 +128,9 @@ type BackupHead struct {
 	Authority []byte        `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
 	Topology  *api.Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The shards are followed by Days, and an empty one. Third level only.
-	HasDays       bool `protobuf:"varint,30,opt,name=has_days,json=hasDays,proto3" json:"has_days,omitempty"`
+	HasDays bool `protobuf:"varint,30,opt,name=has_days,json=hasDays,proto3" json:"has_days,omitempty"`
+	// The nodes' rosters, merged, as a node stores its own. 94be405 writes none, and ignores it.
+	Roster        *api.NodeStatus `protobuf:"bytes,31,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,23 +193,31 @@ func (x *BackupHead) GetHasDays() bool {
 	return false
 }
 
+func (x *BackupHead) GetRoster() *api.NodeStatus {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\x12reweave.control.v1\x1a\x0etopology.proto\"=\n" +
+	"\fbackup.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\x0etopology.proto\"=\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\bR\x06sealed\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x96\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xc6\x01\n" +
 	"\n" +
 	"BackupHead\x12\x1d\n" +
 	"\n" +
 	"taken_unix\x18\x01 \x01(\x03R\ttakenUnix\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x120\n" +
 	"\btopology\x18\x03 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12\x19\n" +
-	"\bhas_days\x18\x1e \x01(\bR\ahasDays2R\n" +
+	"\bhas_days\x18\x1e \x01(\bR\ahasDays\x12.\n" +
+	"\x06roster\x18\x1f \x01(\v2\x16.reweave.v1.NodeStatusR\x06roster2R\n" +
 	"\x06Backup\x12H\n" +
 	"\x06Export\x12!.reweave.control.v1.ExportRequest\x1a\x19.reweave.control.v1.Chunk0\x01B+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
@@ -225,20 +235,22 @@ func file_backup_proto_rawDescGZIP() []byte {
 
 var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_backup_proto_goTypes = []any{
-	(*ExportRequest)(nil), // 0: reweave.control.v1.ExportRequest
-	(*Chunk)(nil),         // 1: reweave.control.v1.Chunk
-	(*BackupHead)(nil),    // 2: reweave.control.v1.BackupHead
-	(*api.Topology)(nil),  // 3: reweave.v1.Topology
+	(*ExportRequest)(nil),  // 0: reweave.control.v1.ExportRequest
+	(*Chunk)(nil),          // 1: reweave.control.v1.Chunk
+	(*BackupHead)(nil),     // 2: reweave.control.v1.BackupHead
+	(*api.Topology)(nil),   // 3: reweave.v1.Topology
+	(*api.NodeStatus)(nil), // 4: reweave.v1.NodeStatus
 }
 var file_backup_proto_depIdxs = []int32{
 	3, // 0: reweave.control.v1.BackupHead.topology:type_name -> reweave.v1.Topology
-	0, // 1: reweave.control.v1.Backup.Export:input_type -> reweave.control.v1.ExportRequest
-	1, // 2: reweave.control.v1.Backup.Export:output_type -> reweave.control.v1.Chunk
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: reweave.control.v1.BackupHead.roster:type_name -> reweave.v1.NodeStatus
+	0, // 2: reweave.control.v1.Backup.Export:input_type -> reweave.control.v1.ExportRequest
+	1, // 3: reweave.control.v1.Backup.Export:output_type -> reweave.control.v1.Chunk
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -29,8 +29,8 @@ import (
 const (
 	magic   = "reweave-backup"
 	version = 1
-	// maxMessage holds the largest topology.
-	maxMessage = 8 << 20
+	// maxMessage holds the largest topology, and a roster of 100,000 stations in a rotation.
+	maxMessage = 64 << 20
 )
 
 var (
@@ -57,6 +57,9 @@ func newWriter(file io.Writer, key age.Recipient) (*writer, error) {
 }
 
 func (w *writer) write(m proto.Message) error {
+	if size := proto.Size(m); size > maxMessage {
+		return fmt.Errorf("a part of %d bytes is over the limit of %d, and could not be restored", size, maxMessage)
+	}
 	_, err := protodelim.MarshalTo(w.packed, m)
 	return err
 }

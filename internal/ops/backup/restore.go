@@ -25,6 +25,7 @@ import (
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/roster"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -35,6 +36,7 @@ type Backup struct {
 	Topology  *api.Topology
 	rest      *reader
 	hasDays   bool
+	roster    *api.NodeStatus
 }
 
 // Open begins to read a backup.
@@ -51,7 +53,7 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 		return nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, topology.Level)
 	}
 	authority, err := pki.ParseAuthority(head.Authority)
-	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r, head.HasDays}, err
+	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r, head.HasDays, head.Roster}, err
 }
 
 // Restored describes a new cluster.
@@ -140,6 +142,9 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 			return err
 		}
 		r.nodes[n.Id] = restorer
+		if err := roster.Restore(config.FS, config.Dir, cmp.Or(from.roster, &api.NodeStatus{})); err != nil {
+			return err
+		}
 	}
 	r.shards = shardmap.Of(r.Topology)
 	if err := r.findStrays(ctx); err != nil {

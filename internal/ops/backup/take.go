@@ -58,6 +58,9 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	if err != nil {
 		return err
 	}
+	if head.Roster, err = rosterOf(ctx, nodes); err != nil {
+		return err
+	}
 	w, err := newWriter(file, key)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	name    = "roster"
 	version = 1
 	// saveEvery is how far the stored times may lag. A crash then makes a silence look that much longer.
 	saveEvery = 10 * time.Second
@@ -26,10 +27,28 @@ type file struct {
 	savedAt time.Time
 }
 
+func empty() *Roster { return &Roster{stations: map[uint64]*station{}, holders: map[holding]*holder{}} }
+
+// Merged returns one roster for a backup, of the nodes' statuses with detail and the whole cluster's traffic.
+func Merged(nodes []*api.NodeStatus, all *api.ReportsSince, now time.Time) *api.NodeStatus {
+	r := empty()
+	for _, node := range nodes {
+		r.merge(node)
+	}
+	r.clusterReports = all
+	return r.stored(now)
+}
+
+// Restore puts what Merged returned in a new data directory.
+func Restore(files vfs.FS, dir string, merged *api.NodeStatus) error {
+	return protofile.Write(files, filepath.Join(dir, name), version, merged)
+}
+
 // Open reads the roster in a data directory. If the error is protofile.ErrCorrupt, the
 // roster is empty and can be used: the other nodes fill it again.
 func Open(files vfs.FS, dir string) (*Roster, error) {
-	r := &Roster{stations: map[uint64]*station{}, holders: map[holding]*holder{}, file: file{fs: files, path: filepath.Join(dir, "roster")}}
+	r := empty()
+	r.file = file{fs: files, path: filepath.Join(dir, name)}
 	var stored api.NodeStatus
 	if err := protofile.Read(files, r.file.path, version, &stored); errors.Is(err, fs.ErrNotExist) {
 		return r, nil
@@ -59,15 +78,20 @@ func (r *Roster) SaveIfDue(now time.Time) error {
 // Save stores the roster.
 func (r *Roster) Save(now time.Time) error {
 	r.mu.Lock()
+	stored := r.stored(now)
+	r.news, r.file.savedAt = false, now
+	r.mu.Unlock()
+	return protofile.Write(r.file.fs, r.file.path, version, stored)
+}
+
+func (r *Roster) stored(now time.Time) *api.NodeStatus {
 	stored := &api.NodeStatus{
 		EarlierReports: r.all.reports, EarlierS: r.all.seconds, StoppedUnixMs: now.UnixMilli(), ClusterReports: r.clusterReports,
 		Stations:    r.listStations(func(uint64, *station) bool { return true }),
 		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(string, *holder) bool { return true })},
 	}
-	r.news, r.file.savedAt = false, now
-	r.mu.Unlock()
 	for _, h := range stored.Credentials.Holders {
 		h.Connected = false
 	}
-	return protofile.Write(r.file.fs, r.file.path, version, stored)
+	return stored
 }

@@ -1,0 +1,39 @@
+package commands_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/ops/health"
+)
+
+func TestARestoredClusterMissesTheLostOnesStations(t *testing.T) {
+	s := newSite(t)
+	station := s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.transmit(station, 0, s.register(30)...)
+	station.Close()
+	s.run("backup site.backup" + withPassphrase)
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run("restore site.backup new --accept-repeats" + withPassphrase)
+	s.serveRestored()
+
+	cluster := must(s.admin.GetStatus(s.ctx, &api.StatusRequest{Detail: true}))
+	if behind := health.Behind(cluster, 1); !slices.ContainsFunc(behind, func(l health.Laggard) bool { return strings.Contains(l.Identity, gateway) }) {
+		t.Errorf("a rotation would wait only for %v", behind)
+	}
+	for _, n := range cluster.Nodes {
+		n.UptimeS += time.Hour.Seconds()
+	}
+	problems := health.Assess(cluster, time.Now().Add(time.Hour)).Problems
+	for _, kind := range []string{"silence", "stations_gone"} {
+		if !slices.ContainsFunc(problems, func(p health.Problem) bool { return p.Kind == kind }) {
+			t.Errorf("an hour later, %s is not among %v", kind, problems)
+		}
+	}
+}
