@@ -93,8 +93,11 @@ func (c *Client) consult() {
 	if time.Since(c.consulted) < clientAsksEvery {
 		return
 	}
-	if c.consulted.IsZero() {
+	var heard []opinion
+	if c.consulted.IsZero() { // the first call goes to the credential's addresses
 		go c.keepConsulting()
+	} else {
+		defer func() { c.followNodes(heard) }()
 	}
 	defer func() { c.consulted = time.Now() }()
 	servers := c.known()
@@ -103,14 +106,32 @@ func (c *Client) consult() {
 		go func() { answers <- c.ask(server) }()
 	}
 	timeout := time.After(secondOpinionWait)
-	for left, heard := len(servers), 0; left > 0 && heard < 2; left-- {
+	for left := len(servers); left > 0 && len(heard) < 2; left-- {
 		select {
 		case answer := <-answers:
 			if answer.from != nil {
-				heard++
+				heard = append(heard, answer)
 			}
 		case <-timeout:
 			return
+		}
+	}
+}
+
+// followNodes keeps even an idle client in touch with a cluster whose nodes are replaced.
+// If it has missed that, its renewed credential names the new ones.
+func (c *Client) followNodes(heard []opinion) {
+	heard = slices.DeleteFunc(heard, func(o opinion) bool { return c.credential.Trusts(o.from) != nil })
+	for _, answer := range heard {
+		c.learn(answer.topology)
+	}
+	if len(heard) >= 2 || len(c.options.Servers) > 0 {
+		return
+	}
+	known := c.known()
+	for _, server := range c.credential.Servers() {
+		if !slices.Contains(known, server) {
+			go c.survey(server)
 		}
 	}
 }
