@@ -37,13 +37,23 @@ func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMut
 	}
 	const leastRounds = 10 // on a busy cluster, one may take all the patience
 	response, err = try(turns.RLocker())
-	giveUp := time.Now().Add(c.options.Patience)
+	giveUp, shards := time.Now().Add(c.options.Patience), c.liveShards()
 	for round := 0; status.Code(err) == codes.Aborted && (round < leastRounds || time.Now().Before(giveUp)); round++ {
 		aborted = append(aborted, detailOf[Response](err))
 		sleep(ctx, backoff(round, 500*time.Millisecond))
 		response, err = try(turns)
+		if now := c.liveShards(); now > shards { // each split voids tickets too, and a run of them ends by itself
+			round, giveUp, shards = 0, time.Now().Add(c.options.Patience), now
+		}
 	}
 	return response, aborted, err
+}
+
+// liveShards counts those of the newest topology seen.
+func (c *Client) liveShards() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(topology.LiveShards(cmp.Or(c.topology, &api.Topology{})))
 }
 
 // PutMeters adds or re-keys meters. It is safe to repeat. A meter that was

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,5 +85,30 @@ func (l *leaderless) PutMeters(context.Context, *api.PutMetersRequest) (*api.Put
 func TestWhatAnUnavailableNodeDidIsCounted(t *testing.T) {
 	if r := must(adminOf(t, new(leaderless), DefaultPatience, "node:1", "node:2").PutMeters(deadline(t), &api.Meter{})); r.Added != 1 || r.Known != 0 {
 		t.Errorf("the totals are %v", r)
+	}
+}
+
+// splitting aborts calls for as long as it has shards to split, and splits one for each.
+type splitting struct {
+	hesitant
+	client atomic.Pointer[Client]
+}
+
+func (s *splitting) EraseMeters(context.Context, *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
+	const splits = 12
+	call := s.calls.Add(1)
+	if call > splits {
+		return &api.RemoveMetersResponse{}, nil
+	}
+	s.client.Load().learn(&api.Topology{Version: uint64(1 + call), Shards: slices.Repeat([]*api.Placement{{}}, int(call))})
+	return nil, status.Error(codes.Aborted, "a shard has just been split")
+}
+
+func TestACallIsRepeatedForAsLongAsShardsSplit(t *testing.T) {
+	service := new(splitting)
+	c := adminOf(t, service, time.Nanosecond, "node:1")
+	service.client.Store(c)
+	if _, err := c.EraseMeters(deadline(t), 1); err != nil {
+		t.Error(err)
 	}
 }

@@ -25,6 +25,7 @@ type Order struct {
 	floor      uint64 // no forgotten call has a later reading
 	young, old generation
 	names      nameOrder
+	way        rightOfWay
 }
 
 type generation struct {
@@ -56,6 +57,9 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 	defer command.Return()
 	if err := command.Borrow(encoded); err != nil {
 		return &control.Result{Code: uint32(codes.InvalidArgument), Error: err.Error()}
+	}
+	if refusal := o.way.admit(now, &command); refusal != nil {
+		return refusal
 	}
 	meters, reading := changedBy(&command), now
 	if command.Ticket != nil { // a node of the first release sends none
