@@ -196,3 +196,12 @@ func TestAnOutageThatLooksLikeDevicesFaultsSkipsNone(t *testing.T) {
 		t.Errorf("%d were stored: %v", len(a.addrs), err)
 	}
 }
+
+func TestASingleRoundEndsIfItsCredentialIsRevoked(t *testing.T) {
+	a := altered{direct: newDirect(20), put: func([]*api.Meter) (*api.PutMetersResponse, error) {
+		return nil, status.Error(codes.Unauthenticated, "revoked")
+	}}
+	if err := a.once(t); status.Code(err) != codes.Unauthenticated {
+		t.Errorf("got %v", err)
+	}
+}

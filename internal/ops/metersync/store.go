@@ -105,15 +105,19 @@ func (s *Syncer) removeDisabled(ctx context.Context, answers []answer) error {
 	if len(euis) == 0 {
 		return nil
 	}
-	return s.insist(ctx, clusterPart, clusterMayYetAccept, func() error {
+	return s.insist(ctx, clusterPart, s.clusterMayYetAccept, func() error {
 		removed, err := s.Registry.DisableDevices(ctx, euis, sessions)
 		s.countRemoved(removed)
 		return err
 	})
 }
 
-func clusterMayYetAccept(err error, _ int) bool {
-	return !refusesContent(err) && status.Code(err) != codes.AlreadyExists && status.Code(err) != codes.PermissionDenied
+func (s *Syncer) clusterMayYetAccept(err error, _ int) bool {
+	code := status.Code(err)
+	if code == codes.Unauthenticated { // a service waits for a new credential in its file, but a command must end
+		return s.following
+	}
+	return !refusesContent(err) && code != codes.AlreadyExists && code != codes.PermissionDenied
 }
 
 func twinOf(eui uint64) error {
@@ -176,7 +180,7 @@ func (s *Syncer) putTogether(ctx context.Context, answers []answer) (response *a
 			meters = append(meters, m)
 		}
 	}
-	err = s.insist(ctx, clusterPart, clusterMayYetAccept, func() (err error) {
+	err = s.insist(ctx, clusterPart, s.clusterMayYetAccept, func() (err error) {
 		response, err = s.Registry.PutMeters(ctx, meters...)
 		return err
 	})

@@ -64,6 +64,8 @@ type Syncer struct {
 	events chan Device
 	owed   chan struct{} // has a value if a round is due now
 
+	following bool // it was started by Run
+
 	putting sync.Mutex
 	joined  map[Device]outcome // since the round began to ask; nil if it is not asking
 }
@@ -82,6 +84,7 @@ func New(c Config) *Syncer {
 // Run follows the server until ctx ends. It waits out any outage, and fails only
 // if the cluster refuses it, or if the server refuses it from the start.
 func (s *Syncer) Run(ctx context.Context) error {
+	s.following = true
 	if err := s.checkApplications(ctx); err != nil {
 		return err
 	}
