@@ -93,7 +93,9 @@ type Station struct {
 
 	liveThrottle, backlogThrottle throttle
 	closed                        closing
-	heardLive                     int // reports, since the last batch of live ones
+	clockAt                       time.Time     // when slept was read
+	slept                         time.Duration // in all the machine's suspends
+	heardLive                     int           // reports, since the last batch of live ones
 
 	alarm   *time.Timer // wakes the sender
 	alarmAt time.Time   // zero if it is not set
@@ -179,6 +181,7 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 	case len(s.reports) >= room:
 		return ErrFull
 	}
+	s.noteSuspend(now)
 	p := s.spare.tail
 	if p == nil {
 		p = new(pending)

@@ -117,3 +117,15 @@ func TestABatchTellsAWaitOfMonths(t *testing.T) {
 		}
 	})
 }
+
+func TestABatchTellsOfAWaitDuringASuspend(t *testing.T) {
+	onLotRig(t, func(r lotRig) {
+		r.offer(0, 1)
+		r.slept, r.clockAt = r.slept-time.Hour, time.Time{}
+		var b batch
+		r.nextBatch(&b, time.Now())
+		if told := time.Duration(b.trailer.WaitedMs) * time.Millisecond; told.Round(time.Minute) != time.Hour {
+			r.t.Errorf("it tells of %v", told)
+		}
+	})
+}

@@ -59,6 +59,7 @@ func (s *Station) send() {
 // nextBatch puts the reports that may go now in flight, and sets the alarm for
 // those that must wait. The caller holds mu, here and below.
 func (s *Station) nextBatch(b *batch, now time.Time) {
+	s.noteSuspend(now)
 	b.wire, b.ids, b.more = b.wire[:0], b.ids[:0], false
 	if !s.alarmAt.After(now) {
 		s.alarmAt = time.Time{}

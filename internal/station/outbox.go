@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/station/spool"
+	"fernmoor.example/reweave/internal/suspend"
 )
 
 const (
@@ -64,17 +65,19 @@ type Connect func(answered func(ids []uint64, answer Answer)) (Uplink, error)
 // their answers flow while it is stalled.
 type outbox struct {
 	uplink                 Uplink
-	liveRoom               int // with none, every report goes as backlog, in order
+	liveRoom               int                  // with none, every report goes as backlog, in order
+	sleptSoFar             func() time.Duration // in all the gateway's suspends
 	counts                 *outboxCounters
 	log                    *slog.Logger
 	diskTrouble, lost, bad *complaint
 
-	disk    sync.Mutex                                // guards the next five and handles, and is taken before mu
+	disk    sync.Mutex                                // guards the next six and handles, and is taken before mu
 	open    func(now time.Time) (*spool.Spool, error) // which may give a spool despite an error
 	spool   *spool.Spool                              // nil until it has been opened
 	openAt  time.Time
 	notOurs bool
 	clockAt time.Time     // since when the spool has been told of no jump of the wall clock
+	slept   time.Duration // as of then
 	wake    chan struct{} // there is work for write
 	fatal   chan error
 
@@ -91,6 +94,7 @@ type outbox struct {
 // pending is a report that the outbox holds in memory.
 type pending struct {
 	spool.Entry
+	slept    time.Duration // by the gateway, before it was heard
 	place    place
 	answered bool
 	// Backlog is refusedSince the first step after it was refused.
@@ -107,7 +111,7 @@ const (
 )
 
 func newOutbox(open func(time.Time) (*spool.Spool, error), liveRoom int, counts *outboxCounters, log *slog.Logger) *outbox {
-	return &outbox{liveRoom: liveRoom, counts: counts, log: log, open: open, wake: make(chan struct{}, 1), fatal: make(chan error, 1),
+	return &outbox{liveRoom: liveRoom, sleptSoFar: suspend.Total, counts: counts, log: log, open: open, wake: make(chan struct{}, 1), fatal: make(chan error, 1),
 		diskTrouble: newComplaint(), lost: newComplaint(), bad: newComplaint(),
 		nextID: rand.Uint64N(firstIDs), live: map[uint64]*pending{}, backlog: map[uint64]*pending{}}
 }
@@ -156,12 +160,13 @@ func (o *outbox) add(h heard) {
 	if h.position != nil {
 		o.uplink.SetPosition(h.position)
 	}
+	slept := o.sleptSoFar()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, report := range h.reports {
 		report.Id = o.nextID
 		o.nextID++
-		p := &pending{Entry: spool.Entry{Report: report, Heard: h.at}}
+		p := &pending{Entry: spool.Entry{Report: report, Heard: h.at}, slept: slept}
 		if len(o.unwritten) < maxUnwritten {
 			p.place, o.unwritten = toBeWritten, append(o.unwritten, p)
 		}
@@ -254,7 +259,7 @@ func (o *outbox) openSpool(now time.Time) {
 	}
 	var err error
 	o.spool, err = o.open(now)
-	o.openAt, o.clockAt = now.Add(retryEvery), now
+	o.openAt, o.clockAt, o.slept = now.Add(retryEvery), now, o.sleptSoFar()
 	o.counts.noSpool.Store(o.spool == nil)
 	if o.notOurs = errors.Is(err, spool.ErrNotOurs); o.notOurs {
 		o.fatal <- err
@@ -268,6 +273,7 @@ func (o *outbox) write(now time.Time) {
 	o.disk.Lock()
 	defer o.disk.Unlock()
 	o.openSpool(now)
+	o.watchClock(now)
 	unwritten, finished := o.takeWork()
 	if o.spool == nil { // as with any failed disk
 		for _, p := range finished {
@@ -279,7 +285,7 @@ func (o *outbox) write(now time.Time) {
 	}
 	for _, p := range unwritten {
 		var err error
-		p.Handle, err = o.spool.Append(p.Report, p.Heard)
+		p.Handle, err = o.spool.Append(p.Report, p.Heard.Add(p.slept-o.slept))
 		o.complainOfDisk(err)
 	}
 	for _, p := range finished {
@@ -303,10 +309,6 @@ func (o *outbox) tidy(now time.Time) []string {
 	if o.spool == nil {
 		return nil
 	}
-	if jump := now.Round(0).Sub(o.clockAt.Round(0)) - now.Sub(o.clockAt); jump.Abs() > spool.LeastJump {
-		o.redate(jump)
-		o.clockAt = now
-	}
 	toSync, err := o.spool.Tidy(now)
 	o.complainOfDisk(err)
 	o.counts.spoolBytes.Store(o.spool.Used())
@@ -328,9 +330,31 @@ func (o *outbox) tidy(now time.Time) []string {
 	return toSync
 }
 
-// redate returns the backlog to the spool after a jump of the wall clock, by which some of it was dated. It needs disk.
+// watchClock needs disk.
+func (o *outbox) watchClock(now time.Time) {
+	if jump := o.untoldJump(now); jump != 0 && o.spool != nil {
+		o.redate(jump)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.clockAt = now
+	}
+}
+
+// untoldJump needs disk or, once the spool is open, mu. A caller that has waited for those may bring a time from before the last jump.
+func (o *outbox) untoldJump(now time.Time) time.Duration {
+	if jump := suspend.Gained(o.clockAt, now); jump.Abs() > spool.LeastJump && now.After(o.clockAt) {
+		return jump
+	}
+	return 0
+}
+
+// redate returns the backlog to the spool after the wall clock has jumped against the monotonic one. If the gateway was
+// suspended, it is the monotonic clock that is wrong. It needs disk.
 func (o *outbox) redate(jump time.Duration) {
-	o.complainOfDisk(o.spool.ClockJumped(jump))
+	asleep := o.sleptSoFar() - o.slept
+	o.slept += asleep
+	o.spool.Suspended(asleep)
+	o.complainOfDisk(o.spool.ClockJumped(jump - asleep))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for id, p := range o.backlog {
@@ -357,7 +381,9 @@ func (o *outbox) step(now time.Time) {
 	}
 	o.expire(now)
 	o.deferRefused(now)
-	o.offerBacklog()
+	if len(o.loaded) > 0 && o.untoldJump(now) == 0 {
+		o.offerBacklog()
+	}
 }
 
 func (o *outbox) expire(now time.Time) {

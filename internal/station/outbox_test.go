@@ -295,3 +295,41 @@ func TestReportsOfARunWhoseClockWasWrongAreDatedRight(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAReportWaitsOnWhileItsGatewayIsSuspended(t *testing.T) {
+	b, dir := newBench(t, 1<<20), t.TempDir()
+	boot, slept := spool.Boot{ID: "a", Began: b.now}, time.Duration(0)
+	open := func(now time.Time) (*spool.Spool, error) {
+		b.sleptSoFar = func() time.Duration { return slept }
+		return openSpool(dir, 1<<20, now, boot)
+	}
+	b.begin(t, open)
+	b.pass(t, time.Second, 0)
+	b.stalledDisk = true
+	b.pass(t, time.Second, 0) // so some are not yet written
+	before := len(b.heard)
+	slept, b.stalledDisk = time.Hour, false
+	b.redate(slept)
+	for _, when := range []string{"on waking", "after a restart"} {
+		b.pass(t, liveFor+time.Second, 0) // until then the uplink dates the live ones
+		for range 10 {
+			b.tidy(b.now)
+			b.step(b.now)
+		}
+		if len(b.link.offers()) != len(b.heard) {
+			t.Fatalf("%s, %d of %d reports are on offer", when, len(b.link.offers()), len(b.heard))
+		}
+		for _, o := range b.link.offers() {
+			var want time.Duration
+			if int(o.report.Tmst) < before {
+				want = slept
+			}
+			if waited := b.now.Sub(o.heard).Round(time.Minute); waited != want {
+				t.Fatalf("%s, report %d is said to have waited %v, want %v", when, o.report.Tmst, waited, want)
+			}
+		}
+		b.spool.Close(b.now)
+		b.now = b.now.Add(slept)
+		b.begin(t, open)
+	}
+}

@@ -74,6 +74,7 @@ func (s *Spool) loadClock() error {
 			jump, s.clock.outdated = by, true
 		}
 	}
+	tags := s.tags()
 	for _, g := range s.segments {
 		if !g.made.IsZero() {
 			continue
@@ -81,6 +82,7 @@ func (s *Spool) loadClock() error {
 		if g.shift = last.shiftOf(g); last.FirstSegment <= g.number && g.number < last.EndSegment {
 			g.shift += jump
 		}
+		s.dateByTags(g, tags[g.number])
 	}
 	for number := range last.Shifts { // which must not pass to a new segment, should the file stay as it is
 		s.nextSegment = max(s.nextSegment, number+1)
@@ -89,14 +91,17 @@ func (s *Spool) loadClock() error {
 	return nil
 }
 
-// shiftOf rests on this: a segment's ids are close together, and each run begins at a random one.
 func (c clock) shiftOf(g *segment) time.Duration {
-	if was, noted := c.ReportIDs[g.number]; noted {
-		if id, ok := g.someID(); ok && max(id, was)-min(id, was) >= segmentBytes {
-			return 0
-		}
+	if was, noted := c.ReportIDs[g.number]; noted && !g.mayHaveHad(was) {
+		return 0
 	}
 	return c.Shifts[g.number]
+}
+
+// mayHaveHad rests on this: a segment's ids are close together, and each run begins at a random one.
+func (g *segment) mayHaveHad(report uint64) bool {
+	id, ok := g.someID()
+	return !ok || max(id, report)-min(id, report) < segmentBytes
 }
 
 // someID returns the id of one of the segment's reports, unless its start is unreadable.
@@ -127,6 +132,9 @@ func (s *Spool) ClockJumped(by time.Duration) error {
 	return s.saveClock()
 }
 
+// Suspended has Backlog count a time that the monotonic clock has missed, and the wall clock has not.
+func (s *Spool) Suspended(lasted time.Duration) { s.jumped += lasted }
+
 // retryClock repeats a read or a save that has failed.
 func (s *Spool) retryClock(now time.Time) error {
 	if !s.clock.unsaved || now.Before(s.clock.retryAt) {
@@ -138,6 +146,7 @@ func (s *Spool) retryClock(now time.Time) error {
 
 // saveClock never replaces a file that it has yet to read.
 func (s *Spool) saveClock() error {
+	defer s.dropTags()
 	if s.clock.unsaved = true; s.clock.unread {
 		if err := s.loadClock(); err != nil {
 			return err

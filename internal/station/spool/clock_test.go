@@ -3,6 +3,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -179,4 +180,30 @@ func TestAReportKeepsItsTimeForMonthsWithinOneBoot(t *testing.T) {
 	g.hour += 90 * 24
 	g.check(g.run("a", 0))
 	g.check(g.misdated(1))
+}
+
+func TestAClockThatCannotBeSavedMisdatesNothingWithinOneBoot(t *testing.T) {
+	for seed := range uint64(20) {
+		g, random := newGateway(t), rand.New(rand.NewPCG(seed, 0))
+		days := func() time.Duration { return time.Duration(random.IntN(5)-2) * day }
+		const runs = 4
+		for range runs {
+			mend := func() {}
+			if random.IntN(4) > 0 {
+				mend = g.obstruct("draft")
+			}
+			_ = g.run("a-1", days()) // other tests see that failures are told
+			g.hear()
+			_ = g.ClockJumped(days())
+			g.hear()
+			mend()
+		}
+		for _, boot := range []string{"a-1", "b-2"} {
+			g.check(g.run(boot, 0))
+			g.check(g.misdated(2 * runs))
+		}
+		if left, _ := filepath.Glob(filepath.Join(g.home, "tag*")); len(left) > 0 {
+			t.Errorf("%v outlast a save", left)
+		}
+	}
 }

@@ -203,6 +203,7 @@ func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
 	}
 	if s.active == nil {
 		s.nextSegment++
+		s.tag(g)
 		file, err := os.OpenFile(g.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return nil, err

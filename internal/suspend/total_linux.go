@@ -1,0 +1,21 @@
+package suspend
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Total returns how long the machine has been suspended in this boot.
+func Total() time.Duration {
+	var awake, up, after unix.Timespec
+	for {
+		if errors.Join(unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake), unix.ClockGettime(unix.CLOCK_BOOTTIME, &up), unix.ClockGettime(unix.CLOCK_MONOTONIC, &after)) != nil {
+			return 0
+		}
+		if time.Duration(after.Nano()-awake.Nano()) < time.Millisecond { // or else this thread was held up between the clocks
+			return time.Duration(up.Nano() - awake.Nano()).Round(10 * time.Millisecond)
+		}
+	}
+}
