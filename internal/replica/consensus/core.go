@@ -203,7 +203,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.resume(p)
-	c.startedBlank, c.soundTo = c.blank(), c.log.base.Index
+	c.startedBlank, c.soundTo = c.blank(), c.commit
 	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)

@@ -31,8 +31,8 @@ const (
 // skipping is what a replica needs in order to skip, or to have another skip.
 type skipping struct {
 	final, damaged bool
-	// soundTo is what was backed when the machine last knew of no damage, or else where the log began at the start. What came later may have been applied by no
-	// sound replica, so the log is kept from there for a member that is away, which could apply it and mend the others.
+	// soundTo is what was backed when the machine last knew of no damage, or else the commit index at the start. What came later may have been applied by no
+	// sound replica, so the log is kept while it reaches back that far. A member that is away could apply it, and mend the others.
 	soundTo uint64
 	// stopped is where the machine stands, while there is a gap.
 	stopped Point

@@ -312,6 +312,9 @@ func (c *Core) Retains() (at Position, ok bool) {
 			oldest = min(oldest, index)
 		}
 	}
+	if c.final && (c.damaged || c.loading) && c.soundTo >= l.base.Index { // the damage may be older than this process
+		oldest = l.base.Index
+	}
 	if c.role == raft.StateLeader {
 		c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			has := max(p.Match, p.PendingSnapshot)
