@@ -166,6 +166,9 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		if c.role == raft.StateCandidate && c.now < c.campaignAt { // its votes may be on their way, and this would end its term
 			return
 		}
+		if c.promising() && c.Vote != 0 && c.Vote != from && c.Vote != c.opts.ID { // the answer would leave with that vote, and undo it
+			return
+		}
 		if m.Log.Before(c.log.last()) {
 			c.outranks, c.heirBehind = true, c.heirBehind || from == c.heir
 			defer c.maybeCampaign()

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // verdictLimit is the promised time from an acknowledgement to its verdict.
@@ -125,6 +127,31 @@ func TestALeaderIsNotRelievedByOneThatCannotApplyEither(t *testing.T) {
 		w.wait(verdictLimit)
 		if elections := w.node(1).status().Term - term; elections > 0 {
 			w.fail("there were %d elections", elections)
+		}
+	})
+}
+
+// The pre-vote would leave with the vote, and end that term as it began. Two rivals could take turns at that without end.
+func TestASlowVoterEncouragesNoRivalOfItsOwnCandidate(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.place(1, trio...)
+		w.settle()
+		slow, term := w.node(3), w.node(3).status().Term
+		slow.slowDown(300 * ms)
+		var voted bool
+		w.intercept = func(from, _ id, m consensus.Message) bool {
+			voted = voted || from == slow.id && m.Kind == consensus.VoteReply
+			if from == slow.id && m.Kind == consensus.PreVoteReply && m.Term == term+2 {
+				w.fail("node %d granted the pre-vote", slow.id)
+			}
+			return true
+		}
+		for i, kind := range []consensus.Kind{consensus.Vote, consensus.PreVote} {
+			request := consensus.Message{Kind: kind, Boot: 1, Term: term + 1 + uint64(i), Log: consensus.EntryID{Term: term, Index: 1 << 20}}
+			slow.do(func(l *life) { l.core.Step(id(1+i), &request) })
+		}
+		if w.wait(time.Second); !voted {
+			w.fail("node %d did not vote", slow.id)
 		}
 	})
 }
