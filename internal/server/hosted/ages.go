@@ -124,6 +124,7 @@ func (s *Shard) endSegments(before time.Duration) {
 	if s.halfDay(before) != s.halfDay(s.state.Clock()) && s.state.Level() >= topology.Third {
 		s.Readings.EndSegment()
 		s.Verdicts.EndSegment()
+		s.packsKept.Store(s.state.Level() >= topology.Fourth)
 		s.kept.EndSegment()
 	}
 }

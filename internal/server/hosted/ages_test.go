@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -183,6 +184,26 @@ func TestAnEndedSegmentIsPacked(t *testing.T) {
 	for _, packing := range []feed.Packing{pack.ReadingPacking, pack.VerdictPacking} {
 		if packed, ok := packing.Pack(nil, func(func([]byte) bool) {}); !ok || packing.Unpack(packed, 0, func([]byte) { t.Error("a record came") }) != nil {
 			t.Error("a pack of no records does not read back")
+		}
+	}
+}
+
+func TestAnEndedSegmentOfKeptFramesTakesLittleRoomOnceTheUpgradeIsFinal(t *testing.T) {
+	for _, final := range []bool{false, true} {
+		clock := &steppedClock{Process: loop.System}
+		top, cfg := loneCluster(t)
+		if cfg.Process = clock; !final {
+			top.Level = topology.Third
+		}
+		cfg.Layout = must(bootstrap(cfg, top, true))
+		l := startLone(t, cfg)
+		l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
+		l.inTurn(func() { l.shard.kept.Append(make([]byte, 100)) })
+		clock.passed.Store(int64(endSegmentsEvery))
+		l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
+		l.inTurn(func() { l.check(l.shard.kept.Capture().Send(io.Discard, 0)) })
+		if size := l.shard.kept.Bytes(); size == 0 || (size <= 32<<10) != final {
+			t.Errorf("with final %t, one frame takes %d bytes", final, size)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -187,7 +188,11 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		func() (err error) { installReadings, err = s.Readings.Receive(r); return err },
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
 		func() error { return state.Read(r) },
-		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }),
+		onlyIf(state.HasKept, func() (err error) {
+			s.packsKept.Store(state.Level() >= topology.Fourth)
+			installKept, err = s.kept.Receive(r)
+			return err
+		}),
 		onlyIf(state.HasArchived, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }),
 		func() error { return ages.read(r) })
 	if err != nil {

@@ -44,6 +44,7 @@ type Shard struct {
 	mender     *mender
 	children   atomic.Pointer[[]uint32] // see Children
 	retired    atomic.Bool              // from the historian, once it is sealed
+	packsKept  atomic.Bool              // from the fourth level on, since the last release could not read that
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
 	tables     *tablefile.File
@@ -68,8 +69,9 @@ func newShard(h *Group) *Shard {
 	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
 	s := &Shard{Group: h}
 	on.Needed = func() uint64 { return s.state.Kept().First }
+	on.Packing, on.Packs = feed.Unpadded{}, s.packsKept.Load
 	s.kept = feed.New(filepath.Join(dir, "kept"), on)
-	on.Needed = func() uint64 { return s.state.Needed() }
+	on.Packs, on.Needed = nil, func() uint64 { return s.state.Needed() }
 	on.Packing = pack.KeyedReadings{Packing: pack.ReadingPacking}
 	on.Hurried = func() bool { return env.Strained() && !env.disk.Load().Filling }
 	s.Readings = feed.New(filepath.Join(dir, "readings"), on)

@@ -103,6 +103,9 @@ func (d files) roomAfter(number uint64) int { return int(d.segmentBlocks - numbe
 func (d files) write(number uint64, blocks []block, pack bool) error {
 	start, end := number-number%d.segmentBlocks, number+uint64(len(blocks))
 	from, to := number+(d.packBlocks()-number%d.packBlocks())%d.packBlocks(), end-end%d.packBlocks()
+	for pack && from < to && !d.worthPacking(blocks[from-number+d.packBlocks()-1]) {
+		from += d.packBlocks()
+	}
 	if !pack || from >= to {
 		from, to = end, end
 	}

@@ -2,11 +2,12 @@ package feed
 
 import (
 	"errors"
+	"path/filepath"
 
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// Inherit makes an empty feed go on from where another stands, which does not pack, and to which nothing
+// Inherit makes an empty feed go on from where another stands, which has the same Packing, and to which nothing
 // may be appended meanwhile. It waits for no write or sync: full segments are linked, and the rest is taken
 // into memory for the writer. After an error the feed goes on all the same, and is Damaged.
 //
@@ -20,9 +21,12 @@ func (f *Feed) Inherit(parent *Feed) (failure error) {
 	parent.mu.Unlock()
 
 	for start := first; start < written; start += f.SegmentBlocks {
-		segment := start / f.SegmentBlocks
 		failure = errors.Join(failure,
-			vfs.Insist(f.Process, func() error { return f.files.inherited.Share(f.FS, parent.files.path(segment), f.files.path(segment)) }),
+			parent.files.eachFile(start, func(path string) error {
+				return vfs.Insist(f.Process, func() error {
+					return f.files.inherited.Share(f.FS, path, filepath.Join(f.files.dir, filepath.Base(path)))
+				})
+			}),
 			vfs.Insist(f.Process, func() error { return f.files.measure(start) }))
 	}
 	var tail []*page
