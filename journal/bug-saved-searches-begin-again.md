@@ -10,7 +10,7 @@ The real frame behind them never got a paid search, and the address took all of 
 **Fix.** The leader remembers how far each such search was paid for, and goes on from there. That place does not depend on what the unpaid step found, so the cap holds.
 It is forgotten when a session at the address changes, or its counters have moved.
 
-With the fix, five of six runs had all 600 within 10 minutes, and the sixth was ended after 8 with two to go. The strangers' searches must still be paid for first. Two runs without it still lacked a frame after 13 minutes.
+With the fix, five of six runs had all 600 within 10 minutes, and the sixth was ended after 8 with two to go. The strangers' searches must still be paid for first. Two runs without it still lacked a frame after 20 minutes.
 
 **A second case,** found by reading and then staged. If a key was mended while the budget could not even pay for the nearest counter, the address got only an unpaid search, and the frame still counted as fully searched.
 Such an address now joins the queue, and a put always lets its frames be searched anew.
