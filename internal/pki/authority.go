@@ -30,9 +30,12 @@ const authorityValidity = 30 * 365 * 24 * time.Hour
 //
 // Its file is PEM: the signer's certificate and key. During a rotation, the
 // other root's certificate follows, and also its key if that is yet to sign.
+// After the second step, the old root's storage secret comes before its certificate.
 type Authority struct {
 	pair  tls.Certificate
 	other *tls.Certificate // trusted beside pair
+	// retired is the old root's, between the second step and the third. A node's data may still be under it.
+	retired storageSecret
 	// restore is given to nodes' certificates, and is not stored.
 	restore int64
 }
@@ -77,7 +80,8 @@ func (a *Authority) Rotate() (next *Authority, step int, err error) {
 		root, err := newRoot(withStep(name, a.Step()+RotationSteps))
 		return &Authority{pair: a.pair, other: &root}, 1, err
 	case a.other.PrivateKey != nil:
-		return &Authority{pair: *a.other, other: &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}}, 2, nil
+		retired, err := storageSecretOf(a.pair.PrivateKey)
+		return &Authority{pair: *a.other, other: &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}, retired: retired}, 2, err
 	}
 	return &Authority{pair: a.pair}, RotationSteps, nil
 }
@@ -116,6 +120,11 @@ func ParseAuthority(text []byte) (a *Authority, err error) {
 	if err == nil && rotating {
 		a.other, err = parseOther(second)
 	}
+	for block, rest := pem.Decode(first); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == retiredSecretBlock {
+			a.retired = block.Bytes
+		}
+	}
 	return a, err
 }
 
@@ -141,6 +150,9 @@ func (a *Authority) Save(path string) error {
 // MarshalText returns the content of the authority's file.
 func (a *Authority) MarshalText() ([]byte, error) {
 	text, err := appendPair([]byte("# The authority of a Reweave cluster. Whoever has this file can issue any credential.\n"), a.pair)
+	if a.retired != nil {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: retiredSecretBlock, Bytes: a.retired})...)
+	}
 	if err == nil && a.other != nil {
 		text, err = appendPair(append(text, otherHeading+"\n"...), *a.other)
 	}
@@ -181,6 +193,10 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 	if id.Role == Node {
 		c.storageKeys = make([]StorageKey, 1)
 		c.storageKeys[0], err = a.StorageKey(id.NodeID())
+		if err == nil && a.retired != nil {
+			c.storageKeys = append(c.storageKeys, StorageKey{})
+			c.storageKeys[1], err = a.retired.keyOf(id.NodeID())
+		}
 	}
 	return c, err
 }

@@ -19,12 +19,29 @@ type StorageKey = [32]byte
 
 const storageKeyBlock = "REWEAVE STORAGE KEY"
 
+// A storageSecret gives every node's storage key under one root, and cannot sign.
+type storageSecret []byte
+
+const retiredSecretBlock = "REWEAVE RETIRED STORAGE SECRET"
+
+func storageSecretOf(privateKey any) (storageSecret, error) {
+	encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	if err != nil {
+		return nil, err
+	}
+	return hkdf.Extract(sha256.New, encoded, nil)
+}
+
 func deriveStorageKey(privateKey any, node uint32) (StorageKey, error) {
-	secret, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	secret, err := storageSecretOf(privateKey)
 	if err != nil {
 		return StorageKey{}, err
 	}
-	key, err := hkdf.Key(sha256.New, secret, nil, fmt.Sprint("reweave storage key of node ", node), len(StorageKey{}))
+	return secret.keyOf(node)
+}
+
+func (s storageSecret) keyOf(node uint32) (StorageKey, error) {
+	key, err := hkdf.Expand(sha256.New, s, fmt.Sprint("reweave storage key of node ", node), len(StorageKey{}))
 	if err != nil {
 		return StorageKey{}, err
 	}

@@ -1,0 +1,11 @@
+# A credential that was issued again in a rotation could not open its node's data
+
+**Who found it.** A tester, which was a model, suspected it from reading the operator's tools among the fixes after 94be405.
+
+**How it showed.** In a test, a node's credential that was issued after the second step lacked the storage key of a node that had yet to be renewed.
+
+**The cause.** Storage keys are derived from the signing root's key, and the second step threw the old one away.
+
+**The fix.** Until the third step, the authority's file keeps what HKDF extracts from the old key. That gives the old storage keys, and cannot sign. The third step waits until every node has its new key. 94be405 ignores the block, and a second step that it took has none.
+
+**The test.** `pki.TestACredentialThatIsIssuedAgainOpensTheDataOfTheStepBefore`.
