@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/google/renameio/v2"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/forward/postgres"
@@ -62,12 +63,12 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		if err := backup.CheckReplaceable(c.File, opener, authority.Cluster()); err != nil {
 			return err
 		}
-		file, holed, err := c.take(ctx, admin, key, authority)
-		for ; errors.Is(err, backup.ErrSplit) || errors.Is(err, backup.ErrRaised); file, holed, err = c.take(ctx, admin, key, authority) {
-			say("The backup begins again, since %v.", err)
-			time.Sleep(time.Second) // for the topology to say so
-		}
-		if err != nil {
+		var file *renameio.PendingFile
+		var holed []uint32
+		if err := repeatIfOvertaken(func() (*api.Topology, error) { return settledTopology(ctx, admin) }, func(top *api.Topology) (err error) {
+			file, holed, err = c.take(ctx, top, key, authority)
+			return err
+		}); err != nil {
 			return fmt.Errorf("no backup was made: %w", err)
 		}
 		defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
@@ -98,8 +99,26 @@ func (c *backupCmd) keepEarlier() error {
 	return os.Rename(c.File, name)
 }
 
-// take writes a backup beside the file, once no split is under way. It lists the shards that have holes.
-func (c *backupCmd) take(ctx context.Context, admin *client.Client, key age.Recipient, authority *pki.Authority) (_ *renameio.PendingFile, holed []uint32, _ error) {
+// repeatIfOvertaken begins a backup again for as long as the topology moves on. It may never do so, if an accepted loss has taken a split from it.
+func repeatIfOvertaken(latest func() (*api.Topology, error), take func(*api.Topology) error) error {
+	const mostTries = 10
+	for tries := map[uint64]int{}; ; time.Sleep(time.Second) {
+		top, err := latest()
+		if err == nil {
+			err = take(top)
+		}
+		if !errors.Is(err, backup.ErrSplit) && !errors.Is(err, backup.ErrRaised) {
+			return err
+		}
+		if tries[top.Version]++; tries[top.Version] == mostTries {
+			return fmt.Errorf("%w, and the topology still does not say so: see 'reweave status'", err)
+		}
+		say("The backup begins again, since %v.", err)
+	}
+}
+
+// settledTopology returns once no split is under way.
+func settledTopology(ctx context.Context, admin *client.Client) (*api.Topology, error) {
 	// The client remembers the newest topology. A node that is cut off would give one that lacks revocations.
 	if _, err := provision.LatestTopology(ctx, admin); err != nil {
 		say("The metadata group does not answer, so the backup may lack the latest revocations.")
@@ -108,12 +127,14 @@ func (c *backupCmd) take(ctx context.Context, admin *client.Client, key age.Reci
 	for ; err == nil && provision.Splitting(top) != nil; top, err = admin.Topology(ctx) {
 		say("Waiting for the splits that are under way.")
 		if err := (provision.Operator{Admin: admin}).AwaitSplits(ctx, provision.Splitting(top), nil); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	if err != nil {
-		return nil, nil, err
-	}
+	return top, err
+}
+
+// take writes a backup beside the file. It lists the shards that have holes.
+func (c *backupCmd) take(ctx context.Context, top *api.Topology, key age.Recipient, authority *pki.Authority) (_ *renameio.PendingFile, holed []uint32, _ error) {
 	file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return nil, nil, err
