@@ -187,6 +187,8 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 }
 
 func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChild bool) error {
+	// The next walk asks the parent again. If that has nothing new, it believes the child's first answer.
+	mayBeUndone := func() bool { return isChild && (at.begun || l.overdue) }
 	err := stream[Batch]{
 		shard: l.shard,
 		roams: true,
@@ -201,7 +203,7 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 			switch {
 			case unplaced && len(e.children) > 0 && e.records == 0:
 				return l.handOverFirst(e.children, func() error { return r.show(b, e) })
-			case isChild && at.begun && api.Jumps(at.next, e.next):
+			case mayBeUndone() && api.Jumps(at.next, e.next):
 				return errUndone
 			}
 			news, err := at.advance(e)
@@ -219,7 +221,7 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 			return l.passed(e)
 		},
 	}.follow(ctx, r.Client)
-	if isChild && at.begun && status.Code(err) == codes.InvalidArgument {
+	if mayBeUndone() && status.Code(err) == codes.InvalidArgument {
 		return errUndone
 	}
 	return err

@@ -96,11 +96,14 @@ type leg struct {
 	walk  *walk
 	shard uint32
 	// placed means that the reader comes from the shard's parent, and must miss nothing of it.
-	placed   bool
-	goal     *uint64
-	sealed   bool // which a replay does not say
-	caughtUp func()
-	begun    chan struct{} // closed once a batch has been handled
+	placed bool
+	// overdue means that the handler had records of the parent first, so the news of the split may be old.
+	overdue    bool
+	hadRecords bool
+	goal       *uint64
+	sealed     bool // which a replay does not say
+	caughtUp   func()
+	begun      chan struct{} // closed once a batch has been handled
 }
 
 var (
@@ -119,18 +122,19 @@ func (s Share) firstShards(shards *shardmap.Map) ([]uint32, error) {
 // run goes on until a leg fails.
 func (w *walk) run(ctx context.Context, shards []uint32) error {
 	w.legs, w.ctx = errgroup.WithContext(ctx)
-	w.begin(shards, false)
+	w.begin(shards, nil)
 	return w.legs.Wait()
 }
 
-func (w *walk) begin(shards []uint32, placed bool) (legs []*leg) {
+// begin takes the leg of the shards' parent, if the reader comes from there.
+func (w *walk) begin(shards []uint32, parent *leg) (legs []*leg) {
 	shards = slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool {
 		_, taken := w.taken.LoadOrStore(shard, true)
 		return taken
 	})
 	w.behind.Add(int64(len(shards)))
 	for _, shard := range shards {
-		l := &leg{walk: w, shard: shard, placed: placed, begun: make(chan struct{}), caughtUp: sync.OnceFunc(func() {
+		l := &leg{walk: w, shard: shard, placed: parent != nil, overdue: parent != nil && parent.hadRecords, begun: make(chan struct{}), caughtUp: sync.OnceFunc(func() {
 			if w.behind.Add(-1) == 0 && w.caughtUp != nil {
 				w.caughtUp()
 			}
@@ -154,8 +158,9 @@ func (l *leg) passed(e extent) error {
 		l.goal = &e.end
 		close(l.begun)
 	}
+	l.hadRecords = l.hadRecords || e.records > 0
 	if len(e.children) > 0 {
-		l.walk.begin(e.children, true)
+		l.walk.begin(e.children, l)
 		l.caughtUp()
 		return errComplete
 	}

@@ -244,7 +244,7 @@ func TestAReaderGoesBackToAParentThatARestoreHasOpenedAgain(t *testing.T) {
 			return stream.Send(batchOf(at.Shard, era, era+1))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		restoreWhen := func(t *testing.T, due func(*api.ReadingBatch) bool) {
 			f, c := newSplitFeed(t, false)
 			restored := func(at *api.Cursor, stream api.Feed_ReadReadingsServer) error {
 				if at.Shard != 4 {
@@ -252,9 +252,8 @@ func TestAReaderGoesBackToAParentThatARestoreHasOpenedAgain(t *testing.T) {
 				}
 				return stream.Send(batchOf(4, era, era+1))
 			}
-			begun := map[uint32]bool{}
 			err := c.ReadReadings(deadline(t), ReadOptions{Shards: []uint32{4}}, func(b *api.ReadingBatch) error {
-				if begun[b.Shard] = true; len(begun) == 3 {
+				if due(b) {
 					f.restored.Store(&restored)
 				}
 				if b.NextOffset > era {
@@ -265,7 +264,14 @@ func TestAReaderGoesBackToAParentThatARestoreHasOpenedAgain(t *testing.T) {
 			if err.Error() != "shard 4 came first" {
 				t.Error(err)
 			}
-		})
+		}
+		for when, due := range map[string]func(*api.ReadingBatch) bool{
+			"once all have cursors":      func(b *api.ReadingBatch) bool { return b.Shard == 6 },
+			"at the parent's last batch": func(b *api.ReadingBatch) bool { return b.Children != nil },
+			"while a child is read":      func(b *api.ReadingBatch) bool { return b.Shard != 4 && len(b.Readings) > 0 },
+		} {
+			t.Run(name+" "+when, func(t *testing.T) { restoreWhen(t, due) })
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ func withoutDescendants(shards *shardmap.Map, named []uint32) []uint32 {
 
 // handOverFirst is for a sealed shard of which nothing is to be read. Its children begin at once, and then show gives its cursor.
 func (l *leg) handOverFirst(children []uint32, show func() error) error {
-	for _, child := range l.walk.begin(children, false) {
+	for _, child := range l.walk.begin(children, nil) {
 		select {
 		case <-child.begun:
 		case <-l.walk.ctx.Done():
