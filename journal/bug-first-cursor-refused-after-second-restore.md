@@ -8,4 +8,4 @@
 
 **The fix.** There is none. To store no cursor would let the reader miss, without a word, records that expire before its next run. The refusal is loud, and docs/api.md says what a reader should do when its era is lost.
 
-**The test.** None shows this case. `tail.TestACursorJumpsOnlyWithARecord` covers a reader that has an earlier cursor.
+**The test.** `tail.TestAFirstCursorOutlastsASecondRestore` is an expected failure. `tail.TestACursorJumpsOnlyWithARecord` covers a reader that has an earlier cursor.

@@ -1,9 +1,11 @@
 package tail
 
 import (
+	"errors"
 	"testing"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -19,4 +21,21 @@ func TestACursorJumpsOnlyWithARecord(t *testing.T) {
 	if p.advance(1, base); p.mark.Cursors[1] != base {
 		t.Errorf("a first cursor is %d, want %d", p.mark.Cursors[1], base)
 	}
+}
+
+// Two restores of one backup begin the same era, each at a base of its own.
+func TestAFirstCursorOutlastsASecondRestore(t *testing.T) {
+	const backedUp = 500
+	restore := func(salt uint64) numbering.Forks {
+		return numbering.Forks{{At: backedUp, Base: numbering.Base(1, salt)}}
+	}
+	var p place
+	p.mark.Cursors = client.Cursors{}
+	p.advance(0, restore(77).Offset(backedUp))
+	knownbug.Expect(t, "first-cursor-refused-after-second-restore", func() error {
+		if position, known := restore(78).Resume(p.mark.Cursors[0]); !known || position != backedUp {
+			return errors.New("it does not go on at the second restore's first record")
+		}
+		return nil
+	})
 }
