@@ -31,4 +31,13 @@ These all failed: `TestRecentRecordsNeedNoDisk`, `TestNoCopyWaitsForADiskThatHan
 
 Those of 8a898b7b were read, and repeated under load: the commands' 20 times, four of the forwarders' 15 times, and the pilot's 8 times. None failed. The test of `U10-spooled-frame-outlives-erasure` read the feed without waiting for it, and now waits.
 
-One ordinary test keeps a small chance of failing. In `TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal`, the low end of `spread`'s range was 75.9 to 77.5% in 8 runs, and must not pass 78.4. That is about three standard deviations.
+One ordinary test had a small chance of failing. In `TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal`, the low end of `spread`'s range was 75.9 to 77.5% in 8 runs, and must not pass 78.4. That is about three standard deviations. It now holds the mean of three draws to the same limits, as `TestAPilotForetellsTheGain` does.
+An attempt to make it deterministic failed. Even with the log's own times, two runs' samples differed in about 20 copies, since the order of arrival decides which copies are matched.
+
+## A second check
+
+Another model checked the changes from 8a898b7b on, and among them the three looser checks above.
+
+- **Refusals during a split.** A refusal for a full disk is retried after a second, so it would have excused itself. It now always fails the test. The other reasons in use are retried within 0.3 s.
+- **The import's counts** are as strict about what is promised. The simulation requires the nodes' exact counts, and the client's own tests require their sum.
+- **`readKept`** excuses only a damaged record, in a child shard, on a node that was refused a read in the last 15 s. The frame must still be delivered.

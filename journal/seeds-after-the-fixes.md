@@ -36,4 +36,4 @@ An `o` marks an overlapping run.
 
 The planted bugs were each hunted until three seeds had caught them, on 5a188c3c. The hardest took 139 seeds of both kinds for that, so a hunt may now take 1,000.
 
-Of about 470 later runs on 8a898b7b, one failed: the single seed 1157. A report of random noise happened to show an erased meter's address, and was rightly erased unread. The model does not allow for that, and is unchanged.
+Of about 470 later runs on 8a898b7b, one failed: the single seed 1157. A report of random noise happened to show an erased meter's address, and was rightly erased unread. The model now allows for that, and the seed then passes on that commit.

@@ -85,7 +85,8 @@ func TestRunsSplitEveryShardAndFollowTheChildren(t *testing.T) {
 			t.Fatal(err, r.Err())
 		}
 		// A node rightly refuses reports while a busy machine holds up its commits. The simulation and the fault tests allow a split no such wait.
-		heldUp := max(r.AckMaxMs, r.PlayerLateMaxMs) >= float64(timing.CommitWait.Milliseconds())
+		heldUp := max(r.AckMaxMs, r.PlayerLateMaxMs) >= float64(timing.CommitWait.Milliseconds()) &&
+			r.RefusalsByReason["DISK_FULL"] == 0 // whose own retry time would pass for such a wait
 		if r.Shards != shards || r.SplitSeconds == 0 || r.Refused > 0 && !heldUp || r.Delivered != r.Readings {
 			t.Errorf("got %+v", r)
 		}

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"slices"
+
+	"fernmoor.example/reweave/frame"
 )
 
 // unreadVerdicts counts those that were rightly gone before anyone read them. At most so many reports may seem to have none.
@@ -15,9 +17,16 @@ func (c *cluster) mayBeUnread(o *offer) bool {
 	if c.skippedOn > 0 && c.skippedOn+clockSlack >= o.heardOn+c.keepHistory && c.skippedOn >= o.heardOn {
 		return true
 	}
-	return o.of != nil && c.erasedAt >= o.heardAt && slices.ContainsFunc(c.sessions, func(s *session) bool {
-		return s.Addr == o.of.addr && c.erasures.begun[s.eui]
+	return c.erasedAt >= o.heardAt && slices.ContainsFunc(c.sessions, func(s *session) bool {
+		return c.erasures.begun[s.eui] && (o.of != nil && s.Addr == o.of.addr || o.clean == nil && o.shows(s.Addr))
 	})
+}
+
+// shows reports whether noise or damage has given a report an address, in any profile. An erasure cannot tell it from that meter's.
+func (o *offer) shows(addr frame.DevAddr) bool {
+	size := len(o.Frame)
+	layouts := []*frame.Layout{frame.Default().Layout(frame.Plain), frame.LayoutOf(frame.Lean, size), frame.LayoutOf(frame.Strong, size)}
+	return slices.ContainsFunc(layouts, func(l *frame.Layout) bool { return l != nil && l.NwkAddr(o.Frame) == addr.NwkAddr() })
 }
 
 // allJudged reports whether every acknowledged report has had its verdict, or has such a reason.

@@ -215,7 +215,9 @@ func TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal(t *testing.T) {
 	t.Parallel()
 	tr := trial{model: "weak-bursts", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 12_000}
 	admin, o := tr.play(t)
-	report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
+	sample := must(pilot.Take(t.Context(), admin, o))
+	report, truths := tr.replay(t, sample)
+	averageOverDraws(t, sample, report)
 	check(t, report, truths, 0.05)
 	if got := report.Fleet.Savings[0].Recovered; got.High-got.Low > 0.15 {
 		t.Errorf("the range is too wide to be of use: %+v", got)
