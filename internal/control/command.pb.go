@@ -766,7 +766,10 @@ type Split struct {
 	// Those that get its lower and its upper half.
 	Children []uint32 `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
 	// Those of them that began long ago, by a split that an accepted loss has since taken from this log. Their halves are dropped.
-	Begun         []uint32 `protobuf:"varint,3,rep,packed,name=begun,proto3" json:"begun,omitempty"`
+	Begun []uint32 `protobuf:"varint,3,rep,packed,name=begun,proto3" json:"begun,omitempty"`
+	// Fourth level only. The children begin in this era, with this salt, if it is later than their parent's.
+	Era           uint64 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	Salt          uint64 `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +823,20 @@ func (x *Split) GetBegun() []uint32 {
 		return x.Begun
 	}
 	return nil
+}
+
+func (x *Split) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Split) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
 }
 
 type Lengths struct {
@@ -2290,11 +2307,13 @@ const file_command_proto_rawDesc = "" +
 	"\x02op\"<\n" +
 	"\x06Sealed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x1a\n" +
-	"\bchildren\x18\x02 \x03(\rR\bchildren\"f\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\"\x8c\x01\n" +
 	"\x05Split\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.reweave.v1.HashRangeR\x05range\x12\x1a\n" +
 	"\bchildren\x18\x02 \x03(\rR\bchildren\x12\x14\n" +
-	"\x05begun\x18\x03 \x03(\rR\x05begun\".\n" +
+	"\x05begun\x18\x03 \x03(\rR\x05begun\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x12\n" +
+	"\x04salt\x18\x05 \x01(\x04R\x04salt\".\n" +
 	"\aLengths\x12#\n" +
 	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
 	"\x06Ticket\x12>\n" +

@@ -41,13 +41,13 @@ type lineal struct {
 
 // Beget starts this node's replica of a group that the entry being applied begins, and must be called from Apply.
 // It does nothing, and returns false, if the replica has begun already, or must be filled by the others.
-// Otherwise machineFor returns the machine with its first state, having replaced any side files.
-func (g *Group) Beget(id GroupID, machineFor func(*Group) Machine) bool {
+// Otherwise machineFor returns the machine with its first state, having replaced any side files. With era 0, it is in its parent's lineage.
+func (g *Group) Beget(id GroupID, era, salt uint64, machineFor func(*Group) Machine) bool {
 	h := g.host
 	if g.bornAt.Store(g.core.Point().Applied.Index); !g.core.MayBeget() {
 		return false
 	}
-	birth := g.core.Beget()
+	birth := g.core.Beget(era, salt)
 	h.mu.Lock()
 	stored := *cmp.Or(h.resting[id], new(consensus.Stored))
 	suits := h.running()[id] == nil && !h.checkpointed[id] && stored.Suits(birth)

@@ -14,7 +14,7 @@ func TestAParentKeepsTheEntryThatBeganItsChildrenHoweverMuchIsLogged(t *testing.
 		parent := n.recorders[0]
 		parent.mu.Lock()
 		parent.applied = func() {
-			n.groups[0].Beget(2, new(recorder).machine)
+			n.groups[0].Beget(2, 0, 0, new(recorder).machine)
 			parent.withholds.Store(true)
 		}
 		parent.mu.Unlock()

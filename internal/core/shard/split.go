@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/shard/codec"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // A split command seals a shard, and divides it between two new states. These must stay true:
@@ -61,7 +63,11 @@ func (d *descent) TakeHalves() (halves []Half) {
 }
 
 // Half is the state that a child begins with.
-type Half struct{ state *State }
+type Half struct {
+	state *State
+	// Era and Salt name the child's lineage, if that is later than its parent's.
+	Era, Salt uint64
+}
 
 // Begins is false for a child that has begun already. It then has no State.
 func (h Half) Begins() bool { return h.state != nil }
@@ -78,7 +84,7 @@ const mostParts = 1 << 24
 func (p *parts) split(asked *control.Split) *control.Result {
 	whole := codec.Range{Part: int(asked.GetRange().GetPart()), Of: int(asked.GetRange().GetOf())}
 	switch {
-	case !p.third():
+	case !p.third(), asked.GetEra() > 0 && !p.fourth():
 		return errNotFinal
 	case !isRange(whole) || len(asked.GetChildren()) != 2 || p.hashes.Of > 0 && p.hashes != whole:
 		return control.Failure(codes.InvalidArgument, "a split needs two children, and the shard's own range")
@@ -90,7 +96,7 @@ func (p *parts) split(asked *control.Split) *control.Result {
 	default:
 		lower, upper := p.newChild(whole.Half(codec.Lower)), p.newChild(whole.Half(codec.Upper))
 		p.divide(whole, &lower.parts, &upper.parts)
-		p.children, p.halves = slices.Clone(asked.Children), []Half{{lower}, {upper}}
+		p.children, p.halves = slices.Clone(asked.Children), []Half{halfOf(lower, asked), halfOf(upper, asked)}
 		for i, child := range p.children {
 			if slices.Contains(asked.Begun, child) {
 				p.halves[i] = Half{}
@@ -98,6 +104,15 @@ func (p *parts) split(asked *control.Split) *control.Result {
 		}
 	}
 	return &control.Result{}
+}
+
+// halfOf forks a child's feeds at once, so that no replica ever takes an older era's cursor for one of the child's own.
+func halfOf(child *State, asked *control.Split) Half {
+	if asked.Era <= child.readingForks.Last().Base>>api.EraShift {
+		return Half{state: child}
+	}
+	child.fork(numbering.Base(asked.Era, asked.Salt))
+	return Half{child, asked.Era, asked.Salt}
 }
 
 func isRange(r codec.Range) bool { return 0 <= r.Part && r.Part < r.Of && r.Of <= mostParts }

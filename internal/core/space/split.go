@@ -53,6 +53,9 @@ func checkNumbersFree(cluster *api.ClusterStatus) error {
 	if !topology.FollowsLoss(cluster.Topology) {
 		return nil
 	}
+	if cluster.Topology.Level == topology.Third { // see EraOfChildren
+		return fmt.Errorf("after a restore or an accepted loss, %w", topology.ErrSplitNotFinal)
+	}
 	groups, held := topology.Groups(cluster.Topology), map[uint32]bool{}
 	for _, node := range cluster.Nodes {
 		for _, r := range node.Replicas {

@@ -36,6 +36,15 @@ func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, now time.Time) 
 // That is all that shows a restore by 94be405, which took the time in seconds.
 func FollowsLoss(t *api.Topology) bool { return t.GetVersion() > 1<<30 || RestoreOf(t) != 0 }
 
+// EraOfChildren returns the least era in which a split's children may begin. Their numbers may be those of children
+// that a loss undid, whose replicas may return, and whose cursors consumers keep. Both must be of an older era.
+func EraOfChildren(t *api.Topology) uint64 {
+	if !FollowsLoss(t) || t.Level < Fourth {
+		return 0
+	}
+	return t.NewestEra
+}
+
 // UnusedID returns the id for a new node. One that is revoked was given out in a history that has been lost.
 func UnusedID(t *api.Topology) (id uint32) {
 	for _, n := range t.Nodes {

@@ -16,6 +16,9 @@ func Era(lineage uint64) (era, salt uint64) {
 	return 0, 0
 }
 
+// Salts is how many lineages an era can have.
+const Salts = 1 << lineageSalt
+
 func firstTerm(era, salt uint64) uint64 {
 	return ((era|eraMark)<<lineageSalt|salt%(1<<lineageSalt))<<lineageShift + 1
 }

@@ -40,7 +40,7 @@ func (c *Core) Force() {
 
 func (c *Core) beginForce() { c.forceAt, c.gathering = c.now+forceDelay, gathering{} }
 
-// Outrank gives the newest era that the group can have had. An empty replica knows none, and if it
+// Outrank gives the newest era that the group, or a child of it, can have had. An empty replica knows none, and if it
 // began an older one, the lost replicas would overrule it on their return.
 func (c *Core) Outrank(era uint64) { c.lostEra = era }
 
@@ -103,10 +103,7 @@ func (c *Core) Saved(p Point) {
 
 func (c *Core) beginLineage() {
 	last := c.log.last()
-	count := Lineage(c.Term) >> lineageSalt
-	if last.Index == 0 {
-		count = max(count&^eraMark, c.lostEra)
-	}
+	count := max(Lineage(c.Term)>>lineageSalt&^eraMark, c.lostEra)
 	id := EntryID{firstTerm(count+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
 	c.mark.roster, c.mark.backed = roster{from: id.Term, told: id.Term}, 0

@@ -4,7 +4,7 @@ import "go.etcd.io/raft/v3"
 
 // An entry may begin another group, whose machine starts with a part of this one's state.
 // Each replica that applies the entry starts its own replica of that child, so the child has
-// the same first point on all of them, and its parent's members and lineage.
+// the same first point on all of them, and its parent's members. It has its parent's lineage too, unless the entry names a later era.
 
 // Birth is how a replica of a child begins.
 type Birth struct {
@@ -20,9 +20,12 @@ type Birth struct {
 // Beget returns the birth of a group that the entry being applied begins. It is for Env.Apply.
 // It writes down that the entry is committed, so that a replica which finds the child's records
 // after a restart also applies the entry again, with no leader to tell it so.
-func (c *Core) Beget() Birth {
+func (c *Core) Beget(era, salt uint64) Birth {
 	c.write(c.log.last(), nil)
 	id := EntryID{Lineage(c.applied.Term)<<lineageShift + 1, 1}
+	if era > 0 {
+		id.Term = max(id.Term, firstTerm(era, salt))
+	}
 	return Birth{Point{Applied: id, members: newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0, c.birthMark(id)}
 }
 

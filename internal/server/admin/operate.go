@@ -108,7 +108,7 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 			return nil, err
 		}
 	}
-	if err := s.prepareEmptyReplicas(ctx, cluster, r.Groups); err != nil {
+	if err := s.prepareReplicas(ctx, cluster, r.Groups); err != nil {
 		return nil, err
 	}
 	for _, group := range r.Groups {
@@ -128,11 +128,18 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 	return response, nil
 }
 
-// prepareEmptyReplicas has each node with an empty replica of the groups tell it which eras are taken,
-// by a Force that names no group. Any of them may be the one to begin its group again.
-func (s Service) prepareEmptyReplicas(ctx context.Context, cluster *api.ClusterStatus, groups []uint32) error {
+// mayLackEras reports whether a replica that is forced must first be told which eras are taken. An empty one knows none.
+// After an earlier loss, any other may have missed a split whose children began in a later era than its own.
+func mayLackEras(top *api.Topology, lastIndex uint64, led bool) bool {
+	return lastIndex == 0 || !led && topology.FollowsLoss(top)
+}
+
+// prepareReplicas has each node with such a replica of the groups tell it, by a Force that names no group. Any of them may be the one that goes on.
+func (s Service) prepareReplicas(ctx context.Context, cluster *api.ClusterStatus, groups []uint32) error {
 	for _, n := range cluster.Nodes {
-		if slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.LastIndex == 0 && slices.Contains(groups, r.Group) }) {
+		if slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool {
+			return mayLackEras(cluster.Topology, r.LastIndex, r.Leader != 0) && slices.Contains(groups, r.Group)
+		}) {
 			if _, err := peers.Ask(ctx, s.Peers, n.Id, control.PeerClient.Force, &api.AcceptLossRequest{}); err != nil {
 				return err
 			}
@@ -170,7 +177,8 @@ func (s Service) regrowMetadata(ctx context.Context, cluster *api.ClusterStatus)
 // Force implements control.PeerServer.
 func (p PeerService) Force(_ context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	for h := range p.Replicas.All() {
-		if h.Shard != nil && h.Replica.Status().LastIndex == 0 && !h.Replica.Outrank(p.Layout.Get().NewestEra) {
+		top, g := p.Layout.Get(), h.Replica.Status()
+		if h.Shard != nil && mayLackEras(top, g.LastIndex, g.Leader != 0) && !h.Replica.Outrank(top.NewestEra) {
 			return nil, status.Errorf(codes.Unavailable, "node %d's replica of shard %d is busy", p.ID, h.Number())
 		}
 		if slices.Contains(r.Groups, uint32(h.Number())) {

@@ -59,7 +59,7 @@ func (set *Set) begin(parent *Shard, number int, half shard.Half) {
 		return
 	}
 	h := set.newGroup(number)
-	if parent.Replica.Beget(replica.GroupID(number), func(g *replica.Group) replica.Machine {
+	if parent.Replica.Beget(replica.GroupID(number), half.Era, half.Salt, func(g *replica.Group) replica.Machine {
 		h.Replica = g
 		if err := parent.handDown(half, h.Shard); err != nil {
 			set.env.Logger.Warn("a new shard lacks some of its parent's files, and will fetch what it needs from its other replicas", "shard", number, "error", err)

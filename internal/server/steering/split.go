@@ -102,7 +102,11 @@ func (s *Splitter) seal(ctx context.Context, top *api.Topology, number int) erro
 			s.ordered = top
 			s.Logger.Info("splitting a shard", "shard", number, "again", again)
 		}
-		_, err = s.Router.Execute(ctx, number, &control.Command{Op: &control.Command_Split{Split: splitOf(shards, number, cluster, topology.IsSealed(top, number))}})
+		split := splitOf(shards, number, cluster, topology.IsSealed(top, number))
+		if !again {
+			split.Era, split.Salt = topology.EraOfChildren(top), top.Version%consensus.Salts // after a loss, the version is a time
+		}
+		_, err = s.Router.Execute(ctx, number, &control.Command{Op: &control.Command_Split{Split: split}})
 	}
 	return splitWaits(number, err)
 }
