@@ -89,19 +89,41 @@ func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cu
 	return f.skip(ctx, conn, cursors, lost)
 }
 
+// lostAfter is how long a reading must fail to come.
+const lostAfter = 2 * time.Second
+
+// approach follows a session's cursor towards a span of lost readings, which may be nil.
+type approach struct {
+	lost    *api.Span
+	cursor  uint64
+	movedAt time.Time
+}
+
+// reached takes each commit's batches, and reports whether the cursor has moved into the span and stopped there.
+func (a *approach) reached(committed []*api.ReadingBatch) bool {
+	if a.lost == nil {
+		return false
+	}
+	for _, b := range committed {
+		if b.Shard == a.lost.Shard && b.NextOffset != a.cursor {
+			a.cursor, a.movedAt = b.NextOffset, time.Now()
+		}
+	}
+	return a.lost.From <= a.cursor && a.cursor < a.lost.To && !a.movedAt.IsZero() && time.Since(a.movedAt) >= lostAfter
+}
+
 // unreadablePart cuts a span short where the cluster has its readings again, so that a mistyped one drops no sound ones. No node calls a reading
 // lost, since its last holder may only be away. So one counts as lost if it does not come, while the shard answers for what follows the span.
 func (f *storer) unreadablePart(ctx context.Context, span *api.Span) (*api.Span, error) {
-	const patience = 2 * time.Second
 	var failure error
 	comes := func(i int) bool {
-		trying, cancel := context.WithTimeout(ctx, patience)
+		trying, cancel := context.WithTimeout(ctx, lostAfter)
 		defer cancel()
 		one := &api.Span{Shard: span.Shard, From: span.From + uint64(i), To: span.From + uint64(i) + 1}
 		if failure != nil || f.Client.Replay(trying, one, func(*api.ReadingBatch) error { return nil }) == nil {
 			return true
 		}
-		asking, cancel := context.WithTimeout(ctx, patience)
+		asking, cancel := context.WithTimeout(ctx, lostAfter)
 		defer cancel()
 		if _, failure = f.FirstBatch(asking, span.Shard, client.Cursors{span.Shard: span.To}); failure != nil && asking.Err() != nil {
 			failure = storeError{failure}

@@ -306,6 +306,7 @@ func piecesOf(b *api.ReadingBatch) (pieces []*api.ReadingBatch) {
 }
 
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
+	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
 	for pace := time.Tick(commitEvery); ; {
 		var group []*api.ReadingBatch
 		select {
@@ -329,6 +330,9 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 			f.unconfirmed[b.Shard] = b.NextOffset
 		}
 		f.mu.Unlock()
+		if hole.reached(group) {
+			return storeError{errors.New("it has come to the span that is to be skipped")} // which the next session does
+		}
 		if len(received) < uncommittedBatches/2 && count < f.commitReadings/2 {
 			<-pace
 		}
