@@ -82,7 +82,7 @@ var errNotClosed = errors.New("the counters of some readings cannot be closed")
 func (r *restorer) closeStrays(ctx context.Context, state shard.Restoring, number uint32, end uint64) error {
 	var wanted []stretch
 	for _, s := range r.strays[number] {
-		// A descendant begins in its parent's era. One of an earlier era was undone by a restore before the backup.
+		// A descendant begins in its parent's era, or later. One of an earlier era was undone by a restore before the backup.
 		if s.sampled && api.Jumps(s.from, end) && slices.Contains(r.shards.All(), int(s.number)) {
 			continue
 		} else if s.sampled {

@@ -249,6 +249,25 @@ func TestForceKeepsTheBestSurvivingLog(t *testing.T) {
 	})
 }
 
+func TestAForcedLogGoesAboveTheEraThatItIsTold(t *testing.T) {
+	scenario(t, func(w *world) {
+		a, b, c := w.cast()
+		c.crash()
+		w.longestGap(time.Second)
+		a.crash()
+		b.crash()
+		w.start(b, c)
+		b.do(func(l *life) { l.core.Outrank(4) })
+		c.do(func(l *life) { l.core.Force() })
+		w.awaitAck(5 * time.Second)
+		b.do(func(l *life) {
+			if era, _ := consensus.Era(l.core.Status().Lineage); era != 5 {
+				w.fail("the group went on in era %d", era)
+			}
+		})
+	})
+}
+
 func TestForceOnAnEmptyDiskOverrulesNobody(t *testing.T) {
 	scenario(t, func(w *world) {
 		n := w.anyNode()
