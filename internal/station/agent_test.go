@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -241,8 +242,14 @@ func TestUnacknowledgedReportsOutliveTheAgent(t *testing.T) {
 
 	r = start(t, Config{SpoolDir: dir})
 	again := r.await(t, 1)
-	if len(again) != 1 || !proto.Equal(again[0].report, first.report) || time.Since(again[0].heard) <= liveFor {
-		t.Errorf("offered %v, want %v as backlog", again, first)
+	if len(again) != 1 || !proto.Equal(again[0].report, first.report) {
+		t.Fatalf("offered %v, want %v", again, first)
+	}
+	switch heard, knowsBoot := again[0].heard, runtime.GOOS == "linux"; {
+	case knowsBoot && heard.Sub(first.heard).Abs() > time.Second:
+		t.Errorf("it was heard at %v, and is dated %v", first.heard, heard)
+	case !knowsBoot && time.Since(heard) <= liveFor:
+		t.Error("a report of unknown age is offered as live")
 	}
 }
 

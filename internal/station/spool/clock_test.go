@@ -207,3 +207,16 @@ func TestAClockThatCannotBeSavedMisdatesNothingWithinOneBoot(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuickRestartKeepsAReportsTime(t *testing.T) {
+	g := newGateway(t)
+	g.check(g.run("a", 0))
+	g.hear()
+	heard := g.opened
+	crash(g.Spool)
+	g.Spool = open(t, g.home, 1<<20, heard.Add(time.Second))
+	g.check(g.ResumeClock(Boot{"a", g.booted["a"]}))
+	if entries, err := drain(g.Spool); err != nil || len(entries) != 1 || !entries[0].Heard.Equal(heard) {
+		t.Errorf("a report of %v came back as %v: %v", heard, entries, err)
+	}
+}

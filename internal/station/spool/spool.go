@@ -326,7 +326,8 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 // misdate a reading, but never pass an old report off as live.
 func (s *Spool) heardAt(g *segment, unixMs int64) time.Time {
 	ageMs := s.unixMs(s.opened.Add(-g.shift)) - unixMs
-	if g.made.IsZero() && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32 && g.number < s.firstOfBoot) {
+	exact := !g.made.IsZero() || g.number >= s.firstOfBoot && ageMs >= 0
+	if !exact && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32) {
 		ageMs = api.BacklogAfterMs + 1
 	}
 	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond)
