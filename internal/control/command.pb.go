@@ -88,6 +88,8 @@ type Command struct {
 	//	*Command_Unlist
 	//	*Command_Forget
 	//	*Command_Relist
+	//	*Command_Regain
+	//	*Command_Census
 	//	*Command_Put
 	//	*Command_Supersede
 	//	*Command_Suspend
@@ -215,6 +217,24 @@ func (x *Command) GetRelist() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Relist); ok {
 			return x.Relist
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRegain() *Regain {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Regain); ok {
+			return x.Regain
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCensus() *Census {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Census); ok {
+			return x.Census
 		}
 	}
 	return nil
@@ -521,6 +541,16 @@ type Command_Relist struct {
 	Relist *SessionRefs `protobuf:"bytes,84,opt,name=relist,proto3,oneof"`
 }
 
+type Command_Regain struct {
+	// Fourth level only.
+	Regain *Regain `protobuf:"bytes,85,opt,name=regain,proto3,oneof"`
+}
+
+type Command_Census struct {
+	// In every live shard, from the fourth level on. It changes nothing.
+	Census *Census `protobuf:"bytes,86,opt,name=census,proto3,oneof"`
+}
+
 type Command_Put struct {
 	// In the shard of a session's address.
 	Put *Put `protobuf:"bytes,4,opt,name=put,proto3,oneof"`
@@ -654,6 +684,10 @@ func (*Command_Unlist) isCommand_Op() {}
 func (*Command_Forget) isCommand_Op() {}
 
 func (*Command_Relist) isCommand_Op() {}
+
+func (*Command_Regain) isCommand_Op() {}
+
+func (*Command_Census) isCommand_Op() {}
 
 func (*Command_Put) isCommand_Op() {}
 
@@ -1072,6 +1106,113 @@ func (x *SessionRefs) GetKeepSettings() bool {
 	return false
 }
 
+// Census asks for a page of the sessions, live or ended, whose meters have a certain home.
+type Census struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          *api.HashRange         `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Census) GetHome() *api.HashRange {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *Census) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+// Regain gives a home the sessions that a census found. It lists as struck those that it lacks.
+type Regain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	// If it is not 0, the census is complete, and began after the home's fork with this base.
+	CompleteFor   uint64 `protobuf:"varint,2,opt,name=complete_for,json=completeFor,proto3" json:"complete_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Regain) Reset() {
+	*x = Regain{}
+	mi := &file_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Regain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Regain) ProtoMessage() {}
+
+func (x *Regain) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Regain.ProtoReflect.Descriptor instead.
+func (*Regain) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Regain) GetRefs() []*SessionRef {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *Regain) GetCompleteFor() uint64 {
+	if x != nil {
+		return x.CompleteFor
+	}
+	return 0
+}
+
 type Put struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Meters []*api.Meter           `protobuf:"bytes,1,rep,name=meters,proto3" json:"meters,omitempty"`
@@ -1095,7 +1236,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1248,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1261,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -1189,7 +1330,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1342,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1355,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configure) GetChanges() []*SettingsChange {
@@ -1240,7 +1381,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1393,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1406,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettingsChange) GetRef() *SessionRef {
@@ -1323,7 +1464,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1476,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1489,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -1386,15 +1527,15 @@ type Erase struct {
 	Sessions []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// From the fourth level on: it is refused as the erasure would be, and otherwise does nothing.
 	OnlyCheck bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
-	// With only_check: the result's refs are these meters' sessions, live or ended, which takes a pass over all rows.
-	Find          []uint64 `protobuf:"fixed64,4,rep,packed,name=find,proto3" json:"find,omitempty"`
+	// With only_check: the result's refs are these meters' ended sessions, which takes a pass over all rows.
+	FindEnded     []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1547,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1560,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -1443,9 +1584,9 @@ func (x *Erase) GetOnlyCheck() bool {
 	return false
 }
 
-func (x *Erase) GetFind() []uint64 {
+func (x *Erase) GetFindEnded() []uint64 {
 	if x != nil {
-		return x.Find
+		return x.FindEnded
 	}
 	return nil
 }
@@ -1461,7 +1602,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1614,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1627,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -1520,7 +1661,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1673,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1686,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1595,7 +1736,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1748,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1761,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -1646,7 +1787,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1799,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1812,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1693,7 +1834,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1846,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1859,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Position) GetName() string {
@@ -1758,7 +1899,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1911,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1924,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Claim) GetName() string {
@@ -1832,7 +1973,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1985,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1998,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetName() string {
@@ -1895,7 +2036,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2048,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2061,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Advance) GetName() string {
@@ -1968,7 +2109,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2121,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2134,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Settle) GetName() string {
@@ -2022,9 +2163,11 @@ type Result struct {
 	Refs []*SessionRef `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
 	// strike: the meters that were registered.
 	Struck []uint64 `protobuf:"fixed64,5,rep,packed,name=struck,proto3" json:"struck,omitempty"`
-	// strike, list, from the fourth level on: the shard has given up a history, so its meters may have sessions that it does not list.
-	MayLackListings bool               `protobuf:"varint,150,opt,name=may_lack_listings,json=mayLackListings,proto3" json:"may_lack_listings,omitempty"`
-	Sessions        []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// strike, list, from the fourth level on: the shard has given up a history, and has had no complete census since.
+	MayLackListings bool `protobuf:"varint,150,opt,name=may_lack_listings,json=mayLackListings,proto3" json:"may_lack_listings,omitempty"`
+	// census: where the next page begins, or 0 after the last.
+	NextPage uint32             `protobuf:"varint,151,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	Sessions []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// The consumer after the command. Spans have no shard number.
 	Confirmed   uint64        `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Sent        uint64        `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -2060,7 +2203,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2215,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2228,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -2128,6 +2271,13 @@ func (x *Result) GetMayLackListings() bool {
 		return x.MayLackListings
 	}
 	return false
+}
+
+func (x *Result) GetNextPage() uint32 {
+	if x != nil {
+		return x.NextPage
+	}
+	return 0
 }
 
 func (x *Result) GetSessions() []*api.SessionInfo {
@@ -2261,14 +2411,16 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xf2\x0e\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xde\x0f\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
 	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x129\n" +
 	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x129\n" +
 	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x129\n" +
-	"\x06relist\x18T \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06relist\x12+\n" +
+	"\x06relist\x18T \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06relist\x124\n" +
+	"\x06regain\x18U \x01(\v2\x1a.reweave.control.v1.RegainH\x00R\x06regain\x124\n" +
+	"\x06census\x18V \x01(\v2\x1a.reweave.control.v1.CensusH\x00R\x06census\x12+\n" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x12;\n" +
 	"\asuspend\x18P \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\asuspend\x12R\n" +
@@ -2331,7 +2483,13 @@ const file_command_proto_rawDesc = "" +
 	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\"f\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
-	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"\x99\x02\n" +
+	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"G\n" +
+	"\x06Census\x12)\n" +
+	"\x04home\x18\x01 \x01(\v2\x15.reweave.v1.HashRangeR\x04home\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
+	"\x06Regain\x122\n" +
+	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\x99\x02\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -2355,13 +2513,14 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\x91\x01\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\x9c\x01\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
 	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
 	"\n" +
-	"only_check\x18\x03 \x01(\bR\tonlyCheck\x12\x12\n" +
-	"\x04find\x18\x04 \x03(\x06R\x04find\">\n" +
+	"only_check\x18\x03 \x01(\bR\tonlyCheck\x12\x1d\n" +
+	"\n" +
+	"find_ended\x18\x04 \x03(\x06R\tfindEnded\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"y\n" +
@@ -2403,14 +2562,15 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xb0\a\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xce\a\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
 	"\tstandings\x18\x03 \x03(\x0e2\x1c.reweave.control.v1.StandingR\tstandings\x122\n" +
 	"\x04refs\x18\x04 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12\x16\n" +
 	"\x06struck\x18\x05 \x03(\x06R\x06struck\x12+\n" +
-	"\x11may_lack_listings\x18\x96\x01 \x01(\bR\x0fmayLackListings\x123\n" +
+	"\x11may_lack_listings\x18\x96\x01 \x01(\bR\x0fmayLackListings\x12\x1c\n" +
+	"\tnext_page\x18\x97\x01 \x01(\rR\bnextPage\x123\n" +
 	"\bsessions\x18\x06 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x10\n" +
@@ -2450,7 +2610,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -2460,87 +2620,93 @@ var file_command_proto_goTypes = []any{
 	(*Ticket)(nil),             // 5: reweave.control.v1.Ticket
 	(*SessionRef)(nil),         // 6: reweave.control.v1.SessionRef
 	(*SessionRefs)(nil),        // 7: reweave.control.v1.SessionRefs
-	(*Put)(nil),                // 8: reweave.control.v1.Put
-	(*Configure)(nil),          // 9: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 10: reweave.control.v1.SettingsChange
-	(*AppKeyChange)(nil),       // 11: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 12: reweave.control.v1.Erase
-	(*Aged)(nil),               // 13: reweave.control.v1.Aged
-	(*Rows)(nil),               // 14: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 15: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 16: reweave.control.v1.Meters
-	(*Position)(nil),           // 17: reweave.control.v1.Position
-	(*Claim)(nil),              // 18: reweave.control.v1.Claim
-	(*Release)(nil),            // 19: reweave.control.v1.Release
-	(*Advance)(nil),            // 20: reweave.control.v1.Advance
-	(*Settle)(nil),             // 21: reweave.control.v1.Settle
-	(*Result)(nil),             // 22: reweave.control.v1.Result
-	nil,                        // 23: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 24: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 25: reweave.v1.Node
-	(*api.HashRange)(nil),      // 26: reweave.v1.HashRange
-	(*api.Meter)(nil),          // 27: reweave.v1.Meter
-	(*api.Silence)(nil),        // 28: reweave.v1.Silence
-	(*api.Span)(nil),           // 29: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 30: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 31: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 32: reweave.v1.KeyConflict
+	(*Census)(nil),             // 8: reweave.control.v1.Census
+	(*Regain)(nil),             // 9: reweave.control.v1.Regain
+	(*Put)(nil),                // 10: reweave.control.v1.Put
+	(*Configure)(nil),          // 11: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 12: reweave.control.v1.SettingsChange
+	(*AppKeyChange)(nil),       // 13: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 14: reweave.control.v1.Erase
+	(*Aged)(nil),               // 15: reweave.control.v1.Aged
+	(*Rows)(nil),               // 16: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 17: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 18: reweave.control.v1.Meters
+	(*Position)(nil),           // 19: reweave.control.v1.Position
+	(*Claim)(nil),              // 20: reweave.control.v1.Claim
+	(*Release)(nil),            // 21: reweave.control.v1.Release
+	(*Advance)(nil),            // 22: reweave.control.v1.Advance
+	(*Settle)(nil),             // 23: reweave.control.v1.Settle
+	(*Result)(nil),             // 24: reweave.control.v1.Result
+	nil,                        // 25: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 26: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 27: reweave.v1.Node
+	(*api.HashRange)(nil),      // 28: reweave.v1.HashRange
+	(*api.Meter)(nil),          // 29: reweave.v1.Meter
+	(*api.Silence)(nil),        // 30: reweave.v1.Silence
+	(*api.Span)(nil),           // 31: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 32: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 33: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 34: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	16, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	16, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	18, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	18, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	8,  // 6: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	7,  // 7: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	7,  // 9: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	9,  // 10: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	7,  // 11: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	7,  // 12: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	7,  // 13: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	14, // 14: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	17, // 15: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	18, // 16: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	20, // 17: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	21, // 18: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	19, // 19: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	12, // 20: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 21: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	13, // 22: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	24, // 23: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	25, // 24: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 25: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 26: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 27: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	15, // 28: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	26, // 29: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	23, // 30: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	6,  // 31: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	27, // 32: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	28, // 33: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	10, // 34: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 35: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	27, // 36: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 37: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 38: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	29, // 39: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 40: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 41: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	30, // 42: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	29, // 43: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	31, // 44: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	32, // 45: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 46: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 47: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	11, // 48: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	8,  // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	10, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	7,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	7,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	7,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	11, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	7,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	7,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	16, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	19, // 17: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	20, // 18: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	22, // 19: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	23, // 20: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	21, // 21: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	14, // 22: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 23: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	15, // 24: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	26, // 25: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	27, // 26: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 27: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 28: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 29: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	17, // 30: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	28, // 31: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	25, // 32: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	6,  // 33: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	28, // 34: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	6,  // 35: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	29, // 36: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	30, // 37: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	12, // 38: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 39: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	29, // 40: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 41: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 42: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	31, // 43: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 44: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 45: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	32, // 46: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	31, // 47: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	33, // 48: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	34, // 49: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 50: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 51: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	13, // 52: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2555,6 +2721,8 @@ func file_command_proto_init() {
 		(*Command_Unlist)(nil),
 		(*Command_Forget)(nil),
 		(*Command_Relist)(nil),
+		(*Command_Regain)(nil),
+		(*Command_Census)(nil),
 		(*Command_Put)(nil),
 		(*Command_Supersede)(nil),
 		(*Command_Suspend)(nil),
@@ -2582,15 +2750,15 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[16].OneofWrappers = []any{}
-	file_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_command_proto_msgTypes[18].OneofWrappers = []any{}
+	file_command_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

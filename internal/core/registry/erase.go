@@ -52,42 +52,24 @@ func (g Registry) checksErasures(ctx context.Context) (bool, error) {
 	return g.Reached(ctx, topology.Fourth)
 }
 
-// allSessions is listings, with the sessions that homes have lost, or unlisted at the third level. That left a
-// meter its last few, so otherwise the shards search only for one with as many.
+// allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
+// its last few, so only for one with as many do the shards search their rows.
 func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.SessionRef, error) {
-	homes, err := g.askHomes(ctx, euis)
-	listed, counts, sought := allRefs(homes), map[uint64]int{}, g.mayHaveUnlisted(homes, euis)
+	listed, err := g.listings(ctx, euis)
+	known, counts, search := map[name]bool{}, map[uint64]int{}, &control.Erase{OnlyCheck: true}
 	for _, ref := range listed {
+		known[nameOf(ref)] = true
 		if counts[ref.DevEui]++; counts[ref.DevEui] == sessions.LegacyMostStruck {
-			sought = append(sought, ref.DevEui)
+			search.FindEnded = append(search.FindEnded, ref.DevEui)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return g.appendUnlisted(ctx, listed, sought)
-}
-
-// mayHaveUnlisted returns those of some meters whose homes say so.
-func (g Registry) mayHaveUnlisted(homes []*control.Result, euis []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(euis), func(eui uint64) bool { return !homes[g.homeOf(eui)].GetMayLackListings() })
-}
-
-// appendUnlisted has every shard search its rows for some meters.
-func (g Registry) appendUnlisted(ctx context.Context, listed []*control.SessionRef, euis []uint64) ([]*control.SessionRef, error) {
-	if len(euis) == 0 {
-		return listed, nil
+	if err != nil || search.FindEnded == nil {
+		return listed, err
 	}
 	if reached, err := g.checksErasures(ctx); err != nil || !reached {
 		return listed, err
 	}
-	known := make(map[name]bool, len(listed))
-	for _, ref := range listed {
-		known[nameOf(ref)] = true
-	}
-	found, err := g.Shards.InEach(ctx, func(int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{OnlyCheck: true, Find: euis}}}
-	})
+	found, err := g.Shards.InEach(ctx, func(int) *control.Command { return &control.Command{Op: &control.Command_Erase{Erase: search}} })
 	return append(listed, slices.DeleteFunc(allRefs(found), func(ref *control.SessionRef) bool { return known[nameOf(ref)] })...), err
 }
 

@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/lab/knownbug"
-	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 func TestARepeatedErasureTakesNoRoomAndARefusedOneRemovesNothing(t *testing.T) {
@@ -46,7 +45,12 @@ func TestARemovalEndsTheSessionsThatALostHomeHadListed(t *testing.T) {
 		if how == 2 {
 			remove = g.EraseMeters
 		}
-		if _, err := remove(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: how == 1}); err != nil || c.hear(t, g, unlisted, 1, 0) != 0 {
+		request := &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: how == 1}
+		if _, err := remove(t.Context(), request); status.Code(err) != codes.Unavailable {
+			t.Errorf("case %d: before the census, it gave %v", how, err)
+		}
+		c.takeCensus(t, g, g.homeOf(1))
+		if _, err := remove(t.Context(), request); err != nil || c.hear(t, g, unlisted, 1, 0) != 0 {
 			t.Errorf("case %d: it still delivers, or %v", how, err)
 		}
 	}
@@ -61,15 +65,14 @@ func rejoinedAfterItsHomeWasLost(t *testing.T) (*cluster, Registry, *api.Meter) 
 	mustPut(t, g, unlisted)
 	empty, _ := newCluster(1)
 	c.states[home], c.leaders[home] = empty.states[0], empty.leaders[0]
-	if _, err := c.states[home].Apply(c.leaders[home].Fork(numbering.Base(1, 0))); err != nil {
-		t.Fatal(err)
-	}
+	c.fork(t, home, 1)
 	mustPut(t, g, lean(100, 2, 2))
 	return c, g, unlisted
 }
 
 func TestARejoinReplacesTheSessionThatALostHomeHadListed(t *testing.T) {
 	c, g, unlisted := rejoinedAfterItsHomeWasLost(t)
+	c.takeCensus(t, g, g.homeOf(1))
 	c.now += 2 * sessions.Grace
 	knownbug.Expect(t, "unlisted-session-never-replaced", func() error {
 		if c.hear(t, g, unlisted, 1, 0, 1) == 2 {

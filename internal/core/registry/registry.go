@@ -72,14 +72,10 @@ func allRefs(results []*control.Result) (refs []*control.SessionRef) {
 
 // listings returns all that some meters' homes list, each meter's oldest first.
 func (g Registry) listings(ctx context.Context, euis []uint64) ([]*control.SessionRef, error) {
-	homes, err := g.askHomes(ctx, euis)
-	return allRefs(homes), err
-}
-
-func (g Registry) askHomes(ctx context.Context, euis []uint64) ([]*control.Result, error) {
-	return control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
+	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis}}}
 	})
+	return allRefs(homes), err
 }
 
 // euisOf returns the meters of some sessions, each once.
@@ -141,27 +137,16 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	for _, home := range homes {
 		response.Removed += uint32(len(home.GetStruck()))
 	}
-	end := func(all []*control.SessionRef) error {
-		_, err := g.inSessionShards(ctx, all, func(refs *control.SessionRefs) *control.Command {
+	if err == nil {
+		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
 			refs.KeepSettings = r.KeepSettings
 			for _, ref := range refs.Refs {
 				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
 			}
 			return &control.Command{Op: &control.Command_End{End: refs}}
 		})
-		return err
 	}
-	listed := allRefs(homes)
-	if err == nil { // these go first, since the search needs every shard
-		err = end(listed)
-	}
-	if err == nil {
-		var all []*control.SessionRef
-		if all, err = g.appendUnlisted(ctx, listed, g.mayHaveUnlisted(homes, r.DevEuis)); err == nil {
-			err = end(all[len(listed):])
-		}
-	}
-	return response, withProgress(err, response)
+	return response, withProgress(cmp.Or(err, unlessComplete(homes)), response)
 }
 
 func fingerprintsOf(sessions []*api.Meter) (map[name][]byte, error) {

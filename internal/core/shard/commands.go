@@ -33,6 +33,10 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.fourth() {
 			return l.directory.Relist(op.Relist.GetRefs())
 		}
+	case *control.Command_Regain:
+		return l.regain(op.Regain)
+	case *control.Command_Census:
+		return l.census(op.Census)
 	case *control.Command_Put:
 		return l.put(op.Put, sessions.FromArchive(command.Exhumed))
 	case *control.Command_Supersede:

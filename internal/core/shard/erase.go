@@ -31,7 +31,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 		return errTooManyErasures
 	}
 	if e.GetOnlyCheck() && l.fourth() {
-		return &control.Result{Refs: findSessions(l.parts, e.GetFind())}
+		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded())}
 	}
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.fourth() || !slices.Contains(addrs[eui], addr) {
@@ -48,15 +48,18 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	return &control.Result{}
 }
 
-func findSessions(p *parts, euis []uint64) []*control.SessionRef {
+func endedSessions(p *parts, euis []uint64) []*control.SessionRef {
 	if len(euis) == 0 {
 		return nil
 	}
-	wanted := make(map[uint64]bool, len(euis))
-	for _, eui := range euis {
-		wanted[eui] = true
-	}
-	return slices.Collect(refsWhere(p, func(eui uint64, live bool) bool { return wanted[eui] && (live || eui != 0) })) // a free row has EUI 0
+	euis = slices.Sorted(slices.Values(euis))
+	return slices.Collect(refsWhere(p, func(eui uint64, live bool) bool {
+		if live || eui == 0 { // as in a row that is free
+			return false
+		}
+		_, wanted := slices.BinarySearch(euis, eui)
+		return wanted
+	}))
 }
 
 // resolveErasures must follow each entry, since a copy that was held at an erasure gets its verdict later.

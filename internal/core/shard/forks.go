@@ -85,7 +85,7 @@ func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 			l.toOffsets(result)
 		}
 	case *control.Command_Strike, *control.Command_List:
-		result.MayLackListings = l.fourth()
+		result.MayLackListings = l.censusOwed() != 0
 	}
 	return result
 }

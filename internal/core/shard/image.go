@@ -145,6 +145,7 @@ func (p *parts) fourthLevelParts(v variant) []headPart {
 		{p.kept.Rebuilt().AppendHead, p.kept.Rebuilt().ReadHead},
 		{p.accounts.AppendTimes, p.accounts.ReadTimes},
 		{p.erased.AppendTimes, p.erased.ReadTimes},
+		{func(head []byte) []byte { return codec.AppendWords(head, p.regainedFor) }, func(c *codec.Cursor) { c.Words(&p.regainedFor) }},
 	}
 }
 

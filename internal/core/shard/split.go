@@ -126,6 +126,7 @@ func (p *parts) newChild(hashes codec.Range) *State {
 	p.consumers.CopyTo(child.consumers)
 	// A backup from before the split would give the same numbers to other children, whose offsets must differ.
 	child.fork(p.readingForks.Last().Base)
+	child.regainedFor = p.regainedFor
 	return child
 }
 
@@ -166,6 +167,9 @@ func isAboutMeters(command *control.Command) bool {
 
 // run runs a command of the log. A sealed shard names its children in every result but a failure, so that a caller who did not know of them can go on.
 func (d *delivery) run(command *control.Command, commands *lifecycle) {
+	if d.events == nil && (command.GetCensus() != nil || command.GetErase().GetOnlyCheck() && d.fourth()) {
+		return // these searches change nothing, and nobody awaits their results
+	}
 	wasSealed, result := d.sealed(), Moved
 	if !wasSealed || !isAboutMeters(command) {
 		result = commands.executeInOffsets(command)

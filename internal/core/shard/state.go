@@ -65,6 +65,8 @@ type parts struct {
 	// A State counts in positions, and its commands and their results in offsets.
 	// They differ once it has forked: see package numbering.
 	readingForks, verdictForks numbering.Forks
+	// regainedFor is the base of the last fork after which the directory got its listings back.
+	regainedFor uint64
 
 	descent
 

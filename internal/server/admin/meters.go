@@ -38,10 +38,7 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 
 // RemoveMeters implements api.AdminServer.
 func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
-		g.Reached = s.reached
-		return g.RemoveMeters(ctx, r)
-	})
+	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) { return g.RemoveMeters(ctx, r) })
 }
 
 // GetMeter implements api.AdminServer.

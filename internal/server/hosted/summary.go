@@ -18,6 +18,7 @@ import (
 type summary struct {
 	// forgetErasures is the command that its leader should give, or nil.
 	forgetErasures *control.Command
+	censusOwed     uint64 // see shard.CensusOwed
 
 	at         time.Duration
 	delivered  uint64
@@ -89,7 +90,7 @@ func (s *Shard) summarize() {
 	s.summarizeKept(now)
 	s.summarizeOverdue(now)
 	s.expire(now)
-	now.forgetErasures = s.spentErasures(now)
+	now.forgetErasures, now.censusOwed = s.spentErasures(now), shard.CensusOwed(s.state)
 	s.summary.Store(now)
 	s.budget.SetPart(s.oneIn())
 	s.budget.Earn(env.Process.Now(), rate, earnsFor)

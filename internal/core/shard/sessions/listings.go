@@ -2,8 +2,10 @@ package sessions
 
 import (
 	"iter"
+	"slices"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -16,4 +18,30 @@ func (s *Directory) All() iter.Seq[*control.SessionRef] {
 			}
 		}
 	}
+}
+
+// Regain lists those of some sessions that it lacks. Nothing says in which order they came, so they are
+// struck: a removal ends them, and a put takes them for new, as it would if they were not listed.
+func (s *Directory) Regain(refs []*control.SessionRef) (fitted bool) {
+	for _, ref := range refs {
+		l := listingOf(ref)
+		struck := l
+		le.PutUint32(struck[12:], ref.ShortId|struckBit)
+		if all := s.listings(ref.DevEui); slices.Contains(all, l) || slices.Contains(all, struck) {
+			continue
+		}
+		if s.rows.Used() >= Most {
+			return false
+		}
+		r := s.rollOf(ref.DevEui)
+		r.struck = append([]listing{struck}, r.struck...)
+		s.setRoll(ref.DevEui, r)
+	}
+	return true
+}
+
+// NeedsListing is false for a row that points to another, and for an ended one that is never freed.
+// A restore adds those, with no settings, only to close counters.
+func NeedsListing(m record.Session) bool {
+	return m.Live() || !m.Is(record.Moved) && le.Uint64(m[freeAt:]) != 0
 }

@@ -1,0 +1,60 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// Census gives a home the listings that it may have lost at a fork.
+type Census struct {
+	home int
+	fork uint64
+	// By shard. A child has a number of its own, and so is read from its start.
+	nextPage map[int]uint32
+	done     map[int]bool
+}
+
+// NewCensus takes the base of a fork that the home has applied.
+func NewCensus(home int, fork uint64) *Census {
+	return &Census{home, fork, map[int]uint32{}, map[int]bool{}}
+}
+
+// Take goes on where an earlier call failed.
+func (c *Census) Take(ctx context.Context, shards control.Shards) error {
+	if !shards.Map.Has(c.home) {
+		return status.Errorf(codes.Unavailable, "shard %d is not in the topology yet", c.home)
+	}
+	regain := func(r *control.Regain) error {
+		_, err := shards.Execute(ctx, c.home, &control.Command{Op: &control.Command_Regain{Regain: r}})
+		return err
+	}
+	part, of := shards.Map.Range(c.home)
+	for _, number := range shards.Map.Live() {
+		for !c.done[number] {
+			asked := &control.Census{Home: &api.HashRange{Part: uint32(part), Of: uint32(of)}, From: c.nextPage[number]}
+			page, err := shards.Execute(ctx, number, &control.Command{Op: &control.Command_Census{Census: asked}})
+			if err == nil && len(page.Refs) > 0 {
+				err = regain(&control.Regain{Refs: page.Refs})
+			}
+			if err != nil {
+				return err
+			}
+			c.nextPage[number], c.done[number] = page.NextPage, page.NextPage == 0
+		}
+	}
+	return regain(&control.Regain{CompleteFor: c.fork})
+}
+
+// unlessComplete returns an error if some home may have left out a session.
+func unlessComplete(homes []*control.Result) error {
+	if home := slices.IndexFunc(homes, (*control.Result).GetMayLackListings); home >= 0 {
+		return status.Errorf(codes.Unavailable, "shard %d is still asking every shard for its meters' sessions, after a restore or an accepted loss: try again", home)
+	}
+	return nil
+}

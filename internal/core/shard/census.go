@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+)
+
+// A home that has given up a history may lack the listings of sessions that other shards
+// still store. After each fork, one census of all shards gives them back.
+
+// CensusOwed returns the base of the shard's last fork if no census has followed it, and else 0.
+func CensusOwed(s *State) uint64 { return s.censusOwed() }
+
+func (p *parts) censusOwed() uint64 {
+	if base := p.readingForks.Last().Base; p.fourth() && !p.sealed() && base != p.regainedFor {
+		return base
+	}
+	return 0
+}
+
+// census pages by a hash of the address, as ListSessions does, so it misses no session whose row moves.
+func (l *lifecycle) census(c *control.Census) *control.Result {
+	const rowsInPage, allHashes = 1 << 16, 1 << 32
+	home := codec.Range{Part: int(c.GetHome().GetPart()), Of: int(c.GetHome().GetOf())}
+	if !l.fourth() {
+		return errNotFinal
+	} else if !isRange(home) {
+		return control.Failure(codes.InvalidArgument, "a census needs the range of a home")
+	}
+	from := uint64(c.GetFrom())
+	to := min(from+allHashes*rowsInPage/max(uint64(l.sessions.Used()), rowsInPage), allHashes)
+	page := &control.Result{NextPage: uint32(to % allHashes)}
+	for r := range l.sessions.Table().Between(from, to) {
+		if m := l.sessions.At(r); home.Has(m.EUI()) && sessions.NeedsListing(m) {
+			page.Refs = append(page.Refs, refTo(m))
+		}
+	}
+	return page
+}
+
+func (l *lifecycle) regain(r *control.Regain) *control.Result {
+	switch {
+	case !l.fourth():
+		return errNotFinal
+	case !l.directory.Regain(r.GetRefs()):
+		return sessions.ErrFull
+	case r.GetCompleteFor() == l.readingForks.Last().Base:
+		l.regainedFor = r.GetCompleteFor()
+	}
+	return &control.Result{}
+}
