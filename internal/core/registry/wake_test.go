@@ -144,3 +144,31 @@ func TestADisabledTwinDeliversNothingOnceTheOtherIsRemoved(t *testing.T) {
 		t.Error("its old keys get no grace when it returns")
 	}
 }
+
+func TestARemovedTwinThatReturnsTakesNothingFromADisabledOne(t *testing.T) {
+	for _, kept := range []uint64{1, 2} {
+		c, g := newCluster(1)
+		twin := func(eui uint64) *api.Meter { return with(lean(1, 1, 1), &api.Meter{DevEui: eui, InUse: true}) }
+		mustPut(t, g, twin(1))
+		_, _ = put(t, g, twin(2)) // which names the conflict
+		mustRemove(t, g, true, 1)
+		for range 2 {
+			mustRemove(t, g, false, 2)
+			if c.hear(t, g, twin(1), 1, 0) != 0 {
+				t.Fatal("the disabled one delivers")
+			}
+			_, conflict := put(t, g, twin(2))
+			c.now += 2 * sessions.Grace
+			if err := c.states[0].Check(); conflict == nil || c.hear(t, g, twin(1), 1, 0) != 0 || err != nil {
+				t.Fatalf("the one that returned is in no conflict, or %v", err)
+			}
+		}
+		if kept == 1 { // it is enabled by the call that brings the other back
+			mustRemove(t, g, false, 2)
+			_, _ = put(t, g, twin(2), twin(1))
+		}
+		if mustRemove(t, g, false, 3-kept); c.hear(t, g, twin(kept), 1, 1) != 1 {
+			t.Errorf("a removal does not free meter %d", kept)
+		}
+	}
+}

@@ -50,6 +50,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		return sessions.ErrFull
 	}
 	result := &control.Result{}
+	if twins := l.wakeDisabledTwins(put.Meters); len(twins) > 0 {
+		defer l.disableAgain(twins)
+	}
 	l.restarted, l.lastNew = map[table.Row]bool{}, 0
 	var mended []table.Row
 	defer func() {

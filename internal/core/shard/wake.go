@@ -51,6 +51,42 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 	return replaced
 }
 
+// wakeDisabledTwins brings back the disabled sessions whose removed twins a network server still has. Their conflict
+// then goes on. Otherwise the twin would take over their keys and frames, against the operator's choice.
+func (l *lifecycle) wakeDisabledTwins(meters []*api.Meter) (woken []*control.SessionRef) {
+	if l.dormant.Table().Used() == 0 {
+		return nil
+	}
+	var disabled []*control.SessionRef
+	for _, m := range meters {
+		own := record.OriginOfMeter(m)
+		if r, stored := l.sessions.RowOf(own); !m.InUse || !stored || l.sessions.At(r).Live() {
+			continue
+		}
+		_, ended := l.sessions.SharingKeys(own.EUI, own.Addr, m.NwkSKey)
+		for _, other := range ended {
+			if l.dormant.Has(other) {
+				disabled = append(disabled, refTo(l.sessions.At(other)))
+			}
+		}
+	}
+	woken = l.wake(disabled).Refs
+	for _, ref := range woken {
+		if r, _ := l.sessions.LookUp(ref); !l.dormant.Has(r) {
+			l.dormant.Add(l.sessions, r)
+		}
+	}
+	return woken
+}
+
+// disableAgain ends those of them that the put has neither enabled nor given a twin.
+func (l *lifecycle) disableAgain(woken []*control.SessionRef) {
+	l.end(&control.SessionRefs{KeepSettings: true, Refs: slices.DeleteFunc(woken, func(ref *control.SessionRef) bool {
+		r, _ := l.sessions.LookUp(ref)
+		return !l.dormant.Has(r)
+	})})
+}
+
 func (l *lifecycle) explain(r table.Row, ref *control.SessionRef) {
 	if l.sessions.Doubts().Explain(r, ref.AppSKeyFingerprint) {
 		l.sessionChanged(r)
