@@ -145,6 +145,25 @@ func TestAgesOutlastARestartOfAQuietShard(t *testing.T) {
 	}
 }
 
+func TestAQuietShardNotesTheTimeUntilItsErasuresAreForgotten(t *testing.T) {
+	l, clock := newAging(t, 3)
+	l.run(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{1}}}})
+	unsavedAfter := func(passed time.Duration, command *control.Command) bool {
+		clock.passed.Store(int64(passed))
+		l.run(command)
+		clock.passed.Add(int64(2 * time.Hour))
+		l.inTurn(l.shard.summarize)
+		return l.shard.summary.Load().clockUnsaved
+	}
+	forget := &control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{}}}
+	if !unsavedAfter(2*testHistory, forget) {
+		t.Error("once the history has expired, a restart would make the erasure younger")
+	}
+	if unsavedAfter(4*testHistory, forget) {
+		t.Error("it goes on noting the time")
+	}
+}
+
 func TestRecordsExpireWithinAStepOfTheirTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const step, history = 10, 100
