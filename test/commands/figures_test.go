@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(28), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(33), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -272,6 +272,19 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			s.delivered(delivered)
 			put(rejoined, 6, false)
 		},
+		"the new one is heard, disabled and enabled": func(old, rejoined meter) {
+			put(rejoined, 0, false)
+			send(rejoined, 4, 5)
+			s.delivered(delivered)
+			must(s.admin.DisableMeters(s.ctx, old.eui))
+			enable(rejoined, 0)
+		},
+		"the new one is pending, disabled and enabled": func(old, rejoined meter) {
+			put(rejoined, 0, true)
+			must(s.admin.DisableMeters(s.ctx, old.eui))
+			enable(rejoined, 0)
+			send(rejoined, 4, 5)
+		},
 		"the meter is disabled and enabled": func(old, rejoined meter) {
 			must(s.admin.DisableMeters(s.ctx, old.eui))
 			enable(rejoined, 0)
@@ -290,6 +303,19 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			}
 		}
 	}
+	knownbug.Expect(t, "U7-heard-pending-then-disabled", func() error {
+		if got := newlyMissing(func(old, rejoined meter) {
+			s.delivered(delivered)
+			put(rejoined, 0, true)
+			send(rejoined, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+			s.delivered(delivered)
+			must(s.admin.DisableMeters(s.ctx, old.eui))
+			enable(rejoined, 0)
+		}); got > 0 {
+			return fmt.Errorf("every reading came, and %d are missing", got)
+		}
+		return nil
+	})
 	knownbug.Expect(t, "U7-rejoin-changes-interval", func() error {
 		if got := newlyMissing(func(_, rejoined meter) {
 			s.delivered(delivered)

@@ -46,7 +46,7 @@ func (k kin) silentBefore(sessions []completed, listed enrolment, known knownMet
 		for _, s := range known[c.DevEui] {
 			if !isLive(s) && s.Silence != nil {
 				before[c.DevEui] = s
-			} else if !isLive(s) {
+			} else if !isLive(s) && s.LastDay > 0 { // its readings have ended that silence
 				delete(before, c.DevEui)
 			}
 		}

@@ -311,9 +311,6 @@ func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 		s.countUnheard(s.silenceOrigin(m, b, nowMs), overdueAt(b, nowMs, s.sessions.IntervalMs(m)))
 	}
 	clear(s.edit(r))
-	if s.accounts.Ledgers.of(r).early() > 0 {
-		s.accounts.Ledgers.edit(r).setEarly(0)
-	}
 }
 
 // MoveSession follows a session to a lower row.

@@ -249,10 +249,14 @@ func (as parent) splitUnheard(sessions table.Division, halves [2]*Accounts) {
 	// After an outage that is every meter, so they are first added up by a word: side, station's number, type and day.
 	owed, latelyMs := map[uint64]uint64{}, int64(slices.Max(append([]day{as.types.merged}, as.types.days...)))*api.DayMs
 	for r, side := range sessions.All() {
-		if b := s.of(r); b.isSet() && b.owed()+as.Ledgers.of(r).early() > 0 {
-			m, readings := record.Session(as.sessions.Rows.At(r)), b.owed()+as.Ledgers.of(r).early()
-			first := dayOf(b.unixMs(latelyMs) - int64(readings)*as.sessions.IntervalMs(m))
-			owed[uint64(side)<<48|uint64(b.station())<<32|uint64(as.typeOf(m))<<16|uint64(first)] += uint64(readings)
+		readings, station, lastMs := as.Ledgers.of(r).early(), uint16(0), latelyMs // an ended session may return, and send those
+		if b := s.of(r); b.isSet() {
+			readings, station, lastMs = readings+b.owed(), b.station(), b.unixMs(latelyMs)
+		}
+		if readings > 0 {
+			m := record.Session(as.sessions.Rows.At(r))
+			first := dayOf(lastMs - int64(readings)*as.sessions.IntervalMs(m))
+			owed[uint64(side)<<48|uint64(station)<<32|uint64(as.typeOf(m))<<16|uint64(first)] += uint64(readings)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(owed)) {
