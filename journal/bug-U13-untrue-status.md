@@ -11,5 +11,7 @@ Both would hide a loss to spare a false alarm, so neither was built. `health.Tes
 
 **Meters that skip counters raise `readings_lost`.** This stays, and docs/report.md defines a loss so. A counter that was never sent and one that no station heard leave the same frames, so no fix exists. `commands.TestAMeterThatSkipsCountersLosesNoReadings` is expected to fail.
 
-**An import whose first answer was lost counts new meters as known.** This stays, as the Go client's documentation says. The meters are stored rightly. To tell, a shard would have to store which call listed each meter. Without that, a meter that another caller has just added leaves the same state and the same answer.
-That would take 8 bytes for each of 27M meters, for one line that an import prints, and was not built. `client.TestAMeterWhoseFirstAnswerWasLostCountsAsAdded` is expected to fail.
+**An import whose first answer was lost counts new meters as known.** This stays, as the Go client's documentation says. The meters are stored rightly. Take two histories. In one, the first try stores a new meter and its node fails before it answers. In the other, another caller stores the meter at that moment, and the node fails before it stores anything.
+The shards' logs are the same, and so is all that the client sees, yet the first should count as added and the second as known. Asking before the put does not part them either.
+An attempt had the client count as added whatever followed a lost answer. In a staged case it then called a known meter added, and so it was dropped.
+Only an id for each call, in the API and in the shards' replicated state, would part the two. That was not built, for one line that an import prints. `client.TestAMeterWhoseFirstAnswerWasLostCountsAsAdded` is expected to fail.

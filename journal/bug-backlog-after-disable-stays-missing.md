@@ -17,6 +17,6 @@
 | A pending session was heard, and then promoted. | It counts the part of the silence that its lower counters may fill, and the old one the rest. |
 | The meter rejoined unnoticed, and was disabled and enabled. | The new session inherits what the disabled one left unheard, which takes that back as it wakes. |
 
-A mending that changes the interval or the type is part of [`U7-rejoin-changes-interval`](bug-U7-late-rejoin-missing.md).
+[Three more](bug-disable-leaves-backlog-missing.md) were found later. A mending that changes the interval or the type is part of [`U7-rejoin-changes-interval`](bug-U7-late-rejoin-missing.md).
 
 **The test.** `TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, with and without true losses.

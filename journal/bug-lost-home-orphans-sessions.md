@@ -6,12 +6,10 @@
 
 **Cause.** A removal went by the listings of the meter's home, which had been lost. The sessions' rows were in other shards.
 
-**Fix.** At level 4, a home whose feeds have forked says that it may lack listings. A call that removes, disables or erases one of its meters then has every shard search its rows, and ends what they find.
-Mending the listings once, after the loss, would leave a time in which a removal misses them, and nothing says in which order the unlisted sessions came.
-
-**Cost.** In a cluster that has accepted a loss or been restored, such a call needs every shard, though it ends the listed sessions first. It holds each up for 17 ms a million sessions for one meter, and 39 ms for 100, in one run on a busy machine.
+**Fix.** At level 4, a home whose feeds have forked gets its listings back [by a census](bug-removal-search-misses-deadline.md). A first fix had every shard search its rows at each removal, which made verdicts late.
 
 **What remains.** `unlisted-session-never-replaced`: a session that was current at the loss, and is not put again, is never marked as replaced. Its readings are true, but its keys stay accepted and it counts as a silent meter.
-The same search in every put of a new meter would find it, at the cost above for each join, for good. That was not built, and no fix is shown to be impossible.
+Say that the surviving shard has session A, and the import names B. Either the meter has joined again, or the list is out of date, and B came before A and lay in the lost shard. Both leave the same state and make the same call.
+Replacing A is right in the first history. In the second it ends the meter's true keys if it is silent through their grace, and loses readings. So a put cannot decide. Later readings under B could, and that was not built.
 
 **Test.** `registry.TestARemovalEndsTheSessionsThatALostHomeHadListed`. `TestARejoinReplacesTheSessionThatALostHomeHadListed` is an expected failure.

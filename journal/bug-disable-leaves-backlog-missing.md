@@ -1,0 +1,12 @@
+# A new session's backlog stayed missing after a disabling (partly open)
+
+**Found** by a model that tested the registry on e74a7c1b, as real processes. Of 200 random histories around a rejoin, 20 had delivered readings that counted as missing.
+
+**Cause.** A session that ended forgot how many unheard readings its lower counters might yet fill. And an ended pending session that had never been heard hid its predecessor's silence.
+
+**Fix.** That count now lasts as long as the row, and a split gives the child those readings. Only a session that was heard ends a silence. Neither has a cost.
+
+**What remains.** `U7-heard-pending-then-disabled`, which is 2 of the 200. If the pending session was heard, the disabling counts its readings as the old session's silence.
+Handing over the whole silence would count them again in the new session. A fix must divide it between two ended sessions, and also in a call that is repeated. That was not built, and it is not shown to be impossible.
+
+**Test.** `TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, in which the last case is an expected failure.
