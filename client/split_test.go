@@ -17,6 +17,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // The family of shard 0 in a splitFeed: 3 and 4 are its children, and 5 and 6 those of 4. Number 2 is the metadata group.
@@ -329,4 +330,30 @@ func TestAFirstRunLongAfterASplitMayEndAtAnyBatch(t *testing.T) {
 	if want := 3 * (splitEnd - splitOldest); readings != want {
 		t.Errorf("%d readings came, not %d", readings, want)
 	}
+}
+
+func TestAReaderThatResumesAtAParentsEndGoesBackToItAfterARestore(t *testing.T) {
+	const era = 1 << api.EraShift
+	f, c := newSplitFeed(t, false)
+	splitAgain := func(at *api.Cursor, stream api.Feed_ReadReadingsServer) error {
+		return stream.Send(batchOf(at.Shard, era, era+1))
+	}
+	parentFirst, childFirst := errors.New("the parent came first"), errors.New("it went on in a child, past the parent's new readings")
+	err := c.ReadReadings(deadline(t), ReadOptions{Shards: []uint32{4}, Cursors: Cursors{4: splitEnd}}, func(b *api.ReadingBatch) error {
+		switch {
+		case b.Children != nil:
+			f.restored.Store(&splitAgain)
+		case b.NextOffset > era && b.Shard == 4:
+			return parentFirst
+		case b.NextOffset > era:
+			return childFirst
+		}
+		return nil
+	})
+	if errors.Is(err, parentFirst) {
+		err = nil
+	} else if !errors.Is(err, childFirst) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "slow-reader-misses-reopened-parent", func() error { return err })
 }

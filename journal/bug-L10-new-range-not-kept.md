@@ -16,3 +16,5 @@ The simulation no longer excuses frames that found no room: it raises `--kept-by
 Nor can another network under the fleet's own prefix be told from the fleet. If its frames fill a station's whole share, they are refused too, and hold up that station's backlog until some expire or the limit is raised. `status` warns from half of the share on.
 
 **Test.** `TestFramesOfANewRangeAreKept`, `TestOtherNetworksFramesAreNeverRefusedAndLeaveTheFleetItsRoom`, `TestAFrameOfTheFleetThatFindsNoRoomIsRefused`, and the fault test `TestKeptFramesAlertBeforeAnyIsRefused`.
+
+**Open, as `L10-new-range-crowded-out`.** `shard.TestFramesOfANewRangeAreKeptBehindOtherNetworks` is the expected failure for the frames that are still dropped.

@@ -14,3 +14,5 @@ Sending the children's checkpoints before the parent's snapshot would need a new
 is still cut. Its share of the log is usually some 10 MB.
 
 **Test.** `TestAParentKeepsTheEntryThatBeganItsChildrenHoweverMuchIsLogged`.
+
+**Open, as `L16-children-on-one-disk`.** `TestAParentKeepsThatEntryThoughItsOwnLogIsTooLongToCarry` is the expected failure for a parent that is still cut.

@@ -12,3 +12,5 @@ One reading is no evidence, since the last uplink may race the join. A wrong cho
 **The cost.** A rejoin's old rows stay for ten days, where they stayed for four. Whoever has a replaced session's keys can keep it alive, so a meter whose keys have leaked must be removed before it gets new ones. A displaced meter that is silent for a whole week still needs removing and importing.
 
 **The test.** `shard.TestAReplacedSessionLastsWhileItIsHeard`, `shard.TestASessionThatWasReplacedBeforeTheUpgradeGetsTheLongerGrace` and `registry.TestADisplacedSessionThatIsInUseBecomesCurrentAgain`. `TestASupersededSessionEndsAfterItsGrace` now sends an older counter within the grace, and the simulation's grace is a week.
+
+**Open, as `L9-backlog-outlives-its-session`.** Promise 3 sets no limit in time, but a frame that comes after the seven days is lost. Only keeping every replaced key for good would end that, which was not tried. `shard.TestAnUnusedCounterStaysOpenForGoodAcrossARejoin` is the expected failure.

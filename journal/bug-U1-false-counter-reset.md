@@ -10,3 +10,5 @@
 A station that gives an old frame the present time can still cause it. Counters 0 and 1 are now compared by their payloads.
 
 **The test.** `counters.TestNeitherABacklogNorARetransmissionShowsAReset`. `TestARepeatOfAReadingIsNoResetThoughOneWasGuessed` needs a further counter to provoke the guess.
+
+**Open, as `U1-restart-or-backlog`.** Only a report's time tells a restart from a backlog, so each can be taken for the other. `shard.TestARestartBelowAnImportedCounterIsNoticedOnTheSameDay` and `shard.TestABacklogThatItsStationDatesNowIsNoRestart` are the expected failures.

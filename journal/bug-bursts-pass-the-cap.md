@@ -33,3 +33,5 @@ With 384 shards for 27M meters, `plain`'s buckets stay at the 80 trials that the
 That is 0.0000013 for each such shard, which the room for restores covers even if 48 have one. [A third restore](bug-restore-refills-plain.md) stays open.
 
 **Tests.** `hosted.TestTheCapHoldsWithAnyNumberOfShards`, `hosted.TestReadingsEarnByTheirMeanRateHoweverTheyAreBunched` and `verify.TestManyShardsSaveNoMoreForPlainThanFew`.
+
+**Open, as `crowded-address-overdraws-plain` and `crowded-address-stops-plain`.** The first is that debt, and the second is what this fix costs small shards. No fix was tried for either. `verify.TestAFailureAtACrowdedAddressRisksNoMoreThanItsBucketHolds` and `verify.TestASmallShardBelievesPlainFramesAtACrowdedAddress` are the expected failures.

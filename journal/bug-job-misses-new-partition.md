@@ -16,3 +16,5 @@ Waiting for their end alone, or locking the table, would let a dump hold up read
 **What is left.** The forwarder cannot see a standby's queries, or tell a query that has been planning for 5 s from one that is running. Those need the manual's isolation level, which is safe without any wait.
 
 **Tests.** `TestAJobThatIsBeingPlannedMissesNoRowOfANewPartition` and `TestAQueryThatKnowsEveryPartitionHoldsUpNoNewConnection`.
+
+**Open, as `job-misses-new-partition`.** The manual of 94be405 asked for no isolation level, so a job that follows it can still miss rows. `forward.TestAJobThatIsSlowToPlanMissesNoRowOfANewPartition` is the expected failure.

@@ -12,3 +12,5 @@ Holding only for addresses that a put made due would have missed the far searche
 **Cost.** A busy shard keeps frames for 74 hours, and so needs 3% more room. A leader that is over two hours behind still loses them.
 
 **Test.** `TestAFrameDoesNotExpireWhileItsAddressIsDue`.
+
+**Open, as `kept-frame-expires-while-due`.** `shard.TestAFrameWhoseKeysCameInTimeOutwaitsALeaderThatIsHoursBehind` is the expected failure for a leader that is so far behind.

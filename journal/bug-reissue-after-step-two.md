@@ -9,3 +9,5 @@
 **The fix.** Until the third step, the authority's file keeps what HKDF extracts from the old key. That gives the old storage keys, and cannot sign. The third step waits until every node has its new key. 94be405 ignores the block, and a second step that it took has none.
 
 **The test.** `pki.TestACredentialThatIsIssuedAgainOpensTheDataOfTheStepBefore`.
+
+**Open, as `reissue-after-step-two`.** No later program can derive a key from a root that 94be405 has thrown away. `pki.TestACredentialThatIsIssuedAgainOpensItsDataAfterTheLastReleasesSecondStep` is the expected failure.

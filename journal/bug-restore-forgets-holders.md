@@ -9,3 +9,5 @@
 **The fix.** The backup's head has the merged rosters of the nodes that answer, and the restore gives that to each new node. The time from the backup to their start counts as an outage, for which no station is blamed. It costs about 150 bytes for each station. 94be405 ignores the field, though it refuses a head of over 8 MB, which takes some 50,000 stations. A backup cannot know a holder that first connected after it, and one by 94be405 knows none.
 
 **The test.** `commands.TestARestoredClusterMissesTheLostOnesStations`.
+
+**Open, as `restore-forgets-later-holders`.** The backup is the same whether or not a holder connected after it. `commands.TestARestoredClusterMissesAStationThatFirstConnectedAfterTheBackup` is the expected failure.

@@ -9,3 +9,5 @@
 **The fix.** If the handler had records of the parent, a child's first answer is doubted too. The reader cannot loop, since each such return needs new records of the parent. It costs one reopening of the reader's streams where a child rightly begins in a later era. A reader that gets no records of the parent still believes the child, for which a restore and a split would have to fall between two of its calls.
 
 **The test.** That test now has the restore come at each of three moments. The two cases at the parent's last batch fail without the fix.
+
+**Open, as `slow-reader-misses-reopened-parent`.** `TestAReaderThatResumesAtAParentsEndGoesBackToItAfterARestore` is the expected failure for a reader that gets no records of the parent.

@@ -10,3 +10,5 @@
 A broker that is down and holds no topic which the forwarder may see still goes uncounted. Its cluster's metadata is then that of a smaller one, so the manual says to check a new topic.
 
 **Test.** `TestBrokersThatAreDownCostANewTopicNoReplica`.
+
+**Open, as `topic-with-too-few-replicas`.** `kafka.TestBrokersThatAreDownAndHoldNoTopicCostANewTopicNoReplica` is the expected failure for the brokers that go uncounted.

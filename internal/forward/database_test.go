@@ -4,6 +4,7 @@ package forward_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -303,4 +304,32 @@ func TestAForwarderThatReconnectsDoesNotWaitForTheSameQueriesAgain(t *testing.T)
 	}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAJobThatIsSlowToPlanMissesNoRowOfANewPartition(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	check(commit(batchAt(0)))
+	// The planner calls seen, which polls, since the forwarder would outwait a query that waits for a lock.
+	db.exec(`CREATE TABLE gate AS SELECT max(inserted_at) AS seen FROM reweave_readings;
+		CREATE FUNCTION seen() RETURNS timestamptz STABLE LANGUAGE plpgsql AS $$BEGIN
+			WHILE NOT pg_try_advisory_xact_lock(7) LOOP PERFORM pg_sleep(0.05); END LOOP;
+			RETURN (SELECT seen FROM gate);
+		END$$`)
+	loaded := make(chan int, 1)
+	check(db.with(func(ctx context.Context, keeper *pgx.Conn) error {
+		must(keeper.Exec(ctx, "SELECT pg_advisory_lock(7)"))
+		go func() { loaded <- db.count("SELECT count(*) FROM reweave_readings WHERE inserted_at > seen()") }()
+		db.awaitCount(t, 1, "pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()")
+		late := readingAt(1)
+		late.TimeUnixMs -= 50 * 3600_000
+		return commit(&api.ReadingBatch{Readings: []*api.Reading{late, readingAt(2)}})
+	}))
+	knownbug.Expect(t, "job-misses-new-partition", func() error {
+		if <-loaded == 1 {
+			return errors.New("the job saw one of the transaction's two rows, and will never ask for the other")
+		}
+		return nil
+	})
 }

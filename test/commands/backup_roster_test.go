@@ -1,6 +1,7 @@
 package commands_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
@@ -36,4 +38,26 @@ func TestARestoredClusterMissesTheLostOnesStations(t *testing.T) {
 			t.Errorf("an hour later, %s is not among %v", kind, problems)
 		}
 	}
+}
+
+func TestARestoredClusterMissesAStationThatFirstConnectedAfterTheBackup(t *testing.T) {
+	s := newSite(t)
+	meters := s.register(30)
+	s.run("backup site.backup" + withPassphrase)
+	station := s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.transmit(station, 0, meters...)
+	station.Close()
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run("restore site.backup new --accept-repeats" + withPassphrase)
+	s.serveRestored()
+
+	cluster := must(s.admin.GetStatus(s.ctx, &api.StatusRequest{Detail: true}))
+	knownbug.Expect(t, "restore-forgets-later-holders", func() error {
+		if behind := health.Behind(cluster, 1); !slices.ContainsFunc(behind, func(l health.Laggard) bool { return strings.Contains(l.Identity, gateway) }) {
+			return fmt.Errorf("a rotation would wait only for %v", behind)
+		}
+		return nil
+	})
 }

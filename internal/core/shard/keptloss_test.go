@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func inNewRange(m meter) meter {
@@ -255,4 +257,43 @@ func TestASilentMetersAddressGetsLooksForAsLongAsItsFrameWaits(t *testing.T) {
 	r.leader.Budget = verify.NewBudget(r.now, 0)
 	r.idle(3 * time.Hour)
 	r.wantCounters(m, 0, 1000)
+}
+
+func TestFramesOfANewRangeAreKeptBehindOtherNetworks(t *testing.T) {
+	r, early := newRig(t), inNewRange(newMeter(2, frame.Lean, 0))
+	r.leader.KeptRoom = 40_000
+	r.put(newMeter(1, frame.Lean, 0))
+	r.offer(r.heard(early, 0, 0))
+	r.fillOthersShare()
+	r.offer(r.heard(early, 1, 0))
+	r.run(2 * timing.HoldAtMost)
+	r.put(early)
+	r.run(time.Second)
+	if len(r.readings) == 0 {
+		t.Fatal("the frame that found room is lost too")
+	}
+	knownbug.Expect(t, "L10-new-range-crowded-out", func() error {
+		if len(r.readings) < 2 {
+			return errors.New("an acknowledged frame was dropped")
+		}
+		return nil
+	})
+}
+
+func TestAFrameWhoseKeysCameInTimeOutwaitsALeaderThatIsHoursBehind(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.offer(r.heard(m, 0, 0))
+	r.run(2 * timing.HoldAtMost)
+	r.wait(kept.For - time.Minute - r.now)
+	r.gather = func(*leader.Retry) {} // as if it were busy with other addresses
+	r.put(m)
+	r.wait(3 * time.Hour)
+	r.elect()
+	r.run(time.Second)
+	knownbug.Expect(t, "kept-frame-expires-while-due", func() error {
+		if k := r.state.Kept(); k.Delivered == 0 {
+			return fmt.Errorf("it was never tried: %+v", k)
+		}
+		return nil
+	})
 }

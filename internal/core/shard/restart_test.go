@@ -121,3 +121,27 @@ func TestTheBacklogOfALateRejoinIsAccountedFor(t *testing.T) {
 		t.Errorf("997 counters have no reading: %v", totals)
 	}
 }
+
+func TestARestartBelowAnImportedCounterIsNoticedOnTheSameDay(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 600)
+	r.put(m)
+	r.reasonAt(m, 600, noon)
+	knownbug.Expect(t, "U1-restart-or-backlog", func() error {
+		if got := r.reasonAt(m, 0, noon+60_000); got != api.Reason_REASON_COUNTER_RESET {
+			return fmt.Errorf("counter 0 got %v", got)
+		}
+		return nil
+	})
+}
+
+func TestABacklogThatItsStationDatesNowIsNoRestart(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 600)
+	r.put(m)
+	r.reasonAt(m, 600, noon)
+	knownbug.Expect(t, "U1-restart-or-backlog", func() error {
+		if got := r.reasonAt(m, 10, noon+api.DayMs); got != api.Reason_REASON_COUNTER_TOO_OLD {
+			return fmt.Errorf("counter 10 got %v", got)
+		}
+		return nil
+	})
+}

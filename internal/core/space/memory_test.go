@@ -1,6 +1,7 @@
 package space
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 type noFeed struct{}
@@ -64,4 +66,14 @@ func TestFourNodesShrinkToThreeOfTheDocumentedSize(t *testing.T) {
 			t.Errorf("%d GB, three quarters used: room for %d replicas", memory>>30, most)
 		}
 	}
+}
+
+func TestWaitingCopiesTakeAtMostAnEighthOfASmallMachine(t *testing.T) {
+	const memory = 1 << 30
+	knownbug.Expect(t, "waiting-copies-on-a-small-machine", func() error {
+		if most := 2 * WaitingRoom(memory); most > memory/8 {
+			return fmt.Errorf("the shards and the search may take %d bytes", most)
+		}
+		return nil
+	})
 }

@@ -1,6 +1,8 @@
 package verify_test
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var plain = format.Layout(frame.Plain)
@@ -259,4 +262,49 @@ func TestADescendantBelievesWhatANewShardDoes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// plainCrowd returns meters at one address, which all expect counter 1,000.
+func plainCrowd(n int) []verify.Meter {
+	meters := make([]verify.Meter, n)
+	for i := range meters {
+		meters[i] = meter(frame.Plain, i, 1000)
+		meters[i].ID = uint32(i)
+	}
+	return meters
+}
+
+func TestAFailureAtACrowdedAddressRisksNoMoreThanItsBucketHolds(t *testing.T) {
+	const fullBucket = 640
+	b, meters := verify.NewBudget(0, perSecond), plainCrowd(1024)
+	forged := bare(meters[0], 1000)
+	forged[len(forged)-1]++
+	if r := b.Clean(0, 1, plain, forged, meters); r.OK {
+		t.Fatalf("%+v", r)
+	}
+	knownbug.Expect(t, "crowded-address-overdraws-plain", func() error {
+		if trials := b.Totals().PlainFailedTrials; trials > fullBucket {
+			return fmt.Errorf("it risked %d trials", trials)
+		}
+		return nil
+	})
+}
+
+func TestASmallShardBelievesPlainFramesAtACrowdedAddress(t *testing.T) {
+	const shards, year = 384, 365 * 24 * time.Hour
+	believed := func(meters []verify.Meter) bool {
+		b := verify.NewBudget(0, 0)
+		b.Open(shards)
+		b.SetRate(0, float64(verify.LeastTraffic)/shards)
+		return b.Clean(year, 1, plain, bare(meters[0], 1000), meters).OK
+	}
+	if !believed(plainCrowd(39)) {
+		t.Fatal("it does not even believe one of 39 meters")
+	}
+	knownbug.Expect(t, "crowded-address-stops-plain", func() error {
+		if !believed(plainCrowd(41)) {
+			return errors.New("a year's savings do not pay for 41 meters")
+		}
+		return nil
+	})
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestOnlyASettingThatMattersStopsAStart(t *testing.T) {
@@ -86,4 +88,20 @@ func TestBrokersThatAreDownCostANewTopicNoReplica(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(err), "needs 3 brokers") {
 		t.Errorf("with two brokers of three down: %v", err)
 	}
+}
+
+func TestBrokersThatAreDownAndHoldNoTopicCostANewTopicNoReplica(t *testing.T) {
+	brokers := kfake.MustCluster(kfake.NumBrokers(3))
+	defer brokers.Close()
+	if err := errors.Join(brokers.RemoveNode(1), brokers.RemoveNode(0)); err != nil {
+		t.Fatal(err)
+	}
+	topic, _ := New(Config{Brokers: brokers.ListenAddrs(), Topic: "meters"})
+	knownbug.Expect(t, "topic-with-too-few-replicas", func() (wrong error) {
+		if conn, _, err := topic.Open(t.Context(), forward.Source{}, nil); err == nil {
+			conn.Close(t.Context())
+			wrong = errors.New("it made its topics on one broker of three")
+		}
+		return wrong
+	})
 }

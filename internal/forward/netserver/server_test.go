@@ -1,9 +1,12 @@
 package netserver
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -155,4 +159,35 @@ func TestVerdictsThatAreNoLongerKeptDoNotStopTheForwarder(t *testing.T) {
 	if status.Code(err) != codes.PermissionDenied {
 		t.Errorf("it ended with %v", err)
 	}
+}
+
+func TestAFrameWhoseAnswerIsLostArrivesOnce(t *testing.T) {
+	t.Parallel()
+	conn := semtechtest.Listen(t)
+	var arrived atomic.Int32
+	go func() {
+		for buf := make([]byte, 1<<16); ; {
+			n, from, err := conn.ReadFromUDP(buf)
+			if err != nil {
+				return
+			}
+			if !bytes.Contains(buf[:n], []byte(`"tmst"`)) || arrived.Add(1) > 1 {
+				_, _ = conn.WriteToUDP([]byte{2, buf[1], buf[2], 1}, from) // fails once the test is over
+			}
+		}
+	}()
+	s, err := New(conn.LocalAddr().String(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	reading := item(time.Now(), reception(1, 10, 1, 0))
+	send(t, s, reading)
+	awaitFate(t, forward.Delivered, reading)
+	knownbug.Expect(t, "lost-answer-repeats-a-frame", func() error {
+		if times := arrived.Load(); times > 1 {
+			return fmt.Errorf("it arrived %d times, and is not in doubt", times)
+		}
+		return nil
+	})
 }

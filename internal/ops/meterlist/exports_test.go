@@ -1,6 +1,7 @@
 package meterlist
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"testing/iotest"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const (
@@ -205,4 +208,15 @@ func TestARowPastTheLimitIsRefusedAtOnce(t *testing.T) {
 			t.Error(meters, problems)
 		}
 	}
+}
+
+// The first row was 1122334455667783, in a sheet that rounded it.
+func TestARoundedEUIIsFoundBesideTheNextFromAnotherSheet(t *testing.T) {
+	_, _, list := read(head+"1122334455667780,2A000000,"+keys+",1\n1122334455667781,2A000001,"+keys+",1\n", Defaults{})
+	knownbug.Expect(t, "U11-rounded-eui-beside-the-next", func() error {
+		if list.Good == 2 {
+			return errors.New("both were taken")
+		}
+		return nil
+	})
 }
