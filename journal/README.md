@@ -190,6 +190,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 Each of these says who found a bug, how it showed, its cause, its fix and its test. The README lists those that are [still open](../README.md#known-issues).
 
 - [Spending the surplus under the same cap](budget-surplus.md)
+- [The tests that were changed with the fixes](changed-tests.md)
 - [What the fixes cost the main job](cost-of-the-fixes.md)
 - [What makes each deletion safe](deletions.md)
 - [The fourth level of formats](fourth-level.md)
@@ -197,7 +198,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [New seeds after the fixes](seeds-after-the-fixes.md)
 - [An erasure that was refused as out of date still erased](bug-aborted-erase-erases.md)
 - [`accept-loss` said that it had restarted a shard that still waited](bug-accept-loss-claims-restart.md)
-- [An accepted loss drops what a survivor stored after its gap](bug-accept-loss-drops-entries-after-gap.md)
+- [An accepted loss dropped what a survivor had stored after its gap](bug-accept-loss-drops-entries-after-gap.md)
+- [Accepting the loss of a sealed shard also emptied its children](bug-accept-loss-restarts-unnamed-children.md)
 - [An accepted loss undid a revocation, and gave an id out again](bug-accept-loss-revives-barred.md)
 - [A cluster that had lost its whole metadata group could not be mended](bug-accept-loss-skips-lost-group.md)
 - [Accepting a gap stopped storage for good](bug-accepted-gap-goes-back.md)
@@ -205,10 +207,13 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Three common columns passed for Kerlink's export](bug-activation-column-shifts-counter.md)
 - [Some addresses stopped splicing](bug-address-stops-splicing.md)
 - [The admin log named only 16 meters of an erasure](bug-admin-log-omits-erasures.md)
-- [A backlog stayed missing after its meter had been disabled (partly open)](bug-backlog-after-disable-stays-missing.md)
+- [An AppSKey that changed while a device was disabled gave garbage](bug-app-key-changed-while-disabled.md)
+- [`forward network-server` exited after a long cut](bug-audit-gap-stops-forwarder.md)
+- [A backlog stayed missing after its meter had been disabled](bug-backlog-after-disable-stays-missing.md)
 - [A backup that began amid damage gave its records wrong offsets](bug-backup-amid-damage-misnumbers.md)
 - [A backup that succeeded could not be restored](bug-backup-does-not-restore.md)
 - [A large backlog made every backup fail](bug-backup-fails-on-backlog.md)
+- [A backup began again for ever while the topology lacked a split](bug-backup-loops-on-lost-split.md)
 - [A backup could hold a topology that was out of date](bug-backup-overlaps-finalize.md)
 - [A backup without the oldest readings replaced their last copy](bug-backup-silent-on-lost-start.md)
 - [A meter that was imported during a backup could not be removed after a restore](bug-backup-tears-registry.md)
@@ -216,6 +221,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [One bad block of kept frames stopped the delivery of all](bug-bad-kept-block-stops-retries.md)
 - [One bad spool file ended the agent](bug-bad-spool-file-stops-agent.md)
 - [Two meters with one key stream shared a verdict](bug-batch-key-shares-a-verdict.md)
+- [A blocked query stopped the PostgreSQL forwarder](bug-blocked-query-stops-forwarder.md)
+- [Bursts, savings and leap years passed the cap on wrong deliveries](bug-bursts-pass-the-cap.md)
 - [A clock that stepped back hid rows from jobs that load new ones](bug-clock-step-hides-rows.md)
 - [A step of the clock voided a node's marks](bug-clock-step-voids-marks.md)
 - [Copies that came in time were left out](bug-copies-window-too-short.md)
@@ -223,19 +230,23 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Kept frames at a crowded address came three a second](bug-crowded-address-repeats-trials.md)
 - [One cut link made `status` call the cluster unavailable](bug-cut-link-called-unavailable.md)
 - [One cut link took all of a node's replicas](bug-cut-link-evicts-a-node.md)
+- [A cut link put a meter's MQTT messages out of order](bug-cut-link-reorders-mqtt.md)
 - [One cut link between nodes kept forwarders from starting](bug-cut-link-stops-consumers.md)
 - [A forwarder that was cut off sent readings that were listed as in doubt](bug-cut-off-forwarder-sends-listed.md)
 - [A silent first host kept the forwarder from the second](bug-dead-primary-hides-standby.md)
 - [A replica waited 20 s for a snapshot whose sender had lost its power](bug-dead-sender-holds-a-snapshot.md)
 - [Verdicts that an outage made late were counted as in time](bug-deadline-alert-blind.md)
 - [An overloaded leader was sent each request a hundred times](bug-declined-requests-flood-a-leader.md)
+- [A new session's backlog stayed missing after a disabling (partly open)](bug-disable-leaves-backlog-missing.md)
+- [A disabled device's keys stay stored (open)](bug-disabled-keys-stay.md)
 - [A disabled twin's frames went to the other](bug-disabled-twin-billed-to-other.md)
-- [A disabled twin delivers once the other is removed (open)](bug-disabled-twin-delivers.md)
+- [A disabled twin delivers once the other is removed](bug-disabled-twin-delivers.md)
 - [A disabled meter with a pending session takes mixed keys](bug-disabled-with-pending-takes-mixed-keys.md)
 - [A disk that hung at the start cost reports](bug-disk-hangs-at-start.md)
 - [A passing read error stranded the spool](bug-disk-hiccup-strands-spool.md)
 - [A displaced session was not suspended](bug-displaced-session-not-suspended.md)
 - [The documents disagreed in 22 places](bug-documents-disagree.md)
+- [A drain never ended after the other nodes had restarted](bug-drain-deadlocks-after-restart.md)
 - [An election just after a range's first import lost held frames](bug-election-after-first-import.md)
 - [An election lost the queue of unpaid searches](bug-election-loses-unpaid-searches.md)
 - [An empty node never joined over slow links](bug-empty-node-never-joins-on-slow-links.md)
@@ -243,6 +254,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [History was deleted well within `--history-bytes`](bug-empty-sealed-shards-take-history.md)
 - [A device that was enabled again came back as plain](bug-enabled-again-as-plain.md)
 - [Equal damage stopped repair](bug-equal-damage-stops-repair.md)
+- [An erasure failed while many shards were split](bug-erase-fails-during-split.md)
 - [Repeated erasures used up the limit](bug-erase-uses-up-its-limit.md)
 - [A frame from before an erasure was rebuilt and kept again](bug-erased-frame-rebuilt-again.md)
 - [A late copy brought an erased frame back](bug-erased-frame-served-again.md)
@@ -261,13 +273,18 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [`explain` showed frames of another counter](bug-explain-shows-other-counter.md)
 - [`explain` answered for a pending session that was never used](bug-explain-takes-pending-session.md)
 - [Explicit frames were not repaired](bug-explicit-frames-not-repaired.md)
+- [A failed compaction of the spool was never tried again](bug-failed-compaction-never-retried.md)
 - [A node went on after failed fsyncs](bug-failed-fsync-ignored.md)
 - [One odd call made `status` report a rotation for good](bug-false-rotation.md)
 - [A few refused reports filled the spool with acknowledged ones](bug-few-refused-fill-spool.md)
+- [A history's gaps and the airtime chart were wrong across a split](bug-figures-across-a-split.md)
+- [A sealed shard that a holder had finished fenced it after an accepted loss](bug-finished-sealed-shard-fences-holder.md)
 - [A node that failed as a subscription began put its first readings in doubt](bug-first-batch-lost.md)
+- [A reader's first cursor in a shard is refused after a second restore](bug-first-cursor-refused-after-second-restore.md)
 - [A first run long after a split left cursors that never worked](bug-first-run-after-split.md)
 - [Frames that came fast were kept twice](bug-frames-kept-twice.md)
 - [A forwarder that froze in a COPY stopped all storage](bug-frozen-forwarder-stops-postgres.md)
+- [Beside a full disk, an absent node kept its vote](bug-full-disk-gap-keeps-absent-vote.md)
 - [Deleting the cursors accepted a gap for only one share](bug-gap-accepted-for-one-share.md)
 - [Acknowledgements have no deadline](bug-H1-no-deadline-for-acknowledgements.md)
 - [A full disk that has to catch up fills to the last byte (H3)](bug-H3-full-disk-catches-up.md)
@@ -282,6 +299,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [`status` called data safe while nothing could be stored](bug-hung-disk-looks-safe.md)
 - [A leader whose reads hung sent no snapshot](bug-hung-leader-sends-no-snapshot.md)
 - [A disk that hung on reads silenced the critical alert](bug-hung-read-silences-critical-alerts.md)
+- [An idle client lost a cluster whose nodes were all replaced](bug-idle-sync-loses-cluster.md)
 - [Readings that a sound gateway had heard stayed in doubt](bug-ignored-gateway-strands-readings.md)
 - [A test's database was killed as it was made](bug-initdb-killed-by-chance.md)
 - [A job loads rows again after a failover of PostgreSQL (open)](bug-job-loads-twice-after-failover.md)
@@ -290,6 +308,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Commits that Kafka had lost were not written again](bug-kafka-loses-commits-unnoticed.md)
 - [A restarted Kafka forwarder wrote its cursors over readings that Kafka had lost](bug-kafka-restart-hides-lost-commits.md)
 - [A frame whose keys came in time expired before it was tried](bug-kept-frame-expires-while-due.md)
+- [A trickle of kept frames took 24 MB in every shard](bug-kept-padding-fills-disk.md)
 - [A process that was killed in an election could confirm no mark](bug-killed-in-a-vote.md)
 - [A station's backlog was called too old](bug-L1-backlog-too-old.md)
 - [A damaged frame that came before its keys was lost (L10)](bug-L10-damaged-before-keys.md)
@@ -319,9 +338,14 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A late rejoin's first readings stayed missing](bug-late-rejoin-stays-missing.md)
 - [A removal that was held up undid a later registration](bug-late-remove.md)
 - [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
+- [A leader that could not open its feeds went on leading](bug-leader-cannot-open-files.md)
+- [A leader whose reads hung, or failed with another error than EIO, went on leading](bug-leader-with-hung-or-refused-reads.md)
 - [A node went on after an I/O error in reading its log](bug-log-read-error-only-warns.md)
 - [A passing read error made a node forget later writes](bug-log-read-error-rewinds-later.md)
 - [Two looped frames passed the limit on repeats](bug-looped-frames.md)
+- [The steps after an accepted loss left erasures undone](bug-loss-undoes-erasure.md)
+- [After an accepted loss, a removed meter went on delivering (partly open)](bug-lost-home-orphans-sessions.md)
+- [A consumer that is newer than the backup misses the restored cluster's readings (open)](bug-lost-name-misses-readings.md)
 - [A shard that had lost every replica began again in an old era](bug-lost-shard-begins-in-old-era.md)
 - [A move put two of three voters in one zone](bug-move-crowds-a-zone.md)
 - [A running forwarder with a name made a restored table lose readings](bug-named-forwarder-spoils-restore.md)
@@ -330,7 +354,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A new store could not join a cluster that was in use](bug-new-kafka-forwarder-refused.md)
 - [A new node said that its replicas had been overruled](bug-new-node-called-overruled.md)
 - [A newer backup, restored after an older one, lost its unconfirmed readings](bug-newer-backup-after-older.md)
-- [A newer backup stops a PostgreSQL forwarder whose cursors were deleted](bug-newer-backup-stops-forwarder.md)
+- [A newer backup stopped a forwarder whose cursors had been deleted](bug-newer-backup-stops-forwarder.md)
 - [A nightly job's credential ended with no warning](bug-nightly-credential-no-warning.md)
 - [One node's restarts voided another's mark](bug-nine-restarts-void-a-mark.md)
 - [No critical alert fired when every node was down](bug-no-readings-alert-silent.md)
@@ -339,6 +363,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A node whose peers had all left never rejoined](bug-old-disk-knows-no-peer.md)
 - [A replaced forwarder ended its successor when its broker came back](bug-old-forwarder-takes-name-back.md)
 - [A log file under the old key outlasted the message that all was encrypted anew (V1)](bug-old-key-after-message.md)
+- [A report that was spooled for over 49.7 days was dated at the agent's start](bug-old-spool-dated-now.md)
 - [Unconfirmed readings that every replica had lost were skipped in silence](bug-oldest-readings-lost-silently.md)
 - [One node's lost history was never mended](bug-oldest-verdicts-never-mended.md)
 - [One address in every row stalled a shard](bug-one-address-stalls-a-shard.md)
@@ -352,12 +377,13 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [One meter's length stopped the splicing of others](bug-other-length-stops-splicing.md)
 - [After a restore, a split of another shard stopped every reader](bug-other-split-after-restore-stops-forwarders.md)
 - [An outage's counters gave way to single losses](bug-outage-gives-way-to-single-losses.md)
+- [At 12% loss, an outage's counters still gave way to single losses](bug-outage-gives-way-to-singles.md)
 - [An overruled node brought its topology back](bug-overruled-node-brings-old-topology.md)
 - [Deleting devices hid live ones from a round](bug-paging-skips-devices.md)
 - [A reader that named a parent and its children got the children twice](bug-parent-and-child-twice.md)
 - [A half-detached partition stopped all storage](bug-pending-detach-stops-storage.md)
 - [A pending session followed a header that was not its own](bug-pending-follows-wrong-header.md)
-- [A pending session misses a mended header (open)](bug-pending-misses-mended-header.md)
+- [A pending session misses a mended header](bug-pending-misses-mended-header.md)
 - [A meter with only a pending session counted as new](bug-pending-only-counts-as-new.md)
 - [A pending session made a first import close no counters](bug-pending-opens-first-import.md)
 - [A pending session stayed suspended](bug-pending-stays-suspended.md)
@@ -372,6 +398,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [The import of a removed meter's new session overtook a backlog](bug-readded-import-closes-backlog.md)
 - [A reading carried another meter's payload](bug-reading-carries-another-meters-payload.md)
 - [A damaged copy was taken for intact because of its reason](bug-reason-taken-for-intactness.md)
+- [A shard that began again forgot its consumers](bug-reborn-shard-forgets-consumer.md)
 - [Damaged frames of a new address range were lost](bug-rebuilt-new-range-lost.md)
 - [The admin's record of changes could block a revocation, or be replaced by a rehearsal's](bug-record-of-changes.md)
 - [A meter's later readings overtook one that the broker refused](bug-refusal-reorders-mqtt.md)
@@ -383,57 +410,72 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A look at a rehearsal locked a credential out of the live cluster](bug-rehearsal-locks-out-credential.md)
 - [A rehearsal overruled the real restore](bug-rehearsal-overrules-restore.md)
 - [A change of a rehearsal's nodes gave their addresses to the live credential](bug-rehearsal-readdresses-credential.md)
+- [A credential that was issued again in a rotation could not open its node's data](bug-reissue-after-step-two.md)
 - [A station with a new credential never counted as gone](bug-reissued-station-never-gone.md)
 - [A rekey took a pending session's old settings](bug-rekey-takes-old-settings.md)
 - [A disabled device that returns with new keys loses its frames under the old ones](bug-rekeyed-while-disabled.md)
 - [Disabling and enabling a device released its kept frames under a doubted AppSKey](bug-removal-ends-suspension.md)
+- [In a restored cluster, removals made verdicts late](bug-removal-search-misses-deadline.md)
 - [`cluster remove` barred nodes that groups were waiting for](bug-remove-bars-needed-nodes.md)
+- [A removed twin came back, and took a disabled device's frames](bug-removed-twin-takes-frames.md)
 - [A renewal made a revoked credential valid again](bug-renew-revives-revoked.md)
 - [An old copy of the authority overwrote good credentials](bug-renew-with-old-authority.md)
 - [A forwarder kept its old certificate or password](bug-renewed-secrets-not-read.md)
 - [The repeat of a put brought back only a removed meter's newest session](bug-repeat-revives-only-newest.md)
+- [Replacing a lost node beside a full disk stopped every shard](bug-replace-beside-full-disk-stops-shards.md)
 - [`cluster replace` succeeded though the new node had never run](bug-replace-succeeds-with-no-node.md)
 - [A replaced session could not be given its right port or AppSKey](bug-replaced-session-cannot-be-mended.md)
 - [A killed forwarder's readings are listed only at its next start](bug-replay-after-kill-sends-nothing.md)
 - [`consumers replay --settle` settled relays' frames without printing them](bug-replay-drops-relayed.md)
+- [A slow MQTT replay published an erased meter's reading](bug-replay-publishes-erased.md)
 - [The children of a split waited after a mere restart](bug-restart-at-split.md)
+- [A quick restart of the agent dated readings too early](bug-restart-backdates-readings.md)
 - [A restart set an absent node's 10 minutes back](bug-restart-postpones-demotion.md)
+- [Restarts kept a quiet shard from forgetting erasures](bug-restarts-keep-erasures.md)
 - [Rolling restarts put off the verdicts of a quiet shard](bug-restarts-postpone-verdicts.md)
 - [A restore refused a sound table after an earlier one had undone a split](bug-restore-after-undone-split.md)
 - [A restore believed a standby that was behind](bug-restore-believes-standby.md)
 - [After a restore, a reader could confirm nothing](bug-restore-confirm-refused.md)
 - [A restore counted late readings as lost](bug-restore-counts-late-as-lost.md)
 - [A restore counted the losses since the backup, but not the readings](bug-restore-counts-losses-without-readings.md)
+- [A restored cluster forgot its stations](bug-restore-forgets-holders.md)
 - [A restore left counters open that another history had delivered in other shards](bug-restore-ignores-rows-of-sealed-shard.md)
 - [A restore overlooked the rows of shards that had no cursor](bug-restore-overlooks-rows-without-cursor.md)
 - [A restore refills `plain`'s buckets (open)](bug-restore-refills-plain.md)
 - [A tombstone in the topic failed `restore --kafka`](bug-restore-refuses-tombstone.md)
 - [A subscription that began after a backup got its readings again](bug-restore-repeats-new-name.md)
+- [A restore brought back an old AppSKey](bug-restore-revives-old-appskey.md)
 - [Two restores of one backup chose the same era](bug-restore-same-era-twice.md)
 - [A stale cursor made a reader pass over a whole shard](bug-restore-stale-cursor-skips.md)
 - [A restored cluster served from two empty disks](bug-restored-cluster-trusts-empty-disks.md)
 - [A retransmission missed the first try's copy](bug-retransmission-misses-first-copy.md)
 - [A node that had been cut off served erased readings](bug-returning-node-serves-erased-readings.md)
+- [After an accepted loss undid a split, the next split's children were taken for the lost ones](bug-reused-shard-numbers.md)
+- [After an election, the review of kept frames held up late keys](bug-review-blocks-late-keys.md)
 - [A revoked gateway hid its replacement from `rotate`](bug-revoked-hides-holder.md)
 - [The rings of counters filled small disks](bug-rings-fill-small-disks.md)
 - [A simulated run never ended](bug-run-waits-for-splits.md)
 - [A running forwarder made new tables in a database that was being restored](bug-running-forwarder-spoils-restore.md)
 - [A new subscription missed readings of a shard that came back](bug-running-name-registers-late.md)
+- [A simulated run depended on the runs before it](bug-runs-share-tables.md)
 - [Equal FOpts gave a copy another meter's verdict](bug-same-fopts-share-a-verdict.md)
 - [Equal FOpts stopped repair](bug-same-fopts-stop-repair.md)
+- [Searches from savings began again without end](bug-saved-searches-begin-again.md)
 - [Of several kept frames far behind, only one was delivered](bug-second-far-frame-never-paid.md)
 - [A second header was skipped, whatever it said](bug-second-header-ignored.md)
 - [A second problem of one kind was not logged](bug-second-problem-not-logged.md)
 - [A second restore refused the cursors of readers that lagged](bug-second-restore-refuses-cursors.md)
 - [A second restore refused the cursor of a reader that had read nothing in the first](bug-second-restore-refuses-idle-cursor.md)
 - [A server's outage was taken for its devices' faults](bug-server-database-down-skips-page.md)
+- [The forwarders of one table timed each other out](bug-shares-time-each-other-out.md)
 - [Short copies were not spliced](bug-short-copies-not-spliced.md)
 - [A short length stopped the repair of others](bug-short-length-stops-repair.md)
 - [SIGTERM left acknowledged readings of a sealed shard in doubt](bug-sigterm-after-split-leaves-doubt.md)
 - [A silence was counted at the rate of an earlier burst](bug-silence-counted-at-a-bursts-rate.md)
 - [`sync chirpstack` stayed on a dead connection](bug-silent-connection-never-redialled.md)
 - [A reader that began after a split could skip a child's readings in silence](bug-silent-gap-after-split.md)
-- [The manual said that `--skip` needs no `consumers skip`](bug-skip-does-not-skip.md)
+- [`--skip` did not skip without `consumers skip`](bug-skip-does-not-skip.md)
+- [`--skip` was ignored by a forwarder that had yet to reach the hole](bug-skip-ignored-before-the-hole.md)
 - [The last sound readings before a lost file never came](bug-skip-refused-before-hole.md)
 - [A slow backup delayed a revocation](bug-slow-backup-delays-revocation.md)
 - [A slow backup left a shard with two replicas](bug-slow-backup-drops-voters.md)
@@ -443,7 +485,10 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A backlog grew without end on a slow link to PostgreSQL](bug-slow-database-never-catches-up.md)
 - [Slow deletes left a shard with two replicas](bug-slow-deletes-drop-voters.md)
 - [On very slow disks, verdicts came late and reports were not refused](bug-slow-disks-make-verdicts-late.md)
+- [A slow reader missed a parent that a restore had opened again](bug-slow-reader-misses-reopened-parent.md)
+- [A slow disk kept two sound nodes deposing each other](bug-slow-voter-feeds-two-rivals.md)
 - [A snapshot made a sound node delete unconfirmed readings](bug-snapshot-deletes-good-readings.md)
+- [A snapshot dropped entries that their replica could not apply](bug-snapshot-drops-last-entries.md)
 - [A snapshot with a hole replaced the log that had the last good copy](bug-snapshot-overwrites-good-log.md)
 - [The copies that a reading was rebuilt from were called unrecoverable](bug-source-called-unrecoverable.md)
 - [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
@@ -451,13 +496,18 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
 - [A split on slow disks made verdicts late](bug-split-syncs-inside-apply.md)
 - [Backlog in memory was never synced](bug-spool-never-synced.md)
+- [A starting node hung up on its peers](bug-starting-node-hangs-up.md)
 - [Each start adds risk for every replica](bug-starts-add-risk-by-shard.md)
 - [A backlog grew without end under a statement timeout](bug-statement-timeout-never-catches-up.md)
+- [`status` stopped offering `vouch` after a minute](bug-status-drops-vouch-after-a-minute.md)
 - [`status` left out the risk of `plain` frames](bug-status-omits-plain-risk.md)
 - [Streams had no bound (H5)](bug-streams-unbounded.md)
 - [A waiting shard held up the backlog of the others](bug-stuck-shard-blocks-backlog.md)
 - [One waiting shard put every shard's unsent readings in doubt at a stop](bug-stuck-shard-spoils-stop.md)
+- [The agent took a gateway's suspend for a jump of its clock](bug-suspend-taken-for-jump.md)
 - [A join released frames under a doubted AppSKey](bug-suspended-then-rejoined.md)
+- [A new device's keys were stored under its predecessor's EUI](bug-swapped-device-keeps-old-eui.md)
+- [`sync --once` never ended with a revoked credential](bug-sync-once-revoked.md)
 - [New keys overtook a station's backlog](bug-sync-overtakes-backlog.md)
 - [`sync` registered an erased meter again](bug-sync-revives-erased-meter.md)
 - [A synced meter's restart went unnoticed, and ruined the accounts](bug-synced-restart-delivered.md)
@@ -505,6 +555,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [After one long sync, a quiet node called its disk slow for good (U9)](bug-U9-slow-for-good.md)
 - [An import beside splits counted new meters as known](bug-unavailable-try-not-counted.md)
 - [A leader that could not read its disk went on leading](bug-unreadable-leader-keeps-leading.md)
+- [Reports were misdated while the clock's file could not be saved](bug-unsaved-clock-misdates.md)
 - [A lost broker listed thousands of unsent readings as in doubt](bug-unsent-listed-in-doubt.md)
 - [A removed node was given meters' keys](bug-V2-removed-node-believed.md)
 - [Restarts put off the renewal of a quiet log (V3)](bug-V3-log-renewal-timer.md)
@@ -519,6 +570,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [The worst-served list lagged by minutes](bug-worst-served-lags.md)
 - [One start with a wrong file owner lost acknowledged readings](bug-wrong-owner-at-start-loses-log.md)
 - [A young synced meter's restart is not noticed](bug-young-synced-restart-unnoticed.md)
+- [A forwarder skipped all that a young Kafka topic had lost](bug-young-topic-skips-lost-commits.md)
 - [`TestPilot` timed out on two shared cores](bug-Z1-pilot-timeout.md)
 - [`TestOverload` has a thin margin on a shared machine](bug-Z2-overload-margin.md)
 - [`TestAPilotForetellsTheGain` could fail by chance](bug-Z2-pilot-margin.md)
