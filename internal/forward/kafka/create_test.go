@@ -1,11 +1,13 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -90,18 +92,26 @@ func TestBrokersThatAreDownCostANewTopicNoReplica(t *testing.T) {
 	}
 }
 
+// Kafka lists only the brokers that are up, so a cluster of one stands for one of three with two down.
 func TestBrokersThatAreDownAndHoldNoTopicCostANewTopicNoReplica(t *testing.T) {
-	brokers := kfake.MustCluster(kfake.NumBrokers(3))
+	brokers := kfake.MustCluster(kfake.NumBrokers(1))
 	defer brokers.Close()
-	if err := errors.Join(brokers.RemoveNode(1), brokers.RemoveNode(0)); err != nil {
-		t.Fatal(err)
-	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var replicas atomic.Int32
+	brokers.ControlKey(int16(kmsg.CreateTopics), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		replicas.Store(int32(r.(*kmsg.CreateTopicsRequest).Topics[0].ReplicationFactor))
+		cancel()
+		return nil, nil, false
+	})
 	topic, _ := New(Config{Brokers: brokers.ListenAddrs(), Topic: "meters"})
-	knownbug.Expect(t, "topic-with-too-few-replicas", func() (wrong error) {
-		if conn, _, err := topic.Open(t.Context(), forward.Source{}, nil); err == nil {
-			conn.Close(t.Context())
-			wrong = errors.New("it made its topics on one broker of three")
+	if conn, _, err := topic.Open(ctx, forward.Source{}, nil); err == nil {
+		conn.Close(ctx)
+	}
+	knownbug.Expect(t, "topic-with-too-few-replicas", func() error {
+		if replicas.Load() == 1 {
+			return errors.New("it asked for a topic with one replica")
 		}
-		return wrong
+		return nil
 	})
 }
