@@ -110,6 +110,7 @@ type Command struct {
 	//	*Command_Erase
 	//	*Command_Split
 	//	*Command_ForgetErasures
+	//	*Command_EndHold
 	//	*Command_Ends
 	//	*Command_Change
 	//	*Command_Mark
@@ -420,6 +421,15 @@ func (x *Command) GetForgetErasures() *Aged {
 	return nil
 }
 
+func (x *Command) GetEndHold() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_EndHold); ok {
+			return x.EndHold
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetEnds() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Ends); ok {
@@ -643,6 +653,11 @@ type Command_ForgetErasures struct {
 	ForgetErasures *Aged `protobuf:"bytes,71,opt,name=forget_erasures,json=forgetErasures,proto3,oneof"`
 }
 
+type Command_EndHold struct {
+	// Fourth level only, from any of the shard's nodes. It is a consumers.Hold.
+	EndHold uint64 `protobuf:"varint,143,opt,name=end_hold,json=endHold,proto3,oneof"`
+}
+
 type Command_Ends struct {
 	// Asks for the ends of the feeds.
 	Ends bool `protobuf:"varint,15,opt,name=ends,proto3,oneof"`
@@ -728,6 +743,8 @@ func (*Command_Erase) isCommand_Op() {}
 func (*Command_Split) isCommand_Op() {}
 
 func (*Command_ForgetErasures) isCommand_Op() {}
+
+func (*Command_EndHold) isCommand_Op() {}
 
 func (*Command_Ends) isCommand_Op() {}
 
@@ -2411,7 +2428,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xde\x0f\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xfc\x0f\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2443,7 +2460,8 @@ const file_command_proto_rawDesc = "" +
 	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x121\n" +
 	"\x05erase\x18F \x01(\v2\x19.reweave.control.v1.EraseH\x00R\x05erase\x121\n" +
 	"\x05split\x18H \x01(\v2\x19.reweave.control.v1.SplitH\x00R\x05split\x12C\n" +
-	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12\x14\n" +
+	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12\x1c\n" +
+	"\bend_hold\x18\x8f\x01 \x01(\x04H\x00R\aendHold\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
 	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x12\x16\n" +
@@ -2743,6 +2761,7 @@ func file_command_proto_init() {
 		(*Command_Erase)(nil),
 		(*Command_Split)(nil),
 		(*Command_ForgetErasures)(nil),
+		(*Command_EndHold)(nil),
 		(*Command_Ends)(nil),
 		(*Command_Change)(nil),
 		(*Command_Mark)(nil),

@@ -929,6 +929,20 @@ func (m *Command_Census) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_EndHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_EndHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndHold))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
 func (m *Sealed) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3179,6 +3193,15 @@ func (m *Command_Census) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_EndHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.EndHold))
+	return n
+}
 func (m *Sealed) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5296,6 +5319,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherConsumers = append(m.OtherConsumers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndHold", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Op = &Command_EndHold{EndHold: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

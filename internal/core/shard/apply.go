@@ -37,10 +37,13 @@ func (s *State) apply(data []byte) error {
 		return fmt.Errorf("log entry: %w", err)
 	}
 	if header.Fork {
-		s.fork(header.Base)
+		s.lifecycle.forkAfterLoss(header.Base)
 		return nil
 	}
-	s.raiseTo(header.Level)
+	wasFourth := s.fourth()
+	if s.raiseTo(header.Level); !wasFourth { // a shard that begins again forks before it has a level
+		s.lifecycle.holdForLostConsumers()
+	}
 	s.clock = max(s.clock, header.Clock)
 	s.lifecycle.endExpired()
 	s.accounts.CountRescues(s.clock)

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
@@ -98,6 +99,10 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 			l.consumers.ReinstateToRelease(op.Release, fork)
 		}
 		return l.consumers.Release(op.Release)
+	case *control.Command_EndHold:
+		if l.fourth() {
+			return l.consumers.EndHold(consumers.Hold(op.EndHold))
+		}
 	case *control.Command_Ends:
 		return &control.Result{End: l.totals.Readings(), VerdictsEnd: l.totals.Verdicts()}
 	}

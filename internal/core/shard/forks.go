@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -22,6 +23,22 @@ func (p *parts) addFork(base, readings, verdicts uint64) {
 	p.readingForks = append(slices.Clip(p.readingForks), numbering.Fork{At: readings, Base: base})
 	p.verdictForks = append(slices.Clip(p.verdictForks), numbering.Fork{At: verdicts, Base: base})
 }
+
+func (l *lifecycle) forkAfterLoss(base uint64) {
+	before := len(l.readingForks)
+	if l.fork(base); len(l.readingForks) > before {
+		l.holdForLostConsumers()
+	}
+}
+
+func (l *lifecycle) holdForLostConsumers() {
+	if l.mayHaveLostConsumers() {
+		l.consumers.BeginHold(l.readingForks.Last().At)
+	}
+}
+
+// HoldOf returns what a shard keeps for the consumers that a loss may have taken.
+func HoldOf(s *State) consumers.Hold { return s.consumers.Hold() }
 
 // lastLoss returns the position after which no reading is older than a loss, if the shard may have had one.
 func (l *lifecycle) lastLoss() (fork uint64, possible bool) {

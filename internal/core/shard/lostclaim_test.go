@@ -128,6 +128,7 @@ func TestOtherShardsNamesAreAddedOnlyJustAfterALoss(t *testing.T) {
 		for _, name := range []string{"c", "lost"} {
 			r.state.consumers.Confirm(&control.Position{Name: name, Offset: 1})
 		}
+		r.endHold()
 		if late := registerWith("late"); lost != want || before != "NotFound at 0" || late != before {
 			t.Errorf("got %q before the loss, %q just after it, and %q later", before, lost, late)
 		}
@@ -139,6 +140,7 @@ func TestANameThatEveryShardHasLostMissesNoLaterReading(t *testing.T) {
 	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
 	r.beforeLostClaim()
 	r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
+	r.endHold()
 	knownbug.Expect(t, "lost-name-misses-readings", func() error {
 		result := r.state.lifecycle.executeInOffsets(&control.Command{Op: &control.Command_Register{Register: "lost"}})
 		if result.Confirmed == result.End && len(result.InDoubt) == 0 {

@@ -170,6 +170,7 @@ func TestConsumersFinishTheParentAndBeginEachChildInItsEra(t *testing.T) {
 	parent.ask(claim(holder))
 	parent.offer(parent.heard(m, 0, 0))
 	f.splitAll()
+	parent.endHold()
 
 	confirmed := parent.ask(&control.Command{Op: &control.Command_Confirm{Confirm: &control.Position{Name: "billing", Offset: base + 1}}})
 	if parent.state.Needed() != 1 || !slices.Equal(confirmed.Children, []uint32{2, 3}) {

@@ -28,6 +28,9 @@ func ReadsHang(set *Set) bool {
 		slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Readings.Hung() || s.Verdicts.Hung() || s.kept.Hung() })
 }
 
+// aboutBytes estimates the room that some of a feed's readings take.
+func aboutBytes(readings, feedBytes uint64) uint64 { return min(feedBytes, readings*256) }
+
 // diskAlerts says what is wrong with the disk, and who is the cause.
 func diskAlerts(set *Set) (alerts []string) {
 	if ReadsHang(set) {
@@ -39,7 +42,7 @@ func diskAlerts(set *Set) (alerts []string) {
 	behind, stuck := map[string]uint64{}, set.env.Host.Health().Stalled
 	for _, s := range shards {
 		sum, end := s.summary.Load(), s.Readings.End()
-		kept += min(s.Readings.Bytes(), (end-min(sum.needed, end))*256)
+		kept += aboutBytes(end-min(sum.needed, end), s.Readings.Bytes())
 		tables += s.tables.Bytes() + s.tombstones.Bytes()
 		for _, lag := range sum.lags {
 			behind[lag.Name] += end - min(lag.OldestNeeded, end)

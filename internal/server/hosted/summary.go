@@ -27,6 +27,7 @@ type summary struct {
 	worst      []*api.MeterTrouble
 	looks      []*api.PayloadLooks
 	needed     uint64 // it never falls, and may be ahead of the state
+	hold       seenHold
 	current    bool
 	commitWait time.Duration // see term.commitWait
 	prefixes   repair.Prefixes
@@ -91,6 +92,7 @@ func (s *Shard) summarize() {
 	s.summarizeOverdue(now)
 	s.expire(now)
 	now.forgetErasures, now.censusOwed = s.spentErasures(now), shard.CensusOwed(s.state)
+	now.hold = was.hold.next(shard.HoldOf(s.state), now.at)
 	s.summary.Store(now)
 	s.budget.SetPart(s.oneIn())
 	s.budget.Earn(env.Process.Now(), rate, earnsFor)

@@ -116,6 +116,7 @@ func followConfirmations(ctx context.Context, set *Set) {
 				s.learnConfirmed(ctx)
 			}
 		}
+		endHolds(ctx, set)
 	})
 }
 

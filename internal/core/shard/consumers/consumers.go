@@ -52,6 +52,7 @@ type Registry struct {
 	needed     uint64 // readings before it are confirmed by all, for good
 	holders    uint64 // how many holder numbers have been given out
 	restoredAt uint64 // the feed's end at the last restore
+	hold       Hold
 }
 
 // New returns an empty registry for a feed.
@@ -99,6 +100,9 @@ func (s *Registry) raiseNeeded() {
 		return
 	}
 	s.needed = s.end()
+	if from, holds := s.hold.From(); holds {
+		s.needed = from
+	}
 	for _, c := range s.consumers {
 		s.needed = min(s.needed, c.oldestNeeded())
 	}
@@ -163,6 +167,7 @@ func (s *Registry) noRoomFor(name string, most int) string {
 
 // Unregister removes a consumer, if there is one.
 func (s *Registry) Unregister(name string) *control.Result {
+	s.endHoldIfSent(name)
 	s.consumers = slices.DeleteFunc(s.consumers, func(c *consumer) bool { return c.name == name })
 	s.raiseNeeded()
 	return &control.Result{}

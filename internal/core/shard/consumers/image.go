@@ -39,7 +39,7 @@ func (s *Registry) ReadHead(c *codec.Cursor) {
 
 const provisionalBit, unusedBit = 1, 2
 
-// AppendMarks appends a word of those bits for each consumer, in the order of AppendHead, and then the position of the last restore.
+// AppendMarks appends a word of those bits for each consumer, in the order of AppendHead, and then the position of the last restore, and the hold.
 func (s *Registry) AppendMarks(head []byte) []byte {
 	for _, c := range s.consumers {
 		var marks uint64
@@ -51,7 +51,7 @@ func (s *Registry) AppendMarks(head []byte) []byte {
 		}
 		head = codec.AppendWords(head, marks)
 	}
-	return codec.AppendWords(head, s.restoredAt)
+	return codec.AppendWords(head, s.restoredAt, uint64(s.hold))
 }
 
 // ReadMarks reads what AppendMarks wrote.
@@ -60,11 +60,14 @@ func (s *Registry) ReadMarks(from *codec.Cursor) {
 		marks := from.U64()
 		c.provisional, c.unused = marks&provisionalBit != 0, marks&unusedBit != 0
 	}
-	s.restoredAt = from.U64()
+	s.restoredAt, s.hold = from.U64(), Hold(from.U64())
 }
 
 // Check returns the first broken invariant that it finds.
 func (s *Registry) Check() error {
+	if from, holds := s.hold.From(); holds && (from < s.needed || from > s.end()) {
+		return fmt.Errorf("readings are held from %d, which is not between the needed position and the end", from)
+	}
 	for _, c := range s.consumers {
 		places := []uint64{s.needed}
 		for _, doubt := range c.inDoubt {

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"testing"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/store/numbering"
+)
+
+func (r *rig) endHold() {
+	r.execute(&control.Command{Op: &control.Command_EndHold{EndHold: uint64(HoldOf(r.state))}})
+}
+
+func TestReadingsAreHeldForTheNamesThatALossMayHaveTaken(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*rig)
+		owed      uint64
+	}{
+		"nothing":                         {func(*rig) {}, 5},
+		"the hold ends":                   {(*rig).endHold, 0},
+		"another hold ends":               {func(r *rig) { r.state.consumers.EndHold(HoldOf(r.state) + 1) }, 5},
+		"a name that had them is removed": {func(r *rig) { r.state.consumers.Unregister("c") }, 0},
+		"a name that had none is removed": {func(r *rig) { r.state.consumers.Register("idle"); r.state.consumers.Unregister("idle") }, 5},
+		"a checkpoint is loaded": {func(r *rig) {
+			marks := r.state.consumers.AppendMarks(nil)
+			r.state.consumers.BeginHold(5)
+			r.state.consumers.ReadMarks(&codec.Cursor{Data: marks})
+			r.state.consumers.Get("c")
+		}, 5},
+	} {
+		r := newRig(t)
+		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+		r.beforeLostClaim()
+		r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
+		c.meanwhile(r)
+		if got := r.state.lifecycle.executeInOffsets(&control.Command{Op: &control.Command_Register{Register: "lost"}}); got.End-got.Sent != c.owed || got.Confirmed != got.Sent {
+			t.Errorf("%s: the name stands at %v, and should be owed %d readings", name, got, c.owed)
+		}
+		if _, holds := HoldOf(r.state.newChild(codec.Range{Of: 2})).From(); holds != (c.owed > 0) {
+			t.Errorf("%s: a child holds its readings: %v", name, holds)
+		}
+	}
+}
+
+func TestNoReadingIsHeldBeforeTheFourthLevel(t *testing.T) {
+	r := (&rig{t: t, thirdLevel: true}).start()
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	r.beforeLostClaim()
+	if r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5}); r.state.Needed() != 5 {
+		t.Errorf("readings are needed from %d", r.state.Needed())
+	}
+}

@@ -1,0 +1,44 @@
+package hosted
+
+import (
+	"context"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
+)
+
+// longestHold gives an operator time to restart the consumers after a loss. Backups carry all that is held.
+const longestHold = time.Hour
+
+// seenHold is a shard's hold, and when this replica first saw it.
+type seenHold struct {
+	consumers.Hold
+	since time.Duration
+}
+
+func (was seenHold) next(hold consumers.Hold, now time.Duration) seenHold {
+	if hold == was.Hold {
+		return was
+	}
+	return seenHold{hold, now}
+}
+
+// holdIsOver lets a hold keep only what this node would keep as history anyway. A filling disk has no room for that.
+func (now *summary) holdIsOver(history time.Duration, feedBytes, room uint64) bool {
+	from, holds := now.hold.From()
+	return holds && (now.at-now.hold.since >= min(longestHold, history) || now.deletable.Readings > from ||
+		aboutBytes(now.delivered-min(from, now.delivered), feedBytes) >= room)
+}
+
+// endHolds is every replica's task, since a leader does not know the others' room.
+func endHolds(ctx context.Context, set *Set) {
+	shards := set.Shards()
+	live, sealed := historyParts(set.env, shards)
+	for _, s := range shards {
+		if now := s.summary.Load(); now.holdIsOver(set.env.History, s.Readings.Bytes(), s.partOf(live, sealed).readings) && s.Replica.Status().Leader != 0 {
+			_, err := set.env.Router.Execute(ctx, s.number, &control.Command{Op: &control.Command_EndHold{EndHold: uint64(now.hold.Hold)}})
+			set.env.Logger.Debug("stopped holding readings for lost consumers", "shard", s.number, "error", err)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package commands_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
+)
+
+func TestHeldReadingsGoWhenHistoryWould(t *testing.T) {
+	const meters = 60
+	s := newSiteOf(t, 3, "--history-bytes", "1")
+	for _, n := range s.Nodes() {
+		s.check(n.Stop(s.ctx))
+	}
+	s.check(s.Node(1).Start())
+	s.acceptLoss()
+	await.Until(s, "the survivor to go on alone", func() bool {
+		said, _ := s.command("cluster accept-loss --yes").CombinedOutput()
+		return strings.Contains(string(said), "No group is waiting")
+	})
+	for _, n := range s.Nodes()[1:] {
+		s.check(n.Start())
+	}
+	s.check(s.WaitReady(s.ctx))
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(meters)...)
+	s.delivered(meters)
+	if got := len(s.lines("tail --no-follow --subscription billing")); got != meters {
+		t.Fatalf("the subscription got %d of %d readings", got, meters)
+	}
+	await.Until(s, "a new name to be owed nothing", func() bool {
+		owed := must(s.admin.AwaitRegistration(s.oneStep(), "late")).Unconfirmed
+		s.run("consumers remove late --yes")
+		return !slices.ContainsFunc(owed, func(span *api.Span) bool { return span.From < span.To })
+	})
+}
