@@ -13,4 +13,7 @@ In the second, a trace shows that the frame was heard at 6.2 s and had all its v
 The second stays. A report that arrives after an erasure is new data, as the manual says. Only its station's word on how long it waited could date it, and to drop frames on that word would lose new readings after a wrong clock.
 A frame that was heard before the erasure gives the very same report as one that was heard after it, and was spooled while its gateway rebooted with its clock ahead. The second must be delivered, since no promise depends on the time of day.
 
+A paused node does the same, as a model that tested the core found on real processes. In a repeat of that run, a report was sent 0.3 s after a node was paused for 12 s, and was acknowledged 0.3 s later.
+Its meter was erased during the pause. Four seconds after the pause, the report got two more verdicts, as `unknown_meter`, and those were served. No fix for that case was tried.
+
 **Test.** `TestRecordsBelowAForgottenErasureAreNotCalledErased`. `TestAFrameFromBeforeAnErasureIsNotDeliveredAfterIt` is expected to fail.
