@@ -207,6 +207,9 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 		Process: g.host.log.Writer(),
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
+	if taken := g.host.cfg.TakenEra; taken != nil {
+		opts.TakenEra = func(empty bool) uint64 { return taken(g.id, empty) }
+	}
 	g.core = consensus.New(opts, world{g}, stored, p)
 	g.replayTo = g.core.Recoverable()
 	if !g.loading {

@@ -36,6 +36,15 @@ func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, now time.Time) 
 // That is all that shows a restore by 94be405, which took the time in seconds.
 func FollowsLoss(t *api.Topology) bool { return t.GetVersion() > 1<<30 || RestoreOf(t) != 0 }
 
+// TakenEra returns the era above which a forced replica must begin, besides its own. An empty one knows none.
+// After an earlier loss, any other may have missed a split whose children began in a later era than its own.
+func TakenEra(t *api.Topology, group int, empty bool) uint64 {
+	if group == MetadataGroup(t) || !empty && !FollowsLoss(t) {
+		return 0
+	}
+	return t.NewestEra
+}
+
 // EraOfChildren returns the least era in which a split's children may begin. Their numbers may be those of children
 // that a loss undid, whose replicas may return, and whose cursors consumers keep. Both must be of an older era.
 func EraOfChildren(t *api.Topology) uint64 {

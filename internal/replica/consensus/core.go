@@ -129,6 +129,9 @@ type Options struct {
 	Loading bool
 	// KeepVote is how long a leader leaves an absent voter its vote, if no other member can take it.
 	KeepVote time.Duration
+	// TakenEra, if set, gives a replica that is forced the newest era that the group, or a child of it, can have had. An empty
+	// one knows none, and if it began an older one, the lost replicas would overrule it on their return.
+	TakenEra func(empty bool) uint64
 }
 
 // Core is one replica. It is not safe for concurrent use.

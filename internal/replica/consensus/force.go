@@ -20,11 +20,10 @@ func Lineage(term uint64) uint64 { return term >> lineageShift }
 const forceDelay = second
 
 type forcing struct {
-	forceAt  ticks  // 0 unless a Force is under way
-	spreadTo ticks  // until then, the others are told of it
-	lostEra  uint64 // see Outrank
-	saving   bool   // between Env.Save and Saved
-	forced   bool   // this start of the replica began the lineage
+	forceAt  ticks // 0 unless a Force is under way
+	spreadTo ticks // until then, the others are told of it
+	saving   bool  // between Env.Save and Saved
+	forced   bool  // this start of the replica began the lineage
 }
 
 // Force lets the survivors of a group with no leader go on without the others.
@@ -39,10 +38,6 @@ func (c *Core) Force() {
 }
 
 func (c *Core) beginForce() { c.forceAt, c.gathering = c.now+forceDelay, gathering{} }
-
-// Outrank gives the newest era that the group, or a child of it, can have had. An empty replica knows none, and if it
-// began an older one, the lost replicas would overrule it on their return.
-func (c *Core) Outrank(era uint64) { c.lostEra = era }
 
 func (c *Core) tickForce() {
 	if c.forceAt == 0 {
@@ -103,7 +98,10 @@ func (c *Core) Saved(p Point) {
 
 func (c *Core) beginLineage() {
 	last := c.log.last()
-	count := max(Lineage(c.Term)>>lineageSalt&^eraMark, c.lostEra)
+	count := Lineage(c.Term) >> lineageSalt &^ eraMark
+	if c.opts.TakenEra != nil {
+		count = max(count, c.opts.TakenEra(last.Index == 0))
+	}
 	id := EntryID{firstTerm(count+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
 	c.mark.roster, c.mark.backed = roster{from: id.Term, told: id.Term}, 0

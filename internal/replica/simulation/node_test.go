@@ -63,6 +63,8 @@ type node struct {
 	// replayTakes is the wait for each slice of a replay.
 	replayTakes time.Duration
 	life        *life
+
+	takenEra uint64
 }
 
 // life is one run of a node's process. It does for its core what replica.Group does.
@@ -136,7 +138,7 @@ func (n *node) begin(stored consensus.Stored) {
 	n.life, n.appliedTo = l, 0
 	n.release(stored.Needs(p))
 	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Process: n.process, Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
-	opts.Absentee = n.absentee
+	opts.Absentee, opts.TakenEra = n.absentee, func(bool) uint64 { return n.takenEra }
 	if n.mark != nil {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))
 	}

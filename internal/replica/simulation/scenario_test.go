@@ -257,7 +257,9 @@ func TestAForcedLogGoesAboveTheEraThatItIsTold(t *testing.T) {
 		a.crash()
 		b.crash()
 		w.start(b, c)
-		b.do(func(l *life) { l.core.Outrank(4) })
+		b.takenEra = 4
+		b.crash() // as if its replica began only now
+		w.start(b)
 		c.do(func(l *life) { l.core.Force() })
 		w.awaitAck(5 * time.Second)
 		b.do(func(l *life) {

@@ -15,7 +15,6 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/server/peers"
 )
 
 // ChangeTopology implements api.AdminServer.
@@ -108,9 +107,6 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 			return nil, err
 		}
 	}
-	if err := s.prepareReplicas(ctx, cluster, r.Groups); err != nil {
-		return nil, err
-	}
 	for _, group := range r.Groups {
 		node := topology.BestSurvivor(cluster, group)
 		if node == 0 {
@@ -126,26 +122,6 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 		response.Forced = append(response.Forced, group)
 	}
 	return response, nil
-}
-
-// mayLackEras reports whether a replica that is forced must first be told which eras are taken. An empty one knows none.
-// After an earlier loss, any other may have missed a split whose children began in a later era than its own.
-func mayLackEras(top *api.Topology, lastIndex uint64, led bool) bool {
-	return lastIndex == 0 || !led && topology.FollowsLoss(top)
-}
-
-// prepareReplicas has each node with such a replica of the groups tell it, by a Force that names no group. Any of them may be the one that goes on.
-func (s Service) prepareReplicas(ctx context.Context, cluster *api.ClusterStatus, groups []uint32) error {
-	for _, n := range cluster.Nodes {
-		if slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool {
-			return mayLackEras(cluster.Topology, r.LastIndex, r.Leader != 0) && slices.Contains(groups, r.Group)
-		}) {
-			if _, err := peers.Ask(ctx, s.Peers, n.Id, control.PeerClient.Force, &api.AcceptLossRequest{}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // regrowMetadata gives a metadata group that has lost every replica new, empty ones, and returns a status that has them.
@@ -177,10 +153,6 @@ func (s Service) regrowMetadata(ctx context.Context, cluster *api.ClusterStatus)
 // Force implements control.PeerServer.
 func (p PeerService) Force(_ context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	for h := range p.Replicas.All() {
-		top, g := p.Layout.Get(), h.Replica.Status()
-		if h.Shard != nil && mayLackEras(top, g.LastIndex, g.Leader != 0) && !h.Replica.Outrank(top.NewestEra) {
-			return nil, status.Errorf(codes.Unavailable, "node %d's replica of shard %d is busy", p.ID, h.Number())
-		}
 		if slices.Contains(r.Groups, uint32(h.Number())) {
 			p.Logger.Warn("an operator accepts the loss of data", "group", h.Number())
 			h.Replica.Force()

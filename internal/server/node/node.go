@@ -107,6 +107,9 @@ func (n *Node) Open() (err error) {
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(topology.Third), Fourth: n.layout.Reached(topology.Fourth),
 		Zone: func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
+		TakenEra: func(group replica.GroupID, empty bool) uint64 {
+			return topology.TakenEra(n.layout.Get(), int(group), empty)
+		},
 	})
 	if err != nil {
 		return err
