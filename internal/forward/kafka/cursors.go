@@ -102,9 +102,12 @@ func (t *Topic) parsePosition(text []byte, cluster string) (p position, err erro
 
 // resume fences earlier connections, and takes up their last position.
 func (c *connection) resume(ctx context.Context, from forward.Source, initial forward.Initial) error {
-	opened := &kgo.Record{Topic: c.cursors, Key: []byte(openedKey), Value: []byte(from.Name)}
-	if err := c.transact(ctx, opened); err != nil {
-		return err
+	var opened *kgo.Record
+	for range 2 { // franz-go can end a client's first transaction before it has noted the topic's partitions, and then aborts it in silence
+		opened = &kgo.Record{Topic: c.cursors, Key: []byte(openedKey), Value: []byte(from.Name)}
+		if err := c.transact(ctx, opened); err != nil {
+			return err
+		}
 	}
 	c.noteEarlierReadings(ctx)
 	last, err := c.lastPosition(ctx, opened)

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -120,4 +121,22 @@ func TestATopicThatHasLostAllItsReadingsBeginsWhereItFirstDid(t *testing.T) {
 			t.Errorf("it begins at %d", cursors[0])
 		}
 	}
+}
+
+func TestOpenOutlastsASilentAbortOfItsFirstTransaction(t *testing.T) {
+	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	defer broker.Close()
+	broker.ControlKey(int16(kmsg.EndTxn), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		broker.DropControl()
+		r.(*kmsg.EndTxnRequest).Commit = false
+		return nil, nil, false
+	})
+	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+	ctx, cancel := context.WithTimeout(t.Context(), forward.StorePatience)
+	defer cancel()
+	conn, _, err := topic.Open(ctx, forward.Source{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close(ctx)
 }
