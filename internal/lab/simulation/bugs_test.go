@@ -85,6 +85,8 @@ var bugs = []bug{
 	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{
 		{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"},
 		{"replica/offspring.go", "if passed {", "if false {"}, // or else the children are copied before the test loses that disk
+		// Or else a member learns that the entry was committed, and applies it before the snapshot.
+		{"replica/consensus/leader.go", "m.Config = c.endOf(c.peer(to).termInDoubt)", ""},
 	}},
 	{"any snapshot gives marks to the children that it passes", "TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot", []edit{{"replica/consensus/offspring.go", "!sinceMark ||", "!sinceMark && false ||"}}},
 	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
