@@ -238,9 +238,11 @@ func asDamage(err error) error {
 }
 
 // survey returns the first block on disk of a feed of so many, and whether the files from
-// there on are all present and long enough. To bound its time, it looks into only the newest packs.
+// there on are all present and long enough. To bound its time, it looks into only the newest
+// segments, and those that EndSegment has left in two files. The scrub reads the rest.
 func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
 	const newest = 16 // segments
+	_, seldomPacked := d.packing.(Unpadded)
 	starts, err := d.starts()
 	first, complete = blocks-blocks%d.segmentBlocks, true
 	if len(starts) > 0 {
@@ -256,12 +258,36 @@ func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
 		}
 		d.sizes.set(at, uint64(plain.Size+packs.Size))
 		needed := min(blocks-at, d.segmentBlocks)
-		if uint64(plain.Size) < needed*blockBytes && (packs.Size == 0 || blocks-at <= newest*d.segmentBlocks) {
-			_, missing := d.packedEnd(at + needed - 1)
-			complete = complete && missing == nil
+		if packs.Size == 0 && uint64(plain.Size) < needed*blockBytes {
+			complete = false
+		}
+		if blocks-at <= newest*d.segmentBlocks || seldomPacked && packs.Size > 0 {
+			// Either file may lack whole quarters that the other has, so neither's length shows that both are there.
+			for end := at; end < at+needed && complete; {
+				end = min(end+max(d.packBlocks(), 1), at+needed)
+				complete = d.has(end - 1)
+			}
 		}
 	}
 	return first, complete, err
+}
+
+// has reports whether a block can be found in a pack or the plain file, without checking it.
+// Any error only puts the feed in doubt, since a bad sector must not keep a node from starting.
+func (d files) has(number uint64) bool {
+	if _, err := d.packedEnd(number); err == nil {
+		return true
+	}
+	file, err := d.fs.Open(d.path(number/d.segmentBlocks), os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var header, hole [headerBytes]byte
+	at := int64(number%d.segmentBlocks) * blockBytes
+	_, unread := file.ReadAt(header[:], at)
+	_, short := file.ReadAt(make([]byte, 1), at+blockBytes-1)
+	return unread == nil && short == nil && header != hole
 }
 
 // starts returns the first block of each segment that has a file, in order.
