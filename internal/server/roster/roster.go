@@ -64,6 +64,9 @@ type holder struct {
 	lastMs      int64
 	connections int
 	elsewhere   bool
+	// justLeft is set from a disconnection until the next Learn, whose status may be older than that.
+	// It has probably left the other nodes too, and each would count on another to speak for it.
+	justLeft bool
 }
 
 // Connect notes a connection, until the caller calls the result.
@@ -76,6 +79,7 @@ func (r *Roster) Connect(who *api.Holder) (disconnect func(now time.Time)) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		h.connections, h.lastMs = h.connections-1, max(h.lastMs, now.UnixMilli())
+		h.elsewhere, h.justLeft = false, true
 	}
 }
 
@@ -155,6 +159,9 @@ func (r *Roster) Learn(self uint32, cluster *api.ClusterStatus, now time.Time) {
 		if node.Id != self {
 			r.merge(node)
 		}
+	}
+	for _, h := range r.holders {
+		h.elsewhere, h.justLeft = h.elsewhere && !h.justLeft, false
 	}
 	oldest := now.Add(-Memory).UnixMilli()
 	maps.DeleteFunc(r.stations, func(_ uint64, s *station) bool { return s.lastMs < oldest })

@@ -106,3 +106,22 @@ func TestARestartKeepsTheWholeClustersTraffic(t *testing.T) {
 		t.Errorf("the status is %v", s)
 	}
 }
+
+func TestAHolderThatHasJustLeftTwoNodesIsListed(t *testing.T) {
+	r := open(t, t.TempDir())
+	job := &api.Holder{Identity: "consumer:job", Connected: true, LastSeenUnixMs: now.UnixMilli()}
+	atOther := &api.ClusterStatus{Nodes: []*api.NodeStatus{{Id: 2, Credentials: &api.Credentials{Holders: []*api.Holder{job}}}}}
+	lists := func(want int, when string) {
+		if h := described(r).Credentials.Holders; len(h) != want {
+			t.Errorf("%s, the holders are %v", when, h)
+		}
+	}
+	leave := r.Connect(job)
+	r.Learn(1, atOther, now)
+	leave(now)
+	lists(1, "once it has left")
+	r.Learn(1, atOther, now)
+	lists(1, "after a status that may be from before it left")
+	r.Learn(1, atOther, now)
+	lists(0, "once the other node is known to have it still")
+}
