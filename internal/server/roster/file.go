@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -35,8 +36,19 @@ func Merged(nodes []*api.NodeStatus, all *api.ReportsSince, now time.Time) *api.
 	for _, node := range nodes {
 		r.merge(node)
 	}
+	if len(r.holders) == 0 && r.newestStep == 0 {
+		r.inferHolders()
+	}
 	r.clusterReports = all
 	return r.stored(now)
+}
+
+// inferHolders is for nodes of 94be405, which list no holders before the first rotation. Each station has a credential
+// of its name. The serial 0 is older than any, so a revocation of that name covers it.
+func (r *Roster) inferHolders() {
+	for eui, s := range r.stations {
+		r.mergeHolder(&api.Holder{Identity: pki.StationIdentity(eui).String(), Serial: "0", LastSeenUnixMs: s.lastMs})
+	}
 }
 
 // Restore puts what Merged returned in a new data directory.
