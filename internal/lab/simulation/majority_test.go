@@ -74,7 +74,7 @@ func (m *machine) hasFault() bool {
 			cutFrom++
 		}
 	}
-	return m.life == nil || m.life.Paused() || m.life.StepCost > 0 || cutFrom > 1 || c.delay[m.id] > 0 ||
+	return m.life == nil || !m.life.listening || m.life.Paused() || m.life.StepCost > 0 || cutFrom > 1 || c.delay[m.id] > 0 ||
 		c.Now() < m.hungUntil || m.syncTime != c.usualSync || m.readOnly != "" || m.refusing != "" || m.disk.Taken > 0 ||
 		m.deleteTime+m.readTime > 0 || m.undeletable+m.unreadable != ""
 }
