@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func mustRemove(t *testing.T, g Registry, disable bool, euis ...uint64) {
@@ -170,5 +171,21 @@ func TestARemovedTwinThatReturnsTakesNothingFromADisabledOne(t *testing.T) {
 		if mustRemove(t, g, false, 3-kept); c.hear(t, g, twin(kept), 1, 1) != 1 {
 			t.Errorf("a removal does not free meter %d", kept)
 		}
+	}
+}
+
+func TestADeviceThatIsEnabledAgainTakesItsSessionBackFromADisabledOne(t *testing.T) {
+	c, g := newCluster(1)
+	twin := func(eui uint64) *api.Meter { return with(lean(1, 1, 1), &api.Meter{DevEui: eui, InUse: true}) }
+	for _, eui := range []uint64{1, 2} {
+		mustPut(t, g, twin(eui))
+		mustRemove(t, g, true, eui)
+	}
+	knownbug.Expect(t, "reenabled-device-meets-disabled-twin", func() error {
+		_, conflict := put(t, g, twin(1))
+		return conflict
+	})
+	if mustRemove(t, g, false, 2); c.hear(t, g, twin(1), 1, 1) != 1 {
+		t.Error("removing the disabled one does not free the other")
 	}
 }

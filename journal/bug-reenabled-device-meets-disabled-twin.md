@@ -1,0 +1,11 @@
+# A device that is enabled again is in conflict with a disabled one (open)
+
+**Who found it.** A model, testing the registry's latest fixes on 1ae47d54. It is new with 729e1757.
+
+**How it showed.** A's session moved to B while A was disabled. Then B was disabled and A enabled, and none of A's 100 frames was delivered. They were kept, and `sync` and `status` named the pair.
+
+**The cause.** A put wakes a disabled twin if its own row has ended, so that [a removed twin cannot take its frames](bug-removed-twin-takes-frames.md). A's row lost its dormant keys to B, and so looks like a removed one.
+
+**The fix.** None was tried. The change stays, since the bug that it ended delivered readings under the wrong meter, and this one only waits.
+
+**The test.** `TestADeviceThatIsEnabledAgainTakesItsSessionBackFromADisabledOne` in `internal/core/registry` is the expected failure.
