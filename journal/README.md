@@ -305,7 +305,9 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A job loads rows again after a failover of PostgreSQL (open)](bug-job-loads-twice-after-failover.md)
 - [A job that loads new rows missed those of a new partition](bug-job-misses-new-partition.md)
 - [Bursts of joins kept a round slow for ever](bug-join-bursts-pin-round.md)
+- [A holder that had just disconnected was on no node's list](bug-just-left-holder-unlisted.md)
 - [Commits that Kafka had lost were not written again](bug-kafka-loses-commits-unnoticed.md)
+- [A Kafka forwarder's start could wait for 30 s](bug-kafka-open-aborts-its-marker.md)
 - [A restarted Kafka forwarder wrote its cursors over readings that Kafka had lost](bug-kafka-restart-hides-lost-commits.md)
 - [A frame whose keys came in time expired before it was tried](bug-kept-frame-expires-while-due.md)
 - [A trickle of kept frames took 24 MB in every shard](bug-kept-padding-fills-disk.md)
@@ -337,6 +339,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Readings that a sound but slower gateway had heard stayed in doubt](bug-late-copy-not-looked-up.md)
 - [A late rejoin's first readings stayed missing](bug-late-rejoin-stays-missing.md)
 - [A removal that was held up undid a later registration](bug-late-remove.md)
+- [A shard that was lost twice could begin again in an older era](bug-late-replica-takes-old-era.md)
 - [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
 - [A leader that could not open its feeds went on leading](bug-leader-cannot-open-files.md)
 - [A leader whose reads hung, or failed with another error than EIO, went on leading](bug-leader-with-hung-or-refused-reads.md)
@@ -345,7 +348,8 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Two looped frames passed the limit on repeats](bug-looped-frames.md)
 - [The steps after an accepted loss left erasures undone](bug-loss-undoes-erasure.md)
 - [After an accepted loss, a removed meter went on delivering (partly open)](bug-lost-home-orphans-sessions.md)
-- [A consumer that is newer than the backup misses the restored cluster's readings (open)](bug-lost-name-misses-readings.md)
+- [A consumer that is newer than the backup misses the restored cluster's readings (open after an hour)](bug-lost-name-misses-readings.md)
+- [A node did not notice at its start that one of a segment's two files was missing](bug-lost-plain-file-unnoticed.md)
 - [A shard that had lost every replica began again in an old era](bug-lost-shard-begins-in-old-era.md)
 - [A move put two of three voters in one zone](bug-move-crowds-a-zone.md)
 - [A running forwarder with a name made a restored table lose readings](bug-named-forwarder-spoils-restore.md)
@@ -363,6 +367,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A node whose peers had all left never rejoined](bug-old-disk-knows-no-peer.md)
 - [A replaced forwarder ended its successor when its broker came back](bug-old-forwarder-takes-name-back.md)
 - [A log file under the old key outlasted the message that all was encrypted anew (V1)](bug-old-key-after-message.md)
+- [A backup of 94be405's nodes had no holders of credentials](bug-old-nodes-backup-lacks-holders.md)
 - [A report that was spooled for over 49.7 days was dated at the agent's start](bug-old-spool-dated-now.md)
 - [Unconfirmed readings that every replica had lost were skipped in silence](bug-oldest-readings-lost-silently.md)
 - [One node's lost history was never mended](bug-oldest-verdicts-never-mended.md)
@@ -401,6 +406,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A shard that began again forgot its consumers](bug-reborn-shard-forgets-consumer.md)
 - [Damaged frames of a new address range were lost](bug-rebuilt-new-range-lost.md)
 - [The admin's record of changes could block a revocation, or be replaced by a rehearsal's](bug-record-of-changes.md)
+- [A device that is enabled again is in conflict with a disabled one (open)](bug-reenabled-device-meets-disabled-twin.md)
 - [A meter's later readings overtook one that the broker refused](bug-refusal-reorders-mqtt.md)
 - [One odd reception stopped a gateway's readings](bug-refused-frame-blocks-forwarder.md)
 - [One odd frame ended the agent's store and forward](bug-refused-frame-blocks-spool.md)
@@ -492,6 +498,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A snapshot with a hole replaced the log that had the last good copy](bug-snapshot-overwrites-good-log.md)
 - [The copies that a reading was rebuilt from were called unrecoverable](bug-source-called-unrecoverable.md)
 - [A split after a second restore stopped every reader](bug-split-after-second-restore-stops-readers.md)
+- [After a split, kept frames can take more than their limit (open)](bug-split-multiplies-kept.md)
 - [A refused split blamed a sound node](bug-split-refusal-blames-survivor.md)
 - [A child's readings overtook its parent's on the way to the broker](bug-split-reorders-mqtt.md)
 - [A split on slow disks made verdicts late](bug-split-syncs-inside-apply.md)
