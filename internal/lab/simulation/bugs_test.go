@@ -91,7 +91,7 @@ var bugs = []bug{
 	{"any snapshot gives marks to the children that it passes", "TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot", []edit{{"replica/consensus/offspring.go", "!sinceMark ||", "!sinceMark && false ||"}}},
 	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
 	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack", []edit{{"server/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
-	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
+	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"server/steering/split.go", "split.Begun = append(split.Begun, uint32(child))", ""}}},
 
 	// These need a staged scenario, or check more than the promises.
 	{"a staged correction of an EUI loses its frames", "TestKeptFramesOutlastTheCorrectionOfAnEUI", []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},

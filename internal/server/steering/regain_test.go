@@ -36,3 +36,11 @@ func TestAParentThatBeganAgainEmptyBeginsNoChildThatHasServed(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentWithSessionsBeginsNoChildThatHasALog(t *testing.T) {
+	shards := shardmap.Of(&api.Topology{Shards: []*api.Placement{{Children: []uint32{2, 3}}}})
+	cluster := map[uint32]*api.NodeStatus{1: {Replicas: []*api.ReplicaStatus{{LastIndex: 2, Totals: &api.ShardTotals{Sessions: 1}}, {Group: 3, LastIndex: 1}}}}
+	if begun := splitOf(shards, 0, cluster, true).Begun; len(begun) != 1 || begun[0] != 3 {
+		t.Errorf("the split leaves out %v", begun)
+	}
+}
