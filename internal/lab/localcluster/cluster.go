@@ -237,5 +237,6 @@ func (c *Cluster) Close() {
 	for _, n := range c.Nodes() {
 		n.Kill()
 	}
+	_ = syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN) // a child that is starting has a copy of the descriptor
 	c.lock.Close()
 }

@@ -68,7 +68,14 @@ func (system) Lock(dir string) (io.Closer, error) {
 	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", dir, err), f.Close())
 	}
-	return f, nil
+	return systemLock{f}, nil
+}
+
+type systemLock struct{ *os.File }
+
+// Close unlocks first, since a child process that is starting has a copy of the descriptor.
+func (l systemLock) Close() error {
+	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
 }
 
 type systemFile struct{ *os.File }
