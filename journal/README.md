@@ -343,6 +343,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A node that was added after the backup was not barred](bug-later-node-not-barred.md)
 - [A leader that could not open its feeds went on leading](bug-leader-cannot-open-files.md)
 - [A leader whose reads hung, or failed with another error than EIO, went on leading](bug-leader-with-hung-or-refused-reads.md)
+- [A directory stayed locked while a child process started](bug-lock-outlives-close.md)
 - [A node went on after an I/O error in reading its log](bug-log-read-error-only-warns.md)
 - [A passing read error made a node forget later writes](bug-log-read-error-rewinds-later.md)
 - [Two looped frames passed the limit on repeats](bug-looped-frames.md)
@@ -469,6 +470,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [Searches from savings began again without end](bug-saved-searches-begin-again.md)
 - [Of several kept frames far behind, only one was delivered](bug-second-far-frame-never-paid.md)
 - [A second header was skipped, whatever it said](bug-second-header-ignored.md)
+- [A second loss lets go of the readings that the first held (open)](bug-second-loss-ends-the-hold.md)
 - [A second problem of one kind was not logged](bug-second-problem-not-logged.md)
 - [A second restore refused the cursors of readers that lagged](bug-second-restore-refuses-cursors.md)
 - [A second restore refused the cursor of a reader that had read nothing in the first](bug-second-restore-refuses-idle-cursor.md)

@@ -149,3 +149,16 @@ func TestANameThatEveryShardHasLostMissesNoLaterReading(t *testing.T) {
 		return nil
 	})
 }
+
+func TestASecondLossKeepsWhatTheFirstHeld(t *testing.T) {
+	r := newRig(t)
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	r.beforeLostClaim()
+	held := HoldOf(r.state)
+	knownbug.Expect(t, "lost-name-misses-readings", func() error {
+		if r.applyEntry(r.leader.Fork(numbering.Base(2, 7))); HoldOf(r.state) != held {
+			return errors.New("the readings between the losses are let go")
+		}
+		return nil
+	})
+}
