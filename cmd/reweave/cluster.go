@@ -193,6 +193,7 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("Restarted %d of %d groups.\n", len(groups)-len(left), len(groups))
+		fmt.Println("A group may first have to fetch entries from another survivor. If a survivor fails meanwhile, and status still shows groups waiting, run this again.")
 		if len(left) > 0 {
 			fmt.Printf("The groups %v need new nodes first. Replace a lost node, and run this again.\n", left)
 		}

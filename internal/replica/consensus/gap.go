@@ -50,6 +50,11 @@ func (c *Core) Damaged(on bool) {
 	}
 }
 
+// keepsLastCopy says whether the log may have entries that no sound replica has applied.
+func (c *Core) keepsLastCopy() bool {
+	return c.final && (c.damaged || c.loading) && c.soundTo >= c.log.base.Index // the damage may be older than this process
+}
+
 // resumes returns the point from which the log goes on, for a machine that is at p.
 func (s *Stored) resumes(p Point) (from Point, gap bool) {
 	if s.gap != nil && p.Applied.Index < s.gap.Applied.Index && s.log.holds(s.gap.Applied) {
@@ -133,6 +138,9 @@ func (c *Core) orderSkips() {
 			continue
 		}
 		p, peer := c.progress(id), c.peer(id)
+		if c.keepsLastCopy() && !peer.gapped && p.State != tracker.StateSnapshot && p.Next > c.log.base.Index {
+			continue // it can apply them all. After any skip, however short, a snapshot with holes would take their place
+		}
 		hopeless := p.State == tracker.StateSnapshot || peer.full && c.now-peer.lagged < slowFor
 		if p.Match < to && (hopeless || waited >= skipAfter) {
 			end := Point{Applied: c.log.id(to), members: c.members}

@@ -16,8 +16,9 @@ import (
 // of the other's, no entry is overwritten but by a committed one, and nothing is acknowledged to anyone.
 
 const (
+	// fetchAgainAfter is the least time before a request is repeated.
 	fetchAgainAfter = second / 2
-	// gatherFor is how long to wait for an answer. A Force then ends undone, since the operator counted on that survivor.
+	// gatherFor is how long a source may neither answer nor greet. A Force then ends undone, since the operator counted on that survivor.
 	gatherFor = 10 * second
 )
 
@@ -26,7 +27,9 @@ type gathering struct {
 	// shared is the last entry that both logs are known to have.
 	shared              uint64
 	askedAt, answeredAt ticks
-	exhausted           []NodeID
+	// slack is added to fetchAgainAfter. It grows with the time that replies take, or their copies would fill a slow link.
+	slack     ticks
+	exhausted []NodeID
 }
 
 type gathered uint8
@@ -40,9 +43,9 @@ const (
 // gather should be called at each tick.
 func (c *Core) gather() gathered {
 	if c.source == 0 {
-		c.shared, c.askedAt, c.answeredAt = c.commit, 0, c.now
+		c.shared, c.askedAt, c.answeredAt, c.slack = c.commit, 0, c.now, 0
 		c.source = first(c.known(), func(id NodeID) bool {
-			return c.peer(id).lends && c.now-c.peer(id).greeted < forceDelay && !slices.Contains(c.exhausted, id)
+			return c.offersEntries(id) && !slices.Contains(c.exhausted, id)
 		})
 	}
 	switch {
@@ -50,14 +53,22 @@ func (c *Core) gather() gathered {
 		return gatheredAll
 	case len(c.unsynced) > 0:
 		c.answeredAt = c.now
-	case c.now-c.answeredAt >= gatherFor:
+	case c.now-c.answeredAt >= gatherFor && !c.offersEntries(c.source):
 		c.source = 0
 		return sourceSilent
-	case c.now-c.askedAt >= fetchAgainAfter:
+	case c.askedAt == 0 || c.now-c.askedAt >= fetchAgainAfter+c.slack:
+		if c.askedAt != 0 {
+			c.slack = 2*c.slack + fetchAgainAfter
+		}
 		c.askedAt = c.now
 		c.send(c.source, Message{Kind: Fetch, Term: c.Term, Hint: c.shared, Config: EntryID{Term: c.termInDoubt()}})
 	}
 	return gatheredSome
+}
+
+// offersEntries allows for greetings that wait behind the entries which other groups are fetching.
+func (c *Core) offersEntries(id NodeID) bool {
+	return c.peer(id).lends && c.now-c.peer(id).greeted < gatherFor
 }
 
 func (c *Core) tickFormerMember() {
@@ -88,6 +99,7 @@ func (c *Core) onFetchReply(from NodeID, m *Message) {
 		c.restartRaft()
 	}
 	if len(m.Entries) > 0 && c.log.holds(m.Log) && c.join(m.Log, m.Entries, m.Commit) {
+		c.slack = 2 * (c.now - c.answeredAt)
 		c.shared, c.askedAt, c.answeredAt = m.Log.Index+uint64(len(m.Entries)), 0, c.now
 	} else {
 		c.source, c.exhausted = 0, append(c.exhausted, from)

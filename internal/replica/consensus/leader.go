@@ -312,7 +312,7 @@ func (c *Core) Retains() (at Position, ok bool) {
 			oldest = min(oldest, index)
 		}
 	}
-	if c.final && (c.damaged || c.loading) && c.soundTo >= l.base.Index { // the damage may be older than this process
+	if c.keepsLastCopy() {
 		oldest = l.base.Index
 	}
 	if c.role == raft.StateLeader {

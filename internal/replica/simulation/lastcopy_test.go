@@ -133,6 +133,26 @@ func TestEntriesAfterAGapAreKeptForASoundReplica(t *testing.T) {
 	})
 }
 
+// Commits wait for it, but a snapshot with holes would fill its gap.
+func TestASoundReplicaSkipsNoEntriesThatWereKeptForIt(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		sound := w.fillGapWithHoles(true)
+		damaged := slices.DeleteFunc(slices.Clone(w.nodes[:3]), func(n *node) bool { return n == sound })
+		before, missed := w.counts, w.leader().status().Commit
+		w.intercept = func(_, to id, m consensus.Message) bool { // as if its backlog were large
+			return to == sound.id && m.Kind == consensus.Append && m.Log.Index < missed && m.Log.Index <= sound.status().LastIndex
+		}
+		damaged[1-slices.Index(damaged, w.leader())].kill()
+		sound.start()
+		w.wait(5 * time.Second)
+		w.intercept = nil
+		w.awaitAck(verdictLimit)
+		if w.counts.skips > before.skips || w.counts.snapshots > before.snapshots {
+			w.fail("lost: node %d skipped, or got a snapshot", sound.id)
+		}
+	})
+}
+
 // A node keeps only so much log for the others.
 func TestEntriesAfterAGapOutlastTheLog(t *testing.T) {
 	knownbug.Expect(t, "damage-after-gap-outlasts-log", func() (lost error) {
@@ -207,6 +227,34 @@ func TestAnAcceptedLossKeepsTheEntriesAfterAGap(t *testing.T) {
 		}
 		w.force([]*node{b, c}[w.IntN(2)])
 		w.awaitAck(verdictLimit)
+	})
+}
+
+// Many groups share the link, so each reply holds up the next for seconds, even one that is only a copy.
+func TestAnAcceptedLossOutlastsASlowLink(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		const replies = 5
+		a, b, c := w.leaveGap()
+		w.cutPowerAndLose(a)
+		size := int(c.status().LastIndex-b.status().Commit)/replies + 1
+		takes, freeAt := 2*time.Second+w.upTo(10*time.Second), w.now
+		var sending bool
+		w.intercept = func(from, to id, m consensus.Message) bool {
+			if m.Kind != consensus.FetchReply || sending {
+				return false
+			}
+			m.Entries, freeAt = m.Entries[:min(size, len(m.Entries))], max(freeAt, w.now)+takes
+			w.after(freeAt-w.now, func() {
+				sending = true
+				w.send(from, to, m)
+				sending = false
+			})
+			return true
+		}
+		w.offering = false
+		w.force(b)
+		w.await("a new lineage", 3*replies*takes, func() bool { return b.status().Lineage != 0 })
+		w.offering = true
 	})
 }
 

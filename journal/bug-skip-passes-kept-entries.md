@@ -1,0 +1,15 @@
+# A sound node skipped the entries that were kept for it
+
+**Found** by a model that tested the store on 949583ec.
+
+**How it showed.** Two replicas had the same hole in a feed, and kept their logs for the third. It returned while one of them was down, and was told to skip. 6,176 acknowledged readings were lost.
+
+**Cause.** A skip goes to the last backed entry, and a snapshot with a hole had moved that on.
+
+**A wrong guess.** A skip that ends before the damage is no safer, since the snapshot that fills the gap also covers what follows it.
+
+**Fix.** While a leader keeps its log because of damage, or is still loading, it orders no skip to a whole replica that can fetch from that log.
+
+**Cost.** Commits in such a shard wait until the replica has fetched its backlog. One that the log no longer reaches still skips, which is [the open case](bug-snapshot-drops-last-entries.md).
+
+**Test.** `TestASoundReplicaSkipsNoEntriesThatWereKeptForIt`. It does not restart the leader, since that simulation drops the spare log at each start.
