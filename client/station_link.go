@@ -89,10 +89,11 @@ func (s *Station) adopt(l *link) {
 	s.running.Go(func() { s.receive(l) })
 }
 
+const prompt = 300 * time.Millisecond
+
 // use sends new reports to l from now on. The link before it may answer what
 // it has, if it is prompt. The caller holds mu.
 func (s *Station) use(l *link) {
-	const prompt = 300 * time.Millisecond
 	now := time.Now()
 	if old := s.link; old != nil && old.inFlight() == 0 {
 		old.hangUp(errRetired)

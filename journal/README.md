@@ -199,6 +199,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [An erasure that was refused as out of date still erased](bug-aborted-erase-erases.md)
 - [`accept-loss` said that it had restarted a shard that still waited](bug-accept-loss-claims-restart.md)
 - [An accepted loss dropped what a survivor had stored after its gap](bug-accept-loss-drops-entries-after-gap.md)
+- [Groups gave up an accepted loss on a slow link](bug-accept-loss-gives-up-silently.md)
 - [Accepting the loss of a sealed shard also emptied its children](bug-accept-loss-restarts-unnamed-children.md)
 - [An accepted loss undid a revocation, and gave an id out again](bug-accept-loss-revives-barred.md)
 - [A cluster that had lost its whole metadata group could not be mended](bug-accept-loss-skips-lost-group.md)
@@ -484,6 +485,7 @@ Each of these says who found a bug, how it showed, its cause, its fix and its te
 - [A reader that began after a split could skip a child's readings in silence](bug-silent-gap-after-split.md)
 - [`--skip` did not skip without `consumers skip`](bug-skip-does-not-skip.md)
 - [`--skip` was ignored by a forwarder that had yet to reach the hole](bug-skip-ignored-before-the-hole.md)
+- [A sound node skipped the entries that were kept for it](bug-skip-passes-kept-entries.md)
 - [The last sound readings before a lost file never came](bug-skip-refused-before-hole.md)
 - [A slow backup delayed a revocation](bug-slow-backup-delays-revocation.md)
 - [A slow backup left a shard with two replicas](bug-slow-backup-drops-voters.md)
