@@ -1,7 +1,7 @@
 # Which searches a storm can afford, and when
 
 **Problem.** In a storm everywhere at 90,000 packets a second, with 25% noise and a node killed, water meters fell to 40 to 59% with many refusals
-([against-the-second-release.md](against-the-second-release.md)). And at 30,000 the delivery p99 was about 500 ms.
+([against-the-second-release.md](runs/against-the-second-release.md)). And at 30,000 the delivery p99 was about 500 ms.
 
 Figures are from a half-size model, on a machine whose other cores were all busy: nodes of 2 cores, 24 shards, 900 stations, `lean`, `water-log-1h`.
 The full size was not run. `--cores-per-node` now keeps the player off the running nodes' cores.

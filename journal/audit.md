@@ -29,7 +29,7 @@ fetches what a broken stream lost and marks it so, which is right; the rule is n
 
 ## Two mislabelled records
 
-[One](ten-times-fernmoor.md#left-open) was `too_damaged` for a report that the audit held to be undamaged. Of [the other](against-the-second-release.md), on seed 9112, only the count was kept.
+[One](ten-times-fernmoor.md#left-open) was `too_damaged` for a report that the audit held to be undamaged. Of [the other](runs/against-the-second-release.md), on seed 9112, only the count was kept.
 That seed's traffic was generated again: 10,655,092 reports, with 4,779,181 damaged copies and 2,658,880 of noise, repeats aside. These are all the ways to the word:
 
 | way | expected in that run | found |

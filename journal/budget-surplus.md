@@ -12,7 +12,7 @@ The cap holds if two things do: no risk is spent that was not earned, and whethe
 | The same for 500 moves of a replica of every shard | 0.0000008 |
 | Sum, before rounding | 0.0009996 |
 
-That sum [left some things out](bug-bursts-pass-the-cap.md), and [the manual](../docs/risk.md#the-sum) has today's. The surplus changed none of these rows, and its savings open at zero. The new code only moves risk:
+That sum [left some things out](bugs/bursts-pass-the-cap.md), and [the manual](../docs/risk.md#the-sum) has today's. The surplus changed none of these rows, and its savings open at zero. The new code only moves risk:
 
 | from | to | where |
 |---|---|---|

@@ -1,6 +1,6 @@
 # What makes each deletion safe
 
-After [several](bug-slow-backup-loses-shard.md) [bugs](bug-snapshot-deletes-good-readings.md) [destroyed](bug-wrong-owner-at-start-loses-log.md) good data, I went through every call that removes, truncates, renames over or overwrites a file.
+After [several](bugs/slow-backup-loses-shard.md) [bugs](bugs/snapshot-deletes-good-readings.md) [destroyed](bugs/wrong-owner-at-start-loses-log.md) good data, I went through every call that removes, truncates, renames over or overwrites a file.
 The list comes from a search for those calls. Each proof is an argument from the code, and assumes [the guarantee's](../docs/replication.md#the-guarantee) one bad disk at a time.
 
 Two rules came of it. An error that the system gives, other than "no such file", says nothing of a file's content (`vfs.Refused`). And a deletion needs evidence from whoever holds the other copy, and not an inference from a timer or a beacon.
@@ -58,7 +58,7 @@ Two rules came of it. An error that the system gives, other than "no such file",
 | `marks` | Marks that have lapsed, are of another boot, or cannot be read | A missing mark costs a wait, and never a write. |
 | `Book.Trim` | The oldest days | It goes by their count, and not by the clock. |
 | `Spool.Tidy` | A station's segment | Every report in it has been settled. |
-| `backup`, `restore`, credentials, and the cursors of `tail` and `sync` | The earlier file, or a partial directory | A new file is whole before its rename, and a backup with holes [moves the earlier one aside](bug-backup-does-not-restore.md). `restore`, `sim run` and the Kafka witness remove only directories that they made. |
+| `backup`, `restore`, credentials, and the cursors of `tail` and `sync` | The earlier file, or a partial directory | A new file is whole before its rename, and a backup with holes [moves the earlier one aside](bugs/backup-does-not-restore.md). `restore`, `sim run` and the Kafka witness remove only directories that they made. |
 
 ## What is not proved
 

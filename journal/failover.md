@@ -1,6 +1,6 @@
 # Failing over from a cut link, a deaf node and a slow one
 
-On [separate machines](separate-machines.md), two faults missed the 1.5 s for a failover, and a node on
+On [separate machines](runs/separate-machines.md), two faults missed the 1.5 s for a failover, and a node on
 a bad network was not failed over at all. No timer was shortened to fix them. The time went on waits
 in series, and on moving stations that need not move.
 

@@ -49,7 +49,7 @@ An exact answer needs a digest for each counter, and the feed, which has them al
 | One bit of digest for each counter | Names the wrong reading half the time, until the first mismatch |
 | Trust a backlog, and doubt live reports | A meter can restart during an outage |
 | A hash table of recent deliveries | Needs a key beside each digest, and loses entries at random |
-| 16 bits for each of a session's last counters, as many as 2 MB a shard allows | Built first (69adc41): 128 up to 390,000 meters, and 4 from 6.3M on. It called [two of 48,000](third-release-check.md#what-failed) new frames `clean` |
+| 16 bits for each of a session's last counters, as many as 2 MB a shard allows | Built first (69adc41): 128 up to 390,000 meters, and 4 from 6.3M on. It called [two of 48,000](runs/third-release-check.md#what-failed) new frames `clean` |
 | **The same bytes, as digests of 64 bits** | Chosen: 128 up to 98,000 meters, 4 up to 3.1M, and 1 from 6.3M on |
 
 Beyond that the verdict is `counter_used`, which is true either way. Two stations that flush one backlog would

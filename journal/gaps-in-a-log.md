@@ -3,7 +3,7 @@
 ## The problem
 
 Node C is away for three minutes, and returns as B is lost. A and C are a majority, and C still has its vote. But Raft lets a follower store an entry only after all the earlier ones, so nothing committed until C had caught up.
-[An independent check](fourth-release-check.md#what-failed) saw verdicts take 29 s with 40,000 meters. The leader had cut its log, and 48 snapshots went two at a time.
+[An independent check](runs/fourth-release-check.md#what-failed) saw verdicts take 29 s with 40,000 meters. The leader had cut its log, and 48 snapshots went two at a time.
 
 A snapshot's time grows with the fleet, for the tables, and with the absence, for the feeds, which the sender unpacks and the receiver packs again. At 27M meters it is gigabytes.
 

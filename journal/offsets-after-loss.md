@@ -54,6 +54,6 @@ learn of a fork after a stream has begun.
 
 ## Left
 
-- A subscription's holder could end with an error, which [has since been mended](bug-holder-ends-after-loss.md).
+- A subscription's holder could end with an error, which [has since been mended](bugs/holder-ends-after-loss.md).
 - `end_offset - next_offset` overstates a lag until the cursor has passed the jump.
 - A survivor that runs the earlier release does not fork.

@@ -70,7 +70,7 @@ Buckets were saved once a second, so an election forgot the last charges. Now ea
 A match sets off a look at the address and a failure does not, so a forger had one free trial beside each true frame that waited. Vouching now counts only from
 a frame that came later, or in the look that an import sets off, since those are the same either way. For pairs, the state keeps each meter's waiting counter, and a failure beside it pays as it comes.
 Setting off a look for every failure was simpler, but gives a forger thousands of frames of work for each of its own.
-Beside a meter's second waiting counter, or within a pulse or two of the first, a failure still only became a debt at the next look, until [that was closed too](bug-V5-plain-leak.md).
+Beside a meter's second waiting counter, or within a pulse or two of the first, a failure still only became a debt at the next look, until [that was closed too](bugs/V5-plain-leak.md).
 
 The third was found by reading, when the far search was about to be given more counters. That search is free because it gives only a lead. But a lead on an unused counter far *behind*
 had the ground of any old counter, and was believed alone. The frames that failed there paid nothing, at up to 16 trials each, for any meter with unused counters over 32,768 back, as an import with no counter leaves.

@@ -114,5 +114,5 @@ in three phases:
 3. When all the shards have answered, it sends the receipts that are due. Nobody waits for an acknowledgement, so a
    station's are gathered for 75 ms, unless it is idle, busy or behind. Refusals go at once.
 
-Pulses begin by [one node's clock](thirty-minutes.md#the-pulses-were-out-of-step), which the others follow. No phase waits more than half a
+Pulses begin by [one node's clock](runs/thirty-minutes.md#the-pulses-were-out-of-step), which the others follow. No phase waits more than half a
 pulse for a straggler, so a wrong clock costs at most one pulse. While reports queue for over 125 ms anyway, the pulse is 60 ms.

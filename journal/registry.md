@@ -68,4 +68,4 @@ the join, and a node killed: each of the 1,600 readings is delivered once (`test
 
 ## Left open
 
-Two sessions that are put at once, and calls with no ticket, have [an entry of their own](bug-L14-calls-out-of-order.md). So has [the end of the old session](bug-L8-export-displaces-session.md).
+Two sessions that are put at once, and calls with no ticket, have [an entry of their own](bugs/L14-calls-out-of-order.md). So has [the end of the old session](bugs/L8-export-displaces-session.md).

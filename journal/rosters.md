@@ -63,4 +63,4 @@ The boots of peers in the mark, the wait until every follower had heard a new bo
 ## What is left
 
 A node that misses a `vouch` has not heard of the lives that it let in, so it counts as the one bad disk until it is back. That was already so where it was one of two voters.
-Two needless waits were mended later: after [a kill in a vote](bug-T6-killed-in-a-vote.md), and after [nine restarts](bug-nine-restarts-void-a-mark.md).
+Two needless waits were mended later: after [a kill in a vote](bugs/T6-killed-in-a-vote.md), and after [nine restarts](bugs/nine-restarts-void-a-mark.md).

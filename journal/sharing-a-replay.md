@@ -2,7 +2,7 @@
 
 ## The problem
 
-One node's disk is held to 10 operations a second for 145 s, and then all three lose power. In [an independent check](fourth-release-check.md#runs) some shards were then silent for 9.7, 9.8 and 5.8 s after the start.
+One node's disk is held to 10 operations a second for 145 s, and then all three lose power. In [an independent check](runs/fourth-release-check.md#runs) some shards were then silent for 9.7, 9.8 and 5.8 s after the start.
 
 Every group needs all three votes. Each node loaded all its checkpoints at once, and voted in a group only when that one had loaded. All nodes then replayed the groups in the same order.
 A group whose longest log lay on the slow node waited for that node.

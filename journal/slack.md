@@ -120,7 +120,7 @@ so one still named the earlier boot, which disproved the new mark, and its group
 
 ## A slow start after a power cut
 
-An independent run had [verdicts of 10.4 s](third-release-check.md#late-verdicts-after-two-power-cuts) after a power cut of all nodes, which took 7 s to be ready.
+An independent run had [verdicts of 10.4 s](runs/third-release-check.md#late-verdicts-after-two-power-cuts) after a power cut of all nodes, which took 7 s to be ready.
 A new leader runs the shard's clock on from the arrival of its last entry, and counted that time in its group's ticks. A replica that is loading has no ticks. So copies from just before
 the cut still owed most of their 4 s, however long the start had taken.
 
@@ -138,7 +138,7 @@ It was not the only cause: [a checkpoint did the same](starting-after-a-power-cu
 
 - Greeting all followers changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again. A slow disk now pauses for new leaders' proposals, and the worst of 4,900 runs since took 9.5 s.
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
-  [A third set of four](separate-machines.md) took at most 7.9 s, but nothing had been changed for it.
+  [A third set of four](runs/separate-machines.md) took at most 7.9 s, but nothing had been changed for it.
 - One disk with syncs of a whole second took up to 9.96 s in the consensus simulation, and three at 0.5 s took 8.3 s (600 new seeds each).
 - Acknowledgements are still slow after a node returns on long round trips. The simulation, which has no bandwidth, shows at most 4.1 s.
 

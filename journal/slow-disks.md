@@ -4,7 +4,7 @@
 
 On separate machines, one disk was held to 10 operations a second and then another node lost power.
 Two nodes could always talk, yet verdicts took 19 s, and the restarted node was ready only when the cap
-lifted ([separate-machines.md](separate-machines.md)). The first response was a sentence in the promises.
+lifted ([separate-machines.md](runs/separate-machines.md)). The first response was a sentence in the promises.
 
 ## Reproducing it
 

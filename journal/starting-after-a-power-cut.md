@@ -2,7 +2,7 @@
 
 ## The problem
 
-After power cuts of all nodes, an independent check had [verdicts of 10.4 s](third-release-check.md#late-verdicts-after-two-power-cuts), and nodes that took 7 s to be ready.
+After power cuts of all nodes, an independent check had [verdicts of 10.4 s](runs/third-release-check.md#late-verdicts-after-two-power-cuts), and nodes that took 7 s to be ready.
 [One cause](slack.md#a-slow-start-after-a-power-cut) had been mended from the source alone. On separate machines that code still gave a verdict 8.3 s after a start, though every shard had a leader by 4.9 s.
 
 ## Reproducing it

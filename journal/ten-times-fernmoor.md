@@ -3,7 +3,7 @@
 Two targets: 270M meters on 12 nodes of 4 cores and 16 GB, and an overload of 24 nodes with a clean audit, no election, and 80% of the
 throughput that each of 6 nodes has. [scaling-out.md](scaling-out.md) has the first release's runs.
 
-The machines are those of [thirty-minutes.md](thirty-minutes.md). Of 4 cores a busy node gets 1.9 to 2.4: the tunnel and the kernel take the
+The machines are those of [thirty-minutes.md](runs/thirty-minutes.md). Of 4 cores a busy node gets 1.9 to 2.4: the tunnel and the kernel take the
 rest, and the hosts withheld 5 to 10%. Under the largest loads the same function took up to twice as long as on a quiet host. Every run is listed.
 
 ## 270M meters on 12 nodes

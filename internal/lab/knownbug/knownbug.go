@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that the README lists under "Known issues".
+// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists.
 package knownbug
 
 import "testing"
@@ -12,6 +12,6 @@ func Expect(t testing.TB, name string, scenario func() error) {
 	if err := scenario(); err != nil {
 		t.Logf("expected failure, of the known bug %s: %v", name, err)
 	} else {
-		t.Errorf("the known bug %s no longer shows: make this an ordinary test, and take the bug out of the README's known issues", name)
+		t.Errorf("the known bug %s no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md", name)
 	}
 }

@@ -52,7 +52,7 @@ func TestARestoredFormerMemberElectsNobodyBesideAWipedOne(t *testing.T) {
 	})
 }
 
-// This is the proof in journal/bug-L18-restored-former-member.md: the same three disks must elect in one history, and must not in the other.
+// This is the proof in journal/bugs/L18-restored-former-member.md: the same three disks must elect in one history, and must not in the other.
 func TestRestoredFormerMembersLookLikeAPowerCut(t *testing.T) {
 	for seed := range uint64(10) {
 		former, _, _ := startApart(seed, true)

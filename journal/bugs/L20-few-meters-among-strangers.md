@@ -1,0 +1,14 @@
+# The alert for expiring frames misses a few meters among strangers
+
+**Who found it.** It was known from the journal (L20), at 94be405.
+
+**How it shows.** Other networks' meters send under the fleet's prefix, and their frames expire each day. The frames of a few meters that were never registered expire with them, and no alert comes first.
+
+**Why no fix exists.** Take two histories, in which a thousand strangers send each day and ten more meters go on the air under the same prefix. In the first, the ten are the fleet's, and nobody registered them. In the second, a neighbour has installed them.
+Give them the same addresses, keys and readings in both. The cluster then gets the same reports and the same calls, so it gives the same answer. But the first needs an alert, and the second must have none, since no import can end it.
+
+To alert in both is no way out. [Late keys](../late-keys.md#the-alert) had that rule, and one neighbour kept it on for good, which hid everything.
+A lower margin only moves the number that goes unseen. Frames at registered addresses are no sign either, since strangers share those in a full prefix.
+Only the network server knows which devices are the fleet's, and `sync` follows it.
+
+**The test.** `kept.TestAFewMetersAmongStrangersAreNews`, which is expected to fail.

@@ -1,0 +1,14 @@
+# An accepted loss does not join two damaged survivors (open)
+
+**Found** by the model that fixed [the choice of a sound survivor](accept-loss-prefers-holes.md). It was staged in the simulation of consensus.
+
+**How it showed.** One survivor has a recent hole and the longer log. The other has older damage, but could make the recent readings again from that log. It is set aside before it does.
+
+**Cause.** Survivors tell each other only whether they are damaged, and not where. Neither fetches from the other.
+
+**Attempt.** The one with the best log waited 30 s for the other to be mended, and had it decide again each second. Damage that no mending cures gave the same loss, 30 s later.
+A survivor with a gap greets as a damaged one does, so it causes that wait too. `TestRandomFetches` was stuck on seed 50. The change was undone.
+
+Letting the one that is behind go on would lose what it lacks instead. A fix must join the feeds of both before either is set aside.
+
+**Test.** `TestAnAcceptedLossJoinsTwoDamagedSurvivors` is expected to fail, as `both-survivors-damaged`.
