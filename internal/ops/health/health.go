@@ -38,6 +38,8 @@ type Report struct {
 	Level uint32 `json:"level"`
 	// CrowdedZones are those whose loss would stop some groups.
 	CrowdedZones []topology.Crowding `json:"crowded_zones,omitempty"`
+	// TroubledMeters are some of those whose frames give no readings.
+	TroubledMeters []TroubledMeter `json:"troubled_meters,omitempty"`
 	// Rotation is nil unless one is under way.
 	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
@@ -105,7 +107,8 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
 
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
-	traffic, overdue := trafficProblems(status, r.Totals, now)
+	r.TroubledMeters = troubledMeters(status)
+	traffic, overdue := trafficProblems(status, r.Totals, r.TroubledMeters, now)
 	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic), overdue
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too

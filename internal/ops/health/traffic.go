@@ -36,14 +36,14 @@ var remedies = map[api.Reason]string{
 
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
 // overdue is the readings that they are keeping from consumers.
-func trafficProblems(status *api.ClusterStatus, totals Totals, now time.Time) (problems []Problem, overdue uint64) {
+func trafficProblems(status *api.ClusterStatus, totals Totals, troubled []TroubledMeter, now time.Time) (problems []Problem, overdue uint64) {
 	trends := longestTrends(status)
 	silent, overdue := stationsSilent(status, totals, now)
 	missed, misregistered := readingsMissed(trends, sendingBacklog(status, now))
 	if misregistered { // or else the kept frames are likely a neighbour's
 		overdue += totals.Kept.Waiting
 	}
-	problems = slices.Concat(silent, stationsGone(status, now), metersSilent(totals), missed, payloadsGarbled(status), consumersStalled(trends))
+	problems = slices.Concat(silent, stationsGone(status, now), metersSilent(totals), missed, metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}

@@ -130,6 +130,10 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	for h := range n.Replicas.All() {
 		s.Replicas = append(s.Replicas, h.Status())
 	}
+	for _, shard := range n.Replicas.Shards() {
+		s.TroubledMeters = append(s.TroubledMeters, shard.Troubled()...)
+	}
+	s.TroubledMeters = api.MostTroubled(s.TroubledMeters)
 	if r.Detail {
 		n.addDetail(s)
 	}

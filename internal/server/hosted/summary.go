@@ -25,6 +25,7 @@ type summary struct {
 	totals     *api.ShardTotals
 	lags       []*api.ConsumerLag
 	worst      []*api.MeterTrouble
+	troubled   []*api.TroubledMeter
 	looks      []*api.PayloadLooks
 	needed     uint64 // it never falls, and may be ahead of the state
 	hold       seenHold
@@ -70,9 +71,9 @@ func (s *Shard) summarize() {
 	newSecond := (now.at+phase)/time.Second != (s.summary.Load().at+phase)/time.Second
 	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
 	if s.term != nil {
-		now.worst, s.term.leader.MaxHeld = s.summary.Load().worst, env.maxHeld()
+		now.worst, now.troubled, s.term.leader.MaxHeld = was.worst, was.troubled, env.maxHeld()
 		if newSecond {
-			now.worst = s.term.leader.Worst()
+			now.worst, now.troubled = s.term.leader.Worst(), s.term.leader.Troubled()
 		}
 		rate = s.income.rate(s.oneIn(), shard.Meters(s.state), delivered, now.at-was.at)
 		now.commitWait = s.term.commitWait(now.at)
@@ -134,6 +135,9 @@ func (s *Shard) summarizeOverdue(now *summary) {
 
 // Worst returns its worst-served meters, if it leads.
 func (s *Shard) Worst() []*api.MeterTrouble { return s.summary.Load().worst }
+
+// Troubled returns the meters whose frames give no readings, if it leads.
+func (s *Shard) Troubled() []*api.TroubledMeter { return s.summary.Load().troubled }
 
 // Disk returns the last measurement.
 func (set *Set) Disk() *space.Disk { return set.env.disk.Load() }

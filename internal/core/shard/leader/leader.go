@@ -126,6 +126,7 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 	t := &term{
 		Settings: settings, shard: shard, limits: limits, skew: shard.Clock() - appliedAt,
 		log: log.NewWriter(limits.EntryBytes), room: admit.NewWindow(now, timing.Hold), recent: newRecent(settings.RecentBytes),
+		troubled: newTroubled(shard.Clock, shard.standingOf),
 	}
 	l := &Leader{term: t, sweeps: sweeps{term: t, at: now + t.skew}}
 	l.retries.resume(t, now)
@@ -242,6 +243,9 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 
 // Worst surveys some more sessions, and returns the worst-served that it knows of, in order.
 func (l *Leader) Worst() []*api.MeterTrouble { return l.sweeps.worstServed() }
+
+// Troubled returns the meters whose frames give no readings, as api.MostTroubled does.
+func (l *Leader) Troubled() []*api.TroubledMeter { return l.troubled.list() }
 
 // Retrying reports whether kept frames need Tick to be called soon.
 func (l *Leader) Retrying() bool { return l.retries.busy() }

@@ -43,6 +43,7 @@ type term struct {
 	room     admit.Window
 	recent   recent
 	homes    homes
+	troubled troubled
 	hearings []earshot.Hearing // of which Earshot has yet to learn
 
 	// Scratch for one address's meters.

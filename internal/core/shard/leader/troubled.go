@@ -1,0 +1,99 @@
+package leader
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// mostTroubled meters are remembered for each reason, so that one kind of trouble cannot hide another.
+// A further meter gets its place with its next frame after an earlier one has been mended.
+const mostTroubled = 2 * api.TroubledListed
+
+// troubled remembers the meters whose frames give no readings, so that a status can name them.
+// It finds out that one is mended only when it is asked for them, which costs a delivery nothing.
+type troubled struct {
+	clock      func() time.Duration
+	standingOf func(addr frame.NwkAddr, eui uint64, since time.Duration) standing
+	meters     map[api.Reason]map[uint64]*trouble
+}
+
+type trouble struct {
+	addr     frame.NwkAddr
+	fcnt     uint32 // of the last frame
+	frames   uint64
+	heardMs  int64
+	noted    time.Duration
+	standing standing
+}
+
+// standing sums up a meter's sessions at one address. It changes when one has a new reading, begins, is replaced or ends.
+type standing struct {
+	current, replaced int
+	next              uint64
+	erased            bool
+}
+
+func (v View) standingOf(addr frame.NwkAddr, eui uint64, since time.Duration) standing {
+	s := standing{erased: v.ErasedSince(eui, since)}
+	for r := range v.Sessions.FindNwkAddr(addr) {
+		m := v.Sessions.At(r)
+		switch {
+		case m.EUI() != eui || !m.Live():
+			continue
+		case m.Is(record.Superseded):
+			s.replaced++
+		default:
+			s.current++
+		}
+		s.next += uint64(m.Next())
+	}
+	return s
+}
+
+func newTroubled(clock func() time.Duration, standingOf func(frame.NwkAddr, uint64, time.Duration) standing) troubled {
+	return troubled{clock, standingOf, map[api.Reason]map[uint64]*trouble{}}
+}
+
+// note counts a frame that was heard at some time, and gave no reading. Its finding has the meter, the counter and the reason.
+func (t *troubled) note(addr frame.NwkAddr, f *record.Finding, heardMs int64) {
+	if t.meters[f.Reason] == nil {
+		t.meters[f.Reason] = map[uint64]*trouble{}
+	}
+	meters := t.meters[f.Reason]
+	m := meters[f.EUI]
+	switch {
+	case m == nil && len(meters) >= mostTroubled:
+		return
+	case m == nil || t.isOver(f.EUI, m):
+		m = &trouble{frames: 1}
+		meters[f.EUI] = m
+	case m.fcnt != f.FCnt:
+		m.frames++
+	}
+	m.addr, m.fcnt, m.heardMs, m.noted = addr, f.FCnt, max(m.heardMs, heardMs), t.clock()
+	m.standing = t.standingOf(addr, f.EUI, m.noted)
+}
+
+func (t *troubled) isOver(eui uint64, m *trouble) bool {
+	now := t.standingOf(m.addr, eui, m.noted)
+	return now != m.standing || now.erased || t.clock()-m.noted > kept.AtMost
+}
+
+// list forgets the troubles that are over, and returns the greatest of the rest.
+func (t *troubled) list() []*api.TroubledMeter {
+	var all []*api.TroubledMeter
+	for reason, meters := range t.meters {
+		for eui, m := range meters {
+			if t.isOver(eui, m) {
+				delete(meters, eui)
+			} else {
+				all = append(all, &api.TroubledMeter{DevEui: eui, Reason: reason, Frames: m.frames, LastUnixMs: m.heardMs})
+			}
+		}
+	}
+	return api.MostTroubled(all)
+}
