@@ -668,7 +668,10 @@ type Reading struct {
 	// Its meter has been erased, and only its offset is left. Pass over it.
 	Erased bool `protobuf:"varint,24,opt,name=erased,proto3" json:"erased,omitempty"`
 	// Set only in Admin's answers, since a batch names its own: the shard whose feed has it.
-	Shard         *uint32 `protobuf:"varint,25,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Shard *uint32 `protobuf:"varint,25,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// time_unix_ms is only a guess, which may be early or late by any amount, since the
+	// station could not measure the report's wait. Never set before format level 5.
+	TimeUncertain bool `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +860,13 @@ func (x *Reading) GetShard() uint32 {
 	return 0
 }
 
+func (x *Reading) GetTimeUncertain() bool {
+	if x != nil {
+		return x.TimeUncertain
+	}
+	return false
+}
+
 type Reception struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's EUI.
@@ -1025,7 +1035,9 @@ type Verdict struct {
 	PhyPayload []byte `protobuf:"bytes,10,opt,name=phy_payload,json=phyPayload,proto3" json:"phy_payload,omitempty"`
 	TimeUnixMs int64  `protobuf:"varint,11,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// It may be of a meter that has been erased, and only its offset is left. Pass over it.
-	Erased        bool `protobuf:"varint,20,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,20,opt,name=erased,proto3" json:"erased,omitempty"`
+	// As in Reading.
+	TimeUncertain bool `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1156,173 @@ func (x *Verdict) GetErased() bool {
 	return false
 }
 
+func (x *Verdict) GetTimeUncertain() bool {
+	if x != nil {
+		return x.TimeUncertain
+	}
+	return false
+}
+
+type FindCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// 1 to 256.
+	Readings []*ReadingName `protobuf:"bytes,2,rep,name=readings,proto3" json:"readings,omitempty"`
+	// Verdicts that were stored before this time may be left out.
+	SinceUnixMs   int64 `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCopiesRequest) Reset() {
+	*x = FindCopiesRequest{}
+	mi := &file_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCopiesRequest) ProtoMessage() {}
+
+func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCopiesRequest.ProtoReflect.Descriptor instead.
+func (*FindCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindCopiesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindCopiesRequest) GetReadings() []*ReadingName {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+func (x *FindCopiesRequest) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+type FindCopiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each reading, one verdict of each of the 16 stations that heard it best.
+	// They have no rebuilt_frame or phy_payload. Those of erased meters are left out.
+	Verdicts      []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCopiesResponse) Reset() {
+	*x = FindCopiesResponse{}
+	mi := &file_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCopiesResponse) ProtoMessage() {}
+
+func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCopiesResponse.ProtoReflect.Descriptor instead.
+func (*FindCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FindCopiesResponse) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+type ReadingName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Fcnt          uint32                 `protobuf:"varint,2,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadingName) Reset() {
+	*x = ReadingName{}
+	mi := &file_feed_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadingName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadingName) ProtoMessage() {}
+
+func (x *ReadingName) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadingName.ProtoReflect.Descriptor instead.
+func (*ReadingName) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadingName) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReadingName) GetFcnt() uint32 {
+	if x != nil {
+		return x.Fcnt
+	}
+	return 0
+}
+
 type GetConsumerTicketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1152,7 +1331,7 @@ type GetConsumerTicketRequest struct {
 
 func (x *GetConsumerTicketRequest) Reset() {
 	*x = GetConsumerTicketRequest{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1343,7 @@ func (x *GetConsumerTicketRequest) String() string {
 func (*GetConsumerTicketRequest) ProtoMessage() {}
 
 func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1356,7 @@ func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsumerTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetConsumerTicketRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 type ConsumerTicket struct {
@@ -1190,7 +1369,7 @@ type ConsumerTicket struct {
 
 func (x *ConsumerTicket) Reset() {
 	*x = ConsumerTicket{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1381,7 @@ func (x *ConsumerTicket) String() string {
 func (*ConsumerTicket) ProtoMessage() {}
 
 func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1394,7 @@ func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerTicket.ProtoReflect.Descriptor instead.
 func (*ConsumerTicket) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConsumerTicket) GetTicket() []byte {
@@ -1238,7 +1417,7 @@ type ConsumerRequest struct {
 
 func (x *ConsumerRequest) Reset() {
 	*x = ConsumerRequest{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1429,7 @@ func (x *ConsumerRequest) String() string {
 func (*ConsumerRequest) ProtoMessage() {}
 
 func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1442,7 @@ func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConsumerRequest) GetName() string {
@@ -1308,7 +1487,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1499,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1512,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Consumer) GetName() string {
@@ -1392,7 +1571,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1583,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1596,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmRequest) GetName() string {
@@ -1456,7 +1635,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1647,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1660,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 type SubscribeRequest struct {
@@ -1510,7 +1689,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1701,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1714,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -1596,7 +1775,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1787,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1800,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplayRequest) GetSpan() *Span {
@@ -1642,7 +1821,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1833,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1846,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettleRequest) GetName() string {
@@ -1699,7 +1878,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1890,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1903,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 type ReleaseRequest struct {
@@ -1738,7 +1917,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1929,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1942,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseRequest) GetName() string {
@@ -1795,7 +1974,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1986,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1999,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1864,7 +2043,7 @@ const file_feed_proto_rawDesc = "" +
 	"\bchildren\x18\t \x03(\rR\bchildren\x12*\n" +
 	"\x0eearlier_cursor\x18\n" +
 	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01B\x11\n" +
-	"\x0f_earlier_cursor\"\xdc\x05\n" +
+	"\x0f_earlier_cursor\"\x83\x06\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -1894,7 +2073,8 @@ const file_feed_proto_rawDesc = "" +
 	"correction\x18\x17 \x01(\bR\n" +
 	"correction\x12\x16\n" +
 	"\x06erased\x18\x18 \x01(\bR\x06erased\x12\x19\n" +
-	"\x05shard\x18\x19 \x01(\rH\x01R\x05shard\x88\x01\x01B\b\n" +
+	"\x05shard\x18\x19 \x01(\rH\x01R\x05shard\x88\x01\x01\x12%\n" +
+	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertainB\b\n" +
 	"\x06_fportB\b\n" +
 	"\x06_shard\"Q\n" +
 	"\tReception\x12\x18\n" +
@@ -1910,7 +2090,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12\x1a\n" +
 	"\bchildren\x18\x06 \x03(\rR\bchildren\x12*\n" +
 	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01B\x11\n" +
-	"\x0f_earlier_cursor\"\x89\x03\n" +
+	"\x0f_earlier_cursor\"\xb0\x03\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\astation\x18\x02 \x01(\x06R\astation\x12*\n" +
@@ -1926,7 +2106,17 @@ const file_feed_proto_rawDesc = "" +
 	"phyPayload\x12 \n" +
 	"\ftime_unix_ms\x18\v \x01(\x03R\n" +
 	"timeUnixMs\x12\x16\n" +
-	"\x06erased\x18\x14 \x01(\bR\x06erased\"\x1a\n" +
+	"\x06erased\x18\x14 \x01(\bR\x06erased\x12%\n" +
+	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\"\x82\x01\n" +
+	"\x11FindCopiesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
+	"\breadings\x18\x02 \x03(\v2\x17.reweave.v1.ReadingNameR\breadings\x12\"\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"E\n" +
+	"\x12FindCopiesResponse\x12/\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\";\n" +
+	"\vReadingName\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
+	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\x1a\n" +
 	"\x18GetConsumerTicketRequest\"(\n" +
 	"\x0eConsumerTicket\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"W\n" +
@@ -1995,11 +2185,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x12REASON_SHARED_KEYS\x10\n" +
 	"\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
-	"\x13REASON_KEY_IN_DOUBT\x10\f2\xbf\x06\n" +
+	"\x13REASON_KEY_IN_DOUBT\x10\f2\x8c\a\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +
-	"\fReadVerdicts\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.VerdictBatch0\x01\x12U\n" +
+	"\fReadVerdicts\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.VerdictBatch0\x01\x12K\n" +
+	"\n" +
+	"FindCopies\x12\x1d.reweave.v1.FindCopiesRequest\x1a\x1e.reweave.v1.FindCopiesResponse\x12U\n" +
 	"\x11GetConsumerTicket\x12$.reweave.v1.GetConsumerTicketRequest\x1a\x1a.reweave.v1.ConsumerTicket\x12=\n" +
 	"\bRegister\x12\x1b.reweave.v1.ConsumerRequest\x1a\x14.reweave.v1.Consumer\x12?\n" +
 	"\n" +
@@ -2024,7 +2216,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),                     // 0: reweave.v1.Profile
 	(Outcome)(0),                     // 1: reweave.v1.Outcome
@@ -2038,20 +2230,23 @@ var file_feed_proto_goTypes = []any{
 	(*Reception)(nil),                // 9: reweave.v1.Reception
 	(*VerdictBatch)(nil),             // 10: reweave.v1.VerdictBatch
 	(*Verdict)(nil),                  // 11: reweave.v1.Verdict
-	(*GetConsumerTicketRequest)(nil), // 12: reweave.v1.GetConsumerTicketRequest
-	(*ConsumerTicket)(nil),           // 13: reweave.v1.ConsumerTicket
-	(*ConsumerRequest)(nil),          // 14: reweave.v1.ConsumerRequest
-	(*Consumer)(nil),                 // 15: reweave.v1.Consumer
-	(*ConfirmRequest)(nil),           // 16: reweave.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),          // 17: reweave.v1.ConfirmResponse
-	(*SubscribeRequest)(nil),         // 18: reweave.v1.SubscribeRequest
-	(*ReplayRequest)(nil),            // 19: reweave.v1.ReplayRequest
-	(*SettleRequest)(nil),            // 20: reweave.v1.SettleRequest
-	(*SettleResponse)(nil),           // 21: reweave.v1.SettleResponse
-	(*ReleaseRequest)(nil),           // 22: reweave.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 23: reweave.v1.ReleaseResponse
-	(*Report)(nil),                   // 24: reweave.v1.Report
-	(*Topology)(nil),                 // 25: reweave.v1.Topology
+	(*FindCopiesRequest)(nil),        // 12: reweave.v1.FindCopiesRequest
+	(*FindCopiesResponse)(nil),       // 13: reweave.v1.FindCopiesResponse
+	(*ReadingName)(nil),              // 14: reweave.v1.ReadingName
+	(*GetConsumerTicketRequest)(nil), // 15: reweave.v1.GetConsumerTicketRequest
+	(*ConsumerTicket)(nil),           // 16: reweave.v1.ConsumerTicket
+	(*ConsumerRequest)(nil),          // 17: reweave.v1.ConsumerRequest
+	(*Consumer)(nil),                 // 18: reweave.v1.Consumer
+	(*ConfirmRequest)(nil),           // 19: reweave.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),          // 20: reweave.v1.ConfirmResponse
+	(*SubscribeRequest)(nil),         // 21: reweave.v1.SubscribeRequest
+	(*ReplayRequest)(nil),            // 22: reweave.v1.ReplayRequest
+	(*SettleRequest)(nil),            // 23: reweave.v1.SettleRequest
+	(*SettleResponse)(nil),           // 24: reweave.v1.SettleResponse
+	(*ReleaseRequest)(nil),           // 25: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 26: reweave.v1.ReleaseResponse
+	(*Report)(nil),                   // 27: reweave.v1.Report
+	(*Topology)(nil),                 // 28: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -2059,48 +2254,52 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 2: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
 	0,  // 3: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
 	9,  // 4: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
-	24, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	27, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
 	11, // 6: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	24, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	27, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
 	1,  // 8: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
 	2,  // 9: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
-	5,  // 10: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
-	5,  // 11: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
-	4,  // 12: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 13: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 14: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 15: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 16: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 17: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	3,  // 18: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 19: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 20: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 21: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	14, // 22: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	14, // 23: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	14, // 24: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	16, // 25: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	18, // 26: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	19, // 27: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	20, // 28: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	22, // 29: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	25, // 30: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 31: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 32: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 33: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	15, // 34: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	15, // 35: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	15, // 36: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	17, // 37: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 38: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 39: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	21, // 40: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	23, // 41: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 10: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
+	11, // 11: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
+	5,  // 12: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
+	5,  // 13: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
+	4,  // 14: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 15: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 16: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 17: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 18: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 19: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	3,  // 20: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 21: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 22: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	12, // 23: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	15, // 24: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	17, // 25: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	17, // 26: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	17, // 27: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	19, // 28: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	21, // 29: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	22, // 30: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	23, // 31: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	25, // 32: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	28, // 33: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 34: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	10, // 35: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	13, // 36: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	16, // 37: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	18, // 38: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	18, // 39: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	18, // 40: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	20, // 41: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 42: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 43: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	24, // 44: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	26, // 45: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2119,7 +2318,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

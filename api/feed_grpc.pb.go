@@ -22,6 +22,7 @@ const (
 	Feed_GetTopology_FullMethodName       = "/reweave.v1.Feed/GetTopology"
 	Feed_ReadReadings_FullMethodName      = "/reweave.v1.Feed/ReadReadings"
 	Feed_ReadVerdicts_FullMethodName      = "/reweave.v1.Feed/ReadVerdicts"
+	Feed_FindCopies_FullMethodName        = "/reweave.v1.Feed/FindCopies"
 	Feed_GetConsumerTicket_FullMethodName = "/reweave.v1.Feed/GetConsumerTicket"
 	Feed_Register_FullMethodName          = "/reweave.v1.Feed/Register"
 	Feed_Unregister_FullMethodName        = "/reweave.v1.Feed/Unregister"
@@ -60,6 +61,9 @@ type FeedClient interface {
 	// Each shard's first batch comes at once, and may be empty.
 	ReadReadings(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadingBatch], error)
 	ReadVerdicts(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerdictBatch], error)
+	// FindCopies looks up in one shard's verdicts which stations heard some readings.
+	// Like a stream, it is served only by a node that holds the shard.
+	FindCopies(ctx context.Context, in *FindCopiesRequest, opts ...grpc.CallOption) (*FindCopiesResponse, error)
 	// GetConsumerTicket dates the calls of Register, Unregister, Confirm and Settle
 	// that follow. One that is held up until a later call has removed its name, or for
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
@@ -146,6 +150,16 @@ func (c *feedClient) ReadVerdicts(ctx context.Context, in *ReadRequest, opts ...
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_ReadVerdictsClient = grpc.ServerStreamingClient[VerdictBatch]
+
+func (c *feedClient) FindCopies(ctx context.Context, in *FindCopiesRequest, opts ...grpc.CallOption) (*FindCopiesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindCopiesResponse)
+	err := c.cc.Invoke(ctx, Feed_FindCopies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *feedClient) GetConsumerTicket(ctx context.Context, in *GetConsumerTicketRequest, opts ...grpc.CallOption) (*ConsumerTicket, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -282,6 +296,9 @@ type FeedServer interface {
 	// Each shard's first batch comes at once, and may be empty.
 	ReadReadings(*ReadRequest, grpc.ServerStreamingServer[ReadingBatch]) error
 	ReadVerdicts(*ReadRequest, grpc.ServerStreamingServer[VerdictBatch]) error
+	// FindCopies looks up in one shard's verdicts which stations heard some readings.
+	// Like a stream, it is served only by a node that holds the shard.
+	FindCopies(context.Context, *FindCopiesRequest) (*FindCopiesResponse, error)
 	// GetConsumerTicket dates the calls of Register, Unregister, Confirm and Settle
 	// that follow. One that is held up until a later call has removed its name, or for
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
@@ -329,6 +346,9 @@ func (UnimplementedFeedServer) ReadReadings(*ReadRequest, grpc.ServerStreamingSe
 }
 func (UnimplementedFeedServer) ReadVerdicts(*ReadRequest, grpc.ServerStreamingServer[VerdictBatch]) error {
 	return status.Error(codes.Unimplemented, "method ReadVerdicts not implemented")
+}
+func (UnimplementedFeedServer) FindCopies(context.Context, *FindCopiesRequest) (*FindCopiesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindCopies not implemented")
 }
 func (UnimplementedFeedServer) GetConsumerTicket(context.Context, *GetConsumerTicketRequest) (*ConsumerTicket, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConsumerTicket not implemented")
@@ -417,6 +437,24 @@ func _Feed_ReadVerdicts_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_ReadVerdictsServer = grpc.ServerStreamingServer[VerdictBatch]
+
+func _Feed_FindCopies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindCopiesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).FindCopies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_FindCopies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).FindCopies(ctx, req.(*FindCopiesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Feed_GetConsumerTicket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetConsumerTicketRequest)
@@ -576,6 +614,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTopology",
 			Handler:    _Feed_GetTopology_Handler,
+		},
+		{
+			MethodName: "FindCopies",
+			Handler:    _Feed_FindCopies_Handler,
 		},
 		{
 			MethodName: "GetConsumerTicket",

@@ -154,8 +154,11 @@ type ReportBatch struct {
 	// at once. An overloaded cluster learns from it how many lots to close.
 	HeardMore int32 `protobuf:"zigzag32,5,opt,name=heard_more,json=heardMore,proto3" json:"heard_more,omitempty"`
 	// The rest of a wait that is too long for waited_ms, which is then at its largest (49.7 days).
-	// At most 365 days of it count.
+	// At most 365 days of it count, and more makes the wait uncertain.
 	WaitedLongerS uint32 `protobuf:"varint,6,opt,name=waited_longer_s,json=waitedLongerS,proto3" json:"waited_longer_s,omitempty"`
+	// The wait is only a guess, as for reports that were stored before the station
+	// rebooted. Their readings and verdicts get time_uncertain.
+	WaitUncertain bool `protobuf:"varint,7,opt,name=wait_uncertain,json=waitUncertain,proto3" json:"wait_uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +233,13 @@ func (x *ReportBatch) GetWaitedLongerS() uint32 {
 		return x.WaitedLongerS
 	}
 	return 0
+}
+
+func (x *ReportBatch) GetWaitUncertain() bool {
+	if x != nil {
+		return x.WaitUncertain
+	}
+	return false
 }
 
 type Position struct {
@@ -784,7 +794,7 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\x0etopology.proto\"\xeb\x01\n" +
+	"reweave.v1\x1a\x0etopology.proto\"\x92\x02\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
@@ -792,7 +802,8 @@ const file_station_proto_rawDesc = "" +
 	"\astandby\x18\x04 \x01(\bR\astandby\x12\x1d\n" +
 	"\n" +
 	"heard_more\x18\x05 \x01(\x11R\theardMore\x12&\n" +
-	"\x0fwaited_longer_s\x18\x06 \x01(\rR\rwaitedLongerS\"D\n" +
+	"\x0fwaited_longer_s\x18\x06 \x01(\rR\rwaitedLongerS\x12%\n" +
+	"\x0ewait_uncertain\x18\a \x01(\bR\rwaitUncertain\"D\n" +
 	"\bPosition\x12\x1a\n" +
 	"\blatitude\x18\x01 \x01(\x01R\blatitude\x12\x1c\n" +
 	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x97\x02\n" +

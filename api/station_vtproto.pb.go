@@ -50,6 +50,16 @@ func (m *ReportBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitUncertain {
+		i--
+		if m.WaitUncertain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WaitedLongerS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedLongerS))
 		i--
@@ -614,6 +624,9 @@ func (m *ReportBatch) SizeVT() (n int) {
 	if m.WaitedLongerS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedLongerS))
 	}
+	if m.WaitUncertain {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -998,6 +1011,26 @@ func (m *ReportBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitUncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitUncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
