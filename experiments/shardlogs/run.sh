@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Checks that this tree and an earlier commit make the same of a shard's logs, byte for byte: feeds,
 # archives, images, checkpoints and table files. Each tree's whole test suite writes logs, at the first
-# three levels. The earlier commit replays them all, and this tree must agree with it.
+# four levels. The earlier commit replays them all, and this tree must agree with it.
 #
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
 set -euo pipefail
-root=$(git rev-parse --show-toplevel) commit=${1:-94be405} medleys=${2:-200}
+root=$(git rev-parse --show-toplevel) commit=${1:-ca0658d6} medleys=${2:-200}
 work=${WORK:-$(mktemp -d)} shard=internal/core/shard
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
@@ -17,10 +17,10 @@ for tree in earlier this; do
   cd "$work/$tree/$shard"
   cp "$root/experiments/shardlogs/record_test.go.txt" record_test.go
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go
-  # No shard passes the third level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics, so that one is skipped.
-  sed -i 's/return entry\.Fourth$/return entry.Third/; /SetLimits(/d' rig_test.go replicas_test.go
+  # No shard passes the fourth level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
+  sed -i 's/return levels\.Newest$/return levels.Fourth/; /SetLimits(/d' rig_test.go replicas_test.go
   go test -c -o "$work/$tree.test"
-  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz|AnAcceptedLossUndid' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
+  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done
 
 for tree in earlier this; do

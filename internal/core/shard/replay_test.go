@@ -35,7 +35,7 @@ func (f hashedFeed) Add(batch []archive.Record) {
 }
 
 // replay applies a log, with checkpoints and restarts on the way. It returns a line for
-// each of the first entries, and then for more and more of them, with a hash of all feeds, images, checkpoints and table files so far.
+// each of the first entries, and then for more and more of them, with a hash of all feeds, images, children, checkpoints and table files so far.
 func replay(t *testing.T, log []byte) (lines []string) {
 	must := func(err error) {
 		if err != nil {
@@ -59,6 +59,13 @@ func replay(t *testing.T, log []byte) (lines []string) {
 					return append(lines, "refused")
 				}
 				log = log[size:]
+				for _, half := range s.TakeHalves() {
+					if half.Begins() {
+						image := half.State(all, all).Capture()
+						must(image.Write(all))
+						image.Release()
+					}
+				}
 			}
 		}
 		var checkpoint bytes.Buffer
