@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -31,7 +32,7 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 		}
 		if !c.Yes {
 			fmt.Println("Every node is upgraded. Making that final ends these:")
-			for _, waiting := range topology.AwaitingFinal(topology.LevelOf(cluster.Topology)) {
+			for _, waiting := range levels.Level(topology.LevelOf(cluster.Topology)).Lacks() {
 				fmt.Println("  " + waiting)
 			}
 			return errors.New("nothing was done. No node can go back to the earlier release afterwards, and this cannot be undone. To go ahead, add --yes")

@@ -18,7 +18,7 @@ for tree in earlier this; do
   cp "$root/experiments/shardlogs/record_test.go.txt" record_test.go
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go
   # No shard passes the fourth level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
-  sed -i 's/return levels\.Newest$/return levels.Fourth/; /SetLimits(/d' rig_test.go replicas_test.go
+  sed -i 's/levels\.Newest/levels.Fourth/; /SetLimits(/d' rig_test.go replicas_test.go
   go test -c -o "$work/$tree.test"
   LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
-// lastMesh is the mesh's protocol as the last release names it in the
-// handshake. So each node knows the other's release before it has sent any entry.
-const lastMesh = "reweave-peer/3"
+// lastMesh is the mesh's protocol as the last release names it in the handshake.
+var lastMesh = levels.Level(levels.Previous).Formats().Mesh
 
 // offered returns the names that a node may use for one of its protocols, the best first.
 func offered(protocol string) []string {

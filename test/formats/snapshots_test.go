@@ -71,7 +71,7 @@ func (s *site) relayTo(n *localcluster.Node, record func(stream []byte)) io.Clos
 			record(sent.Bytes())
 		}
 	}
-	listener := must(tls.Listen("tcp", n.Address, s.nodeCredential(n.ID).ServerTLS(snapshotProtocol, "reweave-peer/4", "h2")))
+	listener := must(tls.Listen("tcp", n.Address, s.nodeCredential(n.ID).ServerTLS(snapshotProtocol, "reweave-peer/5", "h2")))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go relay(conn.(*tls.Conn))
@@ -151,11 +151,7 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		protocol := "reweave-peer/3"
-		if atLevel4(golden) { // which refuses earlier releases' nodes
-			protocol = "reweave-peer/4"
-		}
-		sender := s.replaceNode3(protocol)
+		sender := s.replaceNode3("reweave-peer/4")
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -179,7 +180,7 @@ func TestAnErasureFindsTheAddressesThatTheThirdLevelUnlisted(t *testing.T) {
 		}
 	}
 	for _, l := range c.leaders {
-		l.Raise(entry.Fourth)
+		l.Raise(levels.Newest)
 	}
 	var named atomic.Int64
 	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {

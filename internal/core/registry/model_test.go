@@ -16,8 +16,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -221,7 +221,7 @@ func (w *world) restart() {
 		w.must(state.Read(&stored))
 		state.ArchiveInto(w.archives[number])
 		w.states[number], w.leaders[number] = state, w.elect(state)
-		w.leaders[number].Raise(entry.Fourth)
+		w.leaders[number].Raise(levels.Newest)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -36,7 +37,7 @@ type cluster struct {
 	failure  error
 }
 
-func newCluster(shards int) (*cluster, Registry) { return newClusterAt(entry.Fourth, shards) }
+func newCluster(shards int) (*cluster, Registry) { return newClusterAt(levels.Newest, shards) }
 
 func newClusterAt(level entry.Level, shards int) (*cluster, Registry) {
 	c := &cluster{left: -1, failure: errors.New("no leader")}

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -22,14 +23,14 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
 	// what the last release stores, and replicas must store the same bytes. They are never served.
 	port := u.Header.Port
-	if port == frame.RelayPort && !d.third() {
+	if port == frame.RelayPort && !d.level.Has(levels.KeyFingerprints) {
 		port = 1
 	}
 	stream := keys.KeyStream(port)
 	d.payload = append(d.payload[:0], u.Payload...)
 	stream.XOR(d.payload, fcnt)
 	u.Payload = d.payload
-	if !d.third() {
+	if !d.level.Has(levels.KeyFingerprints) {
 		return u, nil
 	}
 	d.fingerprint = frame.Fingerprint{}
@@ -58,7 +59,7 @@ func (l *lifecycle) appendAppKeyChange(changes []*control.AppKeyChange, r table.
 		return changes
 	}
 	l.garbled.Forget(m.ID())
-	if l.third() {
+	if l.level.Has(levels.KeyFingerprints) {
 		l.totals.AppKeyChanges++
 		l.traces.Forget(r) // or repair would expect more of the same garbage
 	}

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -40,14 +41,14 @@ func (s *State) apply(data []byte) error {
 		s.lifecycle.forkAfterLoss(header.Base)
 		return nil
 	}
-	wasFourth := s.fourth()
-	if s.raiseTo(header.Level); !wasFourth { // a shard that begins again forks before it has a level
+	couldHold := s.level.Has(levels.LostHistories)
+	if s.raiseTo(header.Level); !couldHold { // a shard that begins again forks before it has a level
 		s.lifecycle.holdForLostConsumers()
 	}
 	s.clock = max(s.clock, header.Clock)
 	s.lifecycle.endExpired()
 	s.accounts.CountRescues(s.clock)
-	if s.fourth() {
+	if s.level.Has(levels.KeptTimes) {
 		s.kept.Expire(s.clock)
 	} else {
 		legacy{&s.parts}.expireKept()

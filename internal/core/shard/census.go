@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -15,7 +16,7 @@ import (
 func CensusOwed(s *State) uint64 { return s.censusOwed() }
 
 func (p *parts) censusOwed() uint64 {
-	if base := p.readingForks.Last().Base; p.fourth() && !p.sealed() && base != p.regainedFor {
+	if base := p.readingForks.Last().Base; p.level.Has(levels.Census) && !p.sealed() && base != p.regainedFor {
 		return base
 	}
 	return 0
@@ -25,7 +26,7 @@ func (p *parts) censusOwed() uint64 {
 func (l *lifecycle) census(c *control.Census) *control.Result {
 	const rowsInPage, allHashes = 1 << 16, 1 << 32
 	home := codec.Range{Part: int(c.GetHome().GetPart()), Of: int(c.GetHome().GetOf())}
-	if !l.fourth() {
+	if !l.level.Has(levels.Census) {
 		return errNotFinal
 	} else if !isRange(home) {
 		return control.Failure(codes.InvalidArgument, "a census needs the range of a home")
@@ -43,7 +44,7 @@ func (l *lifecycle) census(c *control.Census) *control.Result {
 
 func (l *lifecycle) regain(r *control.Regain) *control.Result {
 	switch {
-	case !l.fourth():
+	case !l.level.Has(levels.Census):
 		return errNotFinal
 	case !l.directory.Regain(r.GetRefs()):
 		return sessions.ErrFull

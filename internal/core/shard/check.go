@@ -5,7 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -16,7 +16,7 @@ func (s *State) Check() error {
 		s.sessions.Check(), s.dormant.Check(s.sessions), s.directory.Check(), s.tombstones.Table().Check(), s.counters.Check(),
 		s.kept.Check(), s.held.Check(), s.consumers.Check(), s.traces.Check(live), s.erased.Check(s.ends()), s.checkSplit(),
 	}
-	if s.level > entry.First {
+	if s.level > levels.First {
 		errs = append(errs, s.accounts.Check(&s.totals))
 		if !s.counters.HasRowForEach() {
 			errs = append(errs, errors.New("the digests do not have a row for each session"))
@@ -29,7 +29,7 @@ func (s *State) Check() error {
 // the same entries, whichever checkpoints and snapshots it has been through. It reads the whole state.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = hash.Write(s.appendHead([]byte{byte(s.variant())}, s.variant())) // a hash takes all
+	_, _ = hash.Write(s.appendHead([]byte{byte(s.level)}, s.variant())) // a hash takes all
 	_ = s.tables().Write(hash)
 	return hash.Sum64()
 }

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -31,7 +32,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Forget:
 		return l.directory.Forget(op.Forget.GetRefs())
 	case *control.Command_Relist:
-		if l.fourth() {
+		if l.level.Has(levels.Census) {
 			return l.directory.Relist(op.Relist.GetRefs())
 		}
 	case *control.Command_Regain:
@@ -43,23 +44,23 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())
 	case *control.Command_SupersedeSuspended:
-		if l.fourth() {
+		if l.level.Has(levels.DoubtedKeys) {
 			return l.supersede(op.SupersedeSuspended.GetRefs())
 		}
 	case *control.Command_Configure:
-		if l.fourth() {
+		if l.level.Has(levels.PendingSettings) {
 			return l.configure(op.Configure.GetChanges())
 		}
 	case *control.Command_Wake:
-		if l.fourth() {
+		if l.level.Has(levels.DormantKeys) {
 			return l.wake(op.Wake.GetRefs())
 		}
 	case *control.Command_Suspend:
-		if l.third() {
+		if l.level.Has(levels.Suspensions) {
 			return l.suspend(op.Suspend.GetRefs())
 		}
 	case *control.Command_Erase:
-		if l.third() {
+		if l.level.Has(levels.Erasures) {
 			return l.erase(op.Erase)
 		}
 		return errNotFinal
@@ -74,7 +75,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Describe:
 		return l.describe(op.Describe.GetRefs(), sessions.FromArchive(command.Exhumed))
 	case *control.Command_Register:
-		if l.fourth() {
+		if l.level.Has(levels.ConsumerMarks) {
 			return l.consumers.RegisterMarked(op.Register, command.Provisional)
 		}
 		return l.consumers.Register(op.Register)
@@ -85,7 +86,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Confirm:
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
-		op.Claim.Keeps = op.Claim.Keeps && l.fourth()
+		op.Claim.Keeps = op.Claim.Keeps && l.level.Has(levels.ConsumerMarks)
 		if fork, possible := l.lastLoss(); op.Claim.Keeps && possible {
 			l.consumers.Reinstate(op.Claim, fork)
 		}
@@ -95,12 +96,12 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Settle:
 		return l.consumers.Settle(op.Settle)
 	case *control.Command_Release:
-		if fork, possible := l.lastLoss(); l.fourth() && possible {
+		if fork, possible := l.lastLoss(); l.level.Has(levels.LostHistories) && possible {
 			l.consumers.ReinstateToRelease(op.Release, fork)
 		}
 		return l.consumers.Release(op.Release)
 	case *control.Command_EndHold:
-		if l.fourth() {
+		if l.level.Has(levels.LostHistories) {
 			return l.consumers.EndHold(consumers.Hold(op.EndHold), l.readingForks.Last().At)
 		}
 	case *control.Command_Ends:

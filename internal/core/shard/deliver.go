@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -61,7 +62,7 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	if err != nil {
 		return err
 	}
-	if d.third() && !d.sessions.At(o.Session).Usable() {
+	if d.level.Has(levels.KeptUntilDelivered) && !d.sessions.At(o.Session).Usable() {
 		addr := o.layout.Addr(o.data)
 		if d.kept.Add(addr, r, d.clock); h != nil {
 			d.backdateKept(func() time.Duration { return h.Since })
@@ -113,14 +114,14 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if f.Reason = reason; receipt.First() {
 		d.arrived.Add(o.layout, o.data)
 		d.appendReading(o, m, &keys)
-	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.fourth()) {
+	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.Ledgers)) {
 		d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
 	}
 
 	// A meter waits for the acknowledgement of its latest frame alone.
 	const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
 	var confirmed []byte
-	if d.phy[0]>>5 == mtypeConfirmedUp && reason == api.Reason_REASON_UNSPECIFIED && (d.level == entry.First || !m.Is(record.Superseded) && fcnt >= m.Next()-1) {
+	if d.phy[0]>>5 == mtypeConfirmedUp && reason == api.Reason_REASON_UNSPECIFIED && (d.level == levels.First || !m.Is(record.Superseded) && fcnt >= m.Next()-1) {
 		confirmed = d.phy
 	}
 	if !receipt.First() {
@@ -137,7 +138,7 @@ func (d *delivery) whyUnusable(m record.Session) api.Reason {
 	switch {
 	case m.Is(record.Ended):
 		return api.Reason_REASON_UNKNOWN_METER
-	case m.Is(record.KeyConflict) && d.level > entry.First:
+	case m.Is(record.KeyConflict) && d.level > levels.First:
 		return api.Reason_REASON_SHARED_KEYS
 	case m.Suspended():
 		return api.Reason_REASON_KEY_IN_DOUBT
@@ -147,10 +148,10 @@ func (d *delivery) whyUnusable(m record.Session) api.Reason {
 
 // take asks for a frame's counter. If the frame does not get it, it gives the reason, which is none for a further copy.
 func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reason) {
-	if d.level == entry.First {
+	if d.level == levels.First {
 		return legacy{d.parts}.take(o)
 	}
-	if o.Frame.FCnt < m.Next()-min(m.Next(), counters.BacklogReach) && d.fourth() {
+	if o.Frame.FCnt < m.Next()-min(m.Next(), counters.BacklogReach) && d.level.Has(levels.Ledgers) {
 		o.Day = stats.DayOf(o.reports)
 		d.counters.CloseAfterRestart(o.Session, &o.Frame, d.accounts.Ledgers.PassedBefore(o.Session, o.reports), d.clock)
 	}
@@ -164,7 +165,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 	switch {
 	case receipt.First():
 		return receipt, api.Reason_REASON_UNSPECIFIED
-	case !d.third():
+	case !d.level.Has(levels.KeptUntilDelivered):
 		return receipt, legacy{d.parts}.whyNot(o)
 	}
 	o.Day = stats.DayOf(o.reports)
@@ -174,24 +175,24 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 // appendReading is for a frame that has just got its counter, and whose standard form is in d.phy.
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
-	if d.third() && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
+	if d.level.Has(levels.FullProfile) && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
 		was := m.Sending()
 		// Kept frames in the new profile have had only the few guesses of an unlikely one.
 		if d.sessions.NoteProfile(o.Session, profile); profile != was && d.sessions.At(o.Session).Sending() != was {
 			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
 		}
 	}
-	if d.fourth() && m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
+	if d.level.Has(levels.LongGrace) && m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
 		d.sessions.NoteUse(o.Session)
 	}
 	uplink, fingerprint := d.decrypt(keys, fcnt)
-	if m.Unproved() != 0 && d.fourth() && profile != frame.Plain && (profile != frame.Full || keys.Form != frame.Explicit) {
+	if m.Unproved() != 0 && d.level.Has(levels.PendingSettings) && profile != frame.Plain && (profile != frame.Full || keys.Form != frame.Explicit) {
 		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
 	}
 	d.watchPayload(m, &uplink)
 	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)
-	if d.level > entry.First {
+	if d.level > levels.First {
 		d.remember(o.Session, m, &uplink)
 		d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -24,20 +25,20 @@ func (p *parts) ends() erased.Ends {
 // erase withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
 func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	rest, addrs := l.erased, map[uint64][]frame.DevAddr{}
-	if l.fourth() { // a repeat takes the place of its meter's earlier erasure
+	if l.level.Has(levels.WholeErasures) { // a repeat takes the place of its meter's earlier erasure
 		rest, addrs = l.erased.Without(e.GetDevEuis())
 	}
 	if rest.Len()+len(e.GetDevEuis()) > erased.Most {
 		return errTooManyErasures
 	}
-	if e.GetOnlyCheck() && l.fourth() {
+	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
 		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded())}
 	}
 	for _, ref := range e.GetSessions() {
-		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.fourth() || !slices.Contains(addrs[eui], addr) {
+		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)
 		}
-		if r, ok := l.sessions.LookUp(ref); ok && l.fourth() {
+		if r, ok := l.sessions.LookUp(ref); ok && l.level.Has(levels.WholeErasures) {
 			l.sessions.KeepAtMost(r, l.clock+sessions.KeepEnded) // its row has the EUI
 			l.sessions.Doubts().Remember(r, nil)
 			l.dormant.Drop(r)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -18,7 +19,7 @@ func (p *parts) isErased(m record.Session, covers func(eui uint64, until time.Du
 	if covers(m.EUI(), sessions.StillClaimed) {
 		return true
 	}
-	if !p.fourth() || p.erased.Len() == 0 {
+	if !p.level.Has(levels.WholeErasures) || p.erased.Len() == 0 {
 		return false
 	}
 	_, ended := p.sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
@@ -32,7 +33,7 @@ func (p *parts) isErased(m record.Session, covers func(eui uint64, until time.Du
 func claimsNeeded(p *parts) func(eui uint64) bool {
 	coversKept := p.erased.CoversKept(p.kept.Floor())
 	return func(eui uint64) bool {
-		return p.fourth() && (coversKept(eui) || p.erased.HasSince(eui, p.oldestCopy()))
+		return p.level.Has(levels.WholeErasures) && (coversKept(eui) || p.erased.HasSince(eui, p.oldestCopy()))
 	}
 }
 
@@ -63,7 +64,9 @@ func (p *parts) backdateKept(came func() time.Duration) {
 	}
 }
 
-func (p *parts) erasureMeetsCopies() bool { return p.fourth() && p.erased.AnySince(p.oldestCopy()) }
+func (p *parts) erasureMeetsCopies() bool {
+	return p.level.Has(levels.WholeErasures) && p.erased.AnySince(p.oldestCopy())
+}
 
 // oldestCopy returns a time before which no copy came that may still give a reading.
 func (p *parts) oldestCopy() time.Duration {

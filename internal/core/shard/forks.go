@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
@@ -74,7 +75,7 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 // executeInOffsets runs a command, and changes it. The offset of a lost reading
 // becomes the position of the fork, so it confirms and settles nothing newer.
 func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
-	if confirm := command.GetConfirm(); confirm != nil && !l.fourth() {
+	if confirm := command.GetConfirm(); confirm != nil && !l.level.Has(levels.LostHistories) {
 		confirm.Began = nil
 	}
 	forks := l.readingForks
@@ -83,7 +84,7 @@ func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
 	}
 	for _, field := range offsetsIn(command) {
 		position, known := forks.Position(*field)
-		if l.fourth() {
+		if l.level.Has(levels.LostHistories) {
 			position, known = forks.Resume(*field)
 		}
 		if !known || command.GetSettle() == nil && position > l.totals.Readings() {
@@ -116,7 +117,7 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 		}
 	}
 	name := command.GetRegister()
-	isNew := name != "" && l.fourth() && l.consumers.Get(name).Code == uint32(codes.NotFound)
+	isNew := name != "" && l.level.Has(levels.LostHistories) && l.consumers.Get(name).Code == uint32(codes.NotFound)
 	result := l.execute(command)
 	if isNew && result.Code == uint32(codes.OK) {
 		result.Sent = l.consumers.AssumeSentBefore(name, l.readingForks.Last().At)
@@ -130,7 +131,7 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 }
 
 func (l *lifecycle) mayHaveLostConsumers() bool {
-	return l.fourth() && len(l.readingForks) > 0 && l.consumers.Needed() <= l.readingForks.Last().At
+	return l.level.Has(levels.LostHistories) && len(l.readingForks) > 0 && l.consumers.Needed() <= l.readingForks.Last().At
 }
 
 // toOffsets also splits the spans in doubt at each fork, so that they have no gaps.

@@ -21,7 +21,7 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	r.put(m)
 	r.offer(r.heard(m, 0, 0))
 	r.offer(r.heard(m, 0, 0))
-	if r.leader.Fork(0) != nil || imageBytes(t, r.state)[0] != wholeVersion {
+	if r.leader.Fork(0) != nil || imageBytes(t, r.state)[0] != 1 {
 		t.Error("a shard that has accepted no loss stores something new")
 	}
 	r.applyEntry(r.leader.Fork(base))

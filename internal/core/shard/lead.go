@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 )
 
@@ -19,7 +19,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 	view := leader.View{
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View,
 		Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue, Trouble: s.accounts.Trouble, Sealed: s.sealed,
-		Level:       func() entry.Level { return s.level },
+		Level:       func() levels.Level { return s.level },
 		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
 		Archived:    func() uint64 { return s.tombstones.Batches },
 		ForkBase:    func() uint64 { return s.readingForks.Last().Base },

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -22,34 +23,30 @@ import (
 // legacy has those rules.
 type legacy struct{ *parts }
 
-// raiseTo takes the shard up to a level, for good.
-func (p *parts) raiseTo(level entry.Level) {
-	if p.level == entry.First && level > entry.First {
-		p.level = entry.Second
-		p.sessions.Legacy().Raise()
-		p.directory.LegacyRaise()
-		p.counters.FollowRows()
-		p.sessions.Legacy().FindConflicts(func(r table.Row, ended []table.Row) {
-			for _, other := range ended {
-				p.join(r, other)
-			}
-		})
-		p.accounts.LegacyOpen(&p.totals)
-	}
-	if p.level == entry.Second && level > entry.Second {
-		p.level = entry.Third
-		p.sessions.Legacy().Upgrade()
-		p.counters.Legacy().Upgrade(p.kept.End(), p.clock+kept.AtMost)
-		p.kept.LegacyUpgrade()
-		p.accounts.LegacyUpgrade()
-	}
-	if p.level == entry.Third && level > entry.Third {
-		p.level = entry.Fourth
-		p.counters.Legacy().AddRings()
-		p.sessions.Legacy().Prolong()
-		p.directory.LegacyKeepStruck()
-		p.accounts.LegacyAddLedgers(p.sessions.Present)
-	}
+func (l legacy) toSecond() {
+	l.sessions.Legacy().Raise()
+	l.directory.LegacyRaise()
+	l.counters.FollowRows()
+	l.sessions.Legacy().FindConflicts(func(r table.Row, ended []table.Row) {
+		for _, other := range ended {
+			l.join(r, other)
+		}
+	})
+	l.accounts.LegacyOpen(&l.totals)
+}
+
+func (l legacy) toThird() {
+	l.sessions.Legacy().Upgrade()
+	l.counters.Legacy().Upgrade(l.kept.End(), l.clock+kept.AtMost)
+	l.kept.LegacyUpgrade()
+	l.accounts.LegacyUpgrade()
+}
+
+func (l legacy) toFourth() {
+	l.counters.Legacy().AddRings()
+	l.sessions.Legacy().Prolong()
+	l.directory.LegacyKeepStruck()
+	l.accounts.LegacyAddLedgers(l.sessions.Present)
 }
 
 // The first level had no kinds, gaps, digests, tombstones, accounts, traces or kept frames, and let keys conflict.
@@ -58,7 +55,7 @@ func (l legacy) loaded() { l.sessions.Legacy().FindConflicts(func(table.Row, []t
 
 // execute returns nil for a command that is run as it is today.
 func (l legacy) execute(command *control.Command) *control.Result {
-	if l.level > entry.First {
+	if l.level > levels.First {
 		return nil
 	}
 	switch op := command.Op.(type) {
@@ -108,7 +105,7 @@ func (l legacy) openToKept(r table.Row) {
 }
 
 func (l legacy) prolong(s *entry.Step) {
-	if !l.third() {
+	if !l.level.Has(levels.KeptUntilDelivered) {
 		l.counters.Legacy().Prolong(l.sessions.Present(s.Proof.Session), l.clock+kept.For)
 	}
 }

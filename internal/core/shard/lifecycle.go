@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -31,7 +31,7 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 		if !ok {
 			continue
 		}
-		if !l.fourth() {
+		if !l.level.Has(levels.LongGrace) {
 			l.accounts.Schedule.StopExpecting(r, l.nowMs)
 			legacy{l.parts}.supersede(r)
 			continue
@@ -46,7 +46,7 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
 		switch r, ok := l.sessions.LookUp(ref); {
-		case ok && l.fourth():
+		case ok && l.level.Has(levels.DoubtedKeys):
 			l.sessions.Doubts().Suspend(r, ref.AppSKeyFingerprint)
 			l.dormant.Suspend(r, ref.AppSKeyFingerprint)
 		case ok:
@@ -64,7 +64,7 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 	for _, ref := range refs.GetRefs() {
 		switch r, ok := l.sessions.LookUp(ref); {
 		case !ok:
-		case !l.fourth():
+		case !l.level.Has(levels.DormantKeys):
 			e.endFor(r, sessions.KeepEnded)
 		case refs.KeepSettings:
 			e.disable(r)
@@ -126,13 +126,13 @@ func (e *ending) endFor(r table.Row, keepRow time.Duration) {
 		e.early[r] = true
 	}
 	fingerprint := sessions.FingerprintOf(e.sessions.At(r))
-	if e.parted = append(e.parted, e.endSession(r, keepRow)...); e.fourth() {
+	if e.parted = append(e.parted, e.endSession(r, keepRow)...); e.level.Has(levels.DoubtedKeys) {
 		e.sessions.Doubts().Remember(r, fingerprint)
 	}
 }
 
 func (l *lifecycle) endExpired() {
-	for r, ok := l.sessions.NextExpired(l.clock, l.fourth()); ok; r, ok = l.sessions.NextExpired(l.clock, l.fourth()) {
+	for r, ok := l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)); ok; r, ok = l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)) {
 		l.endSession(r, sessions.KeepEnded)
 	}
 }
@@ -150,7 +150,7 @@ func (l *lifecycle) handOver(ended table.Row) {
 }
 
 func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twinRows) {
-	if l.fourth() { // its meter may return, and its backlog with it
+	if l.level.Has(levels.Ledgers) { // its meter may return, and its backlog with it
 		l.accounts.Schedule.Retire(r, l.nowMs, l.nowMs)
 	} else {
 		l.accounts.Schedule.StopExpecting(r, l.nowMs)
@@ -158,7 +158,7 @@ func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twi
 	switch {
 	case l.sessions.At(r).Is(record.Ended):
 		return nil
-	case l.level == entry.First:
+	case l.level == levels.First:
 		legacy{l.parts}.end(r)
 	default:
 		for _, other := range l.sessions.EndSession(r, l.clock+keepRow) { // which may now deliver
@@ -167,7 +167,7 @@ func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twi
 			parted = append(parted, twinRows{r, other})
 		}
 	}
-	if l.fourth() {
+	if l.level.Has(levels.WholeErasures) {
 		sessions.SetClaim(l.sessions, r, sessions.StillClaimed)
 	}
 	l.traces.Forget(r)
@@ -183,7 +183,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		if int64(r) >= int64(l.sessions.Rows()) || !sessions.MayBeFreed(l.sessions.At(r), l.clock+time.Duration(work.Early)) || needed(l.sessions.At(r).EUI()) {
 			continue
 		}
-		if !l.third() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
+		if !l.level.Has(levels.KeptUntilDelivered) || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
 			l.counters.Free(r)
 			l.dormant.Drop(r)
 			l.accounts.Schedule.StopExpecting(r, 0)
@@ -225,7 +225,7 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			m := l.sessions.At(r)
 			info := l.sessions.Info(m)
 			info.AppSKeyFingerprint = sessions.FingerprintOf(m) // it costs an AES key schedule, so pages of sessions have none
-			if l.fourth() {
+			if l.level.Has(levels.LongGrace) {
 				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			}
 			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)

@@ -5,8 +5,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -64,26 +64,26 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := l.pastOf(m, archived)
-		p.succeeds = l.fourth() && i < len(put.Silences) && put.Silences[i].GetHeritable()
-		p.mended = l.fourth() && flagged(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
+		p.succeeds = l.level.Has(levels.Ledgers) && i < len(put.Silences) && put.Silences[i].GetHeritable()
+		p.mended = l.level.Has(levels.Ledgers) && flagged(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
 		if p.mended {
 			mended = append(mended, p.row)
 		}
 		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
-		keep.Interval = !l.third() || p.live && !flagged(put.SetInterval, i)
-		twin := l.level > entry.First && len(p.liveOthers) > 0
+		keep.Interval = !l.level.Has(levels.Intervals) || p.live && !flagged(put.SetInterval, i)
+		twin := l.level > levels.First && len(p.liveOthers) > 0
 		if twin {
 			result.Conflicts = append(result.Conflicts, sessions.Conflict(m.DevEui, l.sessions.At(p.liveOthers[0])))
 		}
 		l.noteAge(m, &p, flagged(put.Replaces, i))
 		switch {
-		case l.level == entry.First:
+		case l.level == levels.First:
 			legacy{l.parts}.put(m, &p, keep)
-		case twin && (!m.InUse || !l.fourth()):
+		case twin && (!m.InUse || !l.level.Has(levels.StoredTwins)):
 			if !p.live {
 				result.Refs = append(result.Refs, record.RefOf(m))
 			}
-		case l.fourth() && p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin):
+		case l.level.Has(levels.AddressLimit) && p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin):
 			result.Refs = append(result.Refs, record.RefOf(m))
 		case flagged(put.Replaces, i) && (p.recent.IsOf(p.Session) || p.archived.IsOf(p.Session) && !p.stored):
 			result.Outdated = append(result.Outdated, record.RefOf(m))
@@ -110,7 +110,7 @@ func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
 	}
 	if p.isNew() {
 		l.lastNew = p.Session
-	} else if l.fourth() && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > reach {
+	} else if l.level.Has(levels.Ledgers) && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > reach {
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-reach, first)
 	}
 }
@@ -159,7 +159,7 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 		l.sessions.NoteTwin(r)
 	}
 	if p.isNew() && l.kept.Counts().Waiting > 0 {
-		if l.third() {
+		if l.level.Has(levels.KeptUntilDelivered) {
 			l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
 		} else {
 			legacy{l.parts}.openToKept(r)
@@ -185,11 +185,11 @@ func (l *lifecycle) joinPast(r table.Row, p *past) {
 		l.join(r, other)
 		l.handOver(other)
 	}
-	if !l.third() {
+	if !l.level.Has(levels.OpenCountersStay) {
 		legacy{l.parts}.closeBelow(r, p)
 	}
 	for _, t := range []sessions.Tombstone{p.archived, p.recent} {
-		if t != nil && l.third() {
+		if t != nil && l.level.Has(levels.OpenCountersStay) {
 			l.counters.CloseBelow(r, t.Next(), t.LastUsed(), l.clock)
 		}
 	}
@@ -199,7 +199,7 @@ func (l *lifecycle) joinPast(r table.Row, p *past) {
 }
 
 func (p *parts) join(r, other table.Row) {
-	if p.third() {
+	if p.level.Has(levels.OpenCountersStay) {
 		p.accounts.Join(r, other, func() { p.counters.Join(r, other, p.kept.End(), p.clock) })
 	} else {
 		legacy{p}.join(r, other)
@@ -214,7 +214,7 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	}
 	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)
-	if m.Pending && l.fourth() {
+	if m.Pending && l.level.Has(levels.PendingSettings) {
 		proved.AwaitRest(l.sessions, r)
 	}
 	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
@@ -255,7 +255,7 @@ func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result
 // sessionChanged has the kept frames at a session's address tried again.
 func (p *parts) sessionChanged(r table.Row) {
 	due := kept.Due(p.sessions.At(r).Addr()) | kept.Changed | kept.Put
-	if p.fourth() {
+	if p.level.Has(levels.KeptTimes) {
 		due = due.OwedFrom(p.clock)
 	}
 	p.kept.SessionChanged(due)

@@ -5,9 +5,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/counters"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -19,7 +19,7 @@ import (
 func (s *State) Clock() time.Duration { return s.clock }
 
 // Level returns the level of formats that the shard has reached.
-func (s *State) Level() entry.Level { return s.level }
+func (s *State) Level() levels.Level { return s.level }
 
 // Totals returns the shard's counts.
 func (s *State) Totals() *api.ShardTotals {

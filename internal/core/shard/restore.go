@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -42,9 +42,9 @@ func (d Delivery) WithAppSKey(fingerprint *string) Delivery {
 // backup lacks. Subscriptions may since have been sent all before it, so what they
 // had not confirmed will be in doubt, and is not sent again.
 func (s *State) Reopen() (end uint64) {
-	s.raiseTo(entry.Second)
+	s.raiseTo(levels.Second)
 	s.consumers.AssumeAllSent()
-	if s.fourth() {
+	if s.level.Has(levels.LostHistories) {
 		s.consumers.NoteRestore()
 	}
 	for r := range table.Row(s.sessions.Rows()) { // a backup has no traces

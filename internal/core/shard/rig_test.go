@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -53,6 +55,7 @@ type rig struct {
 	firstLevel         bool          // its leaders' entries are turned into those of the first level
 	secondLevel        bool          // its leaders are not told that the upgrade is final
 	thirdLevel         bool          // or only of the one to the third level
+	upTo               levels.Level  // or of the one to this level, if it is set
 	written            *entry.Reader // of the leader's entries, at the first level
 }
 
@@ -69,7 +72,7 @@ func (r *rig) newest() entry.Level {
 	if r.thirdLevel {
 		return entry.Third
 	}
-	return entry.Fourth
+	return cmp.Or(r.upTo, levels.Newest)
 }
 
 func (r *rig) start() *rig {

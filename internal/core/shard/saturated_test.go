@@ -13,9 +13,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -91,7 +91,7 @@ func BenchmarkSaturated(b *testing.B) {
 		s.leader = NewLeader(s.state, 0, 0, leader.Settings{
 			Budget: verify.NewBudget(0, 1e6), MaxHeld: 1 << 16, RecentBytes: 2 << 20, Noise: func(record.Report, *frame.Layout) bool { return false },
 		})
-		s.leader.Raise(entry.Fourth)
+		s.leader.Raise(levels.Newest)
 		for from := 0; from < meters; from += 2500 {
 			put := &control.Put{}
 			for i := from; i < from+2500; i++ {

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -84,7 +85,7 @@ const mostParts = 1 << 24
 func (p *parts) split(asked *control.Split) *control.Result {
 	whole := codec.Range{Part: int(asked.GetRange().GetPart()), Of: int(asked.GetRange().GetOf())}
 	switch {
-	case !p.third(), asked.GetEra() > 0 && !p.fourth():
+	case !p.level.Has(levels.Splits), asked.GetEra() > 0 && !p.level.Has(levels.LostHistories):
 		return errNotFinal
 	case !isRange(whole) || len(asked.GetChildren()) != 2 || p.hashes.Of > 0 && p.hashes != whole:
 		return control.Failure(codes.InvalidArgument, "a split needs two children, and the shard's own range")
@@ -167,7 +168,7 @@ func isAboutMeters(command *control.Command) bool {
 
 // run runs a command of the log. A sealed shard names its children in every result but a failure, so that a caller who did not know of them can go on.
 func (d *delivery) run(command *control.Command, commands *lifecycle) {
-	if d.events == nil && (command.GetCensus() != nil || command.GetErase().GetOnlyCheck() && d.fourth()) {
+	if d.events == nil && (command.GetCensus() != nil || command.GetErase().GetOnlyCheck() && d.level.Has(levels.WholeErasures)) {
 		return // these searches change nothing, and nobody awaits their results
 	}
 	wasSealed, result := d.sealed(), Moved

@@ -25,6 +25,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/garble"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -43,7 +44,7 @@ import (
 // parts is the replicated state.
 type parts struct {
 	format *frame.Format
-	level  entry.Level
+	level  levels.Level
 	// clock is the last entry's. It runs at the pace of some leader's monotonic
 	// clock, and never back, so deadlines survive failover and stepped clocks.
 	clock time.Duration
@@ -85,7 +86,7 @@ type State struct {
 // New returns an empty shard that writes to two empty feeds.
 func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
-		format: format, level: entry.First, log: entry.NewReader(),
+		format: format, level: levels.First, log: entry.NewReader(),
 		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
 		kept: kept.New(), erased: new(erased.List),
 	}}
@@ -103,11 +104,6 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 func (p *parts) isOpen(r table.Row, fcnt uint32) bool {
 	return int(r) < p.sessions.Rows() && p.counters.State(r, fcnt) == counters.Open
 }
-
-// third and fourth report whether the shard has reached those levels. Below each, entries must be
-// applied, and images and feeds written, exactly as the release before it does: see legacy.go.
-func (p *parts) third() bool  { return p.level >= entry.Third }
-func (p *parts) fourth() bool { return p.level >= entry.Fourth }
 
 // Limits are the sizes at which a shard begins to drop, split or put off something. A zero
 // stands for the usual one. A simulation shrinks them, so that rare paths become common.

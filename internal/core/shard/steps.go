@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -19,7 +20,7 @@ func (d *delivery) step(data []byte) error {
 		if layout = s.Report.Layout(d.format); layout == nil {
 			err = codec.ErrMalformed
 		}
-		if !d.fourth() { // no frame had sources
+		if !d.level.Has(levels.RebuiltKept) { // no frame had sources
 			s.Data = nil
 		}
 	}
@@ -34,7 +35,7 @@ func (d *delivery) step(data []byte) error {
 		d.kept.CountDropped()
 	case entry.MoveFrame:
 		if floor := d.kept.Floor(); d.kept.Waits(s.Number) {
-			if addr := layout.Addr(s.Report.Frame()); d.fourth() {
+			if addr := layout.Addr(s.Report.Frame()); d.level.Has(levels.KeptTimes) {
 				d.kept.Move(s.Number, addr, s.Report, s.Data)
 			} else {
 				legacy{d.parts}.moveKept(&s, addr)
@@ -94,7 +95,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 	switch {
 	case err != nil:
 		return err
-	case !d.third():
+	case !d.level.Has(levels.KeptUntilDelivered):
 		legacy{d.parts}.deliverKept(d, &o, s.Number)
 	case d.kept.Waits(s.Number) && d.isKeptErased(d.sessions.At(o.Session), s.Number):
 		d.kept.Erase(s.Number)
@@ -114,7 +115,7 @@ func (d *delivery) tried(before uint64) {
 	if d.kept.Tried(before); behind { // the frames that were held for those addresses must not wait for another entry
 		d.kept.Expire(d.clock)
 	}
-	if d.third() {
+	if d.level.Has(levels.KeptUntilDelivered) {
 		d.counters.CloseToKeptAt(d.kept.Clock(d.clock))
 	} else {
 		legacy{d.parts}.closeToKept()
@@ -125,7 +126,7 @@ func (d *delivery) tried(before uint64) {
 // surveyed closes counters to kept frames, at each address whose frames have all gone. The leader
 // only lists those that waited there, since it cannot know what became of its own offers.
 func (d *delivery) surveyed(s *entry.Step) error {
-	if !d.third() {
+	if !d.level.Has(levels.KeptUntilDelivered) {
 		return codec.ErrMalformed
 	}
 	return entry.EachSurvey(s.Data, func(addr frame.DevAddr, offsets []uint64) {

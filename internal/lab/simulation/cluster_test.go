@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -94,8 +95,8 @@ type cluster struct {
 	leapt, leaptAt, auditAhead time.Duration
 	// rotations counts how often the nodes have been given new storage keys.
 	rotations byte
-	// third and final say that every shard is sure to have reached the third level, and the newest.
-	third, final, finalizing bool
+	// third and fourth say that every shard is sure to have reached those levels.
+	third, fourth, finalizing bool
 
 	// All clients are tasks of one process, which lives until ctx ends.
 	clients                *host
@@ -261,7 +262,7 @@ func (c *cluster) settle() {
 	// A node may not know yet what has just been done to it.
 	c.wait(500 * ms)
 	c.await("a cluster in which every node is ready", patience, c.settled)
-	c.third, c.final = c.topology().Level >= topology.Third, c.topology().Level == topology.Level
+	c.third, c.fourth = c.topology().Level >= levels.Third, c.topology().Level >= levels.Fourth
 }
 
 // raiseKeptBytes does what status advises, so that the frames which found no room are taken at last.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/hosted"
 )
@@ -19,7 +20,7 @@ func (c *cluster) excuseLostPlaces(in hosted.Inspection, admitted bool) {
 		admitted, c.replicas.forgottenAtSeal = true, slices.Delete(c.replicas.forgottenAtSeal, i, i+1)
 	}
 	sure := uint64(ringCounters)
-	if c.level != 0 {
+	if c.level != 0 && c.level < levels.Fourth {
 		sure = windowCounters
 	}
 	_, isForgotten := in.State.ForgottenCounters()

@@ -277,7 +277,7 @@ func (c *cluster) afterRemoval(s *session, wasFinal bool) {
 // beforeReplacement must come before a later session may be listed.
 func (c *cluster) beforeReplacement(s *session) {
 	s.replacedAt, s.grace = c.calendar(), earlyGraceFor
-	if c.final {
+	if c.fourth {
 		s.grace = graceFor
 	}
 	s.mayBeHeard = slices.ContainsFunc(s.inOrder, func(tx *transmission) bool { return !tx.delivered })

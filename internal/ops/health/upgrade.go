@@ -3,7 +3,7 @@ package health
 import (
 	"fmt"
 
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // upgradeProblems tells of an upgrade that has begun and is not final.
@@ -21,7 +21,7 @@ func upgradeProblems(r Report) []Problem {
 			left = append(left, n.ID)
 		}
 	}
-	p := Problem{Kind: "upgrade_not_final", State: Degraded, Upgrade: true, Risk: AtRisk, Details: topology.AwaitingFinal(r.Level),
+	p := Problem{Kind: "upgrade_not_final", State: Degraded, Upgrade: true, Risk: AtRisk, Details: levels.Level(r.Level).Lacks(),
 		Data: "The faults above remain until the upgrade is final. Until then any node can go back to the earlier release with its data.",
 		What: fmt.Sprintf("Every node that answers is upgraded to level %d, and the upgrade waits to be made final.", newest),
 		Do:   "When you no longer need a way back, run `reweave cluster finalize`."}

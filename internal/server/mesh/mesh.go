@@ -29,12 +29,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 )
 
 // Protocol is the ALPN name of a mesh connection.
-const Protocol = "reweave-peer/4"
+var Protocol = levels.Level(levels.Newest).Formats().Mesh
 
 // maxQueued bytes may wait for one peer.
 const maxQueued = 64 << 20

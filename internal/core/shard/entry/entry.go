@@ -31,33 +31,21 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 var le = binary.LittleEndian
 
-// Level chooses the rules by which a shard applies entries, and the formats that it writes.
-//
-// A cluster is upgraded one node at a time, and every replica must give the same feeds for the same
-// log. So each entry names a level, and the first of a higher one raises the shard for good. A leader
-// writes its cluster's level, which the last release applies in the same way until the upgrade is final.
-type Level uint8
+// Level is that of package levels.
+type Level = levels.Level
 
 // The levels.
-const (
-	First Level = iota + 1
-	Second
-	Third
-	Fourth
-)
+const First, Second, Third, Fourth Level = levels.First, levels.Second, levels.Third, levels.Fourth
 
-// An entry's version says its level. A fork is an entry of its own: | version (1) | base (8) |.
-const (
-	firstVersion, forkVersion, secondVersion, thirdVersion, fourthVersion = 1, 2, 3, 4, 5
-
-	headerBytes = 9
-)
+// An entry's version says its level. A fork is an entry of its own, at any level: | version (1) | base (8) |.
+const forkVersion, headerBytes = 2, 9
 
 // Header is what an entry says before its operations.
 type Header struct {

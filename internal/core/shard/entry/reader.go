@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -44,21 +45,17 @@ func (r *Reader) ReadHead(c *codec.Cursor) {
 func (r *Reader) Open(entry []byte) (Header, error) {
 	c := codec.Cursor{Data: entry}
 	version, word := c.U8(), c.U64()
-	h := Header{Level: Second, Clock: time.Duration(word)}
 	r.ops, r.plain, r.phrases, r.reports = codec.Cursor{}, codec.Cursor{}, phraseReader{}, headerReader{}
-	switch version {
-	case forkVersion:
+	level, known := levels.Find(func(f levels.Formats) bool { return f.Entry == version })
+	h := Header{Level: level, Clock: time.Duration(word)}
+	switch {
+	case version == forkVersion:
 		return Header{Fork: true, Base: word}, c.Err()
-	case firstVersion:
-		h.Level, r.plain = First, c
+	case !known:
+		return h, fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, levels.Level(levels.Newest).Formats().Entry)
+	case level == levels.First:
+		r.plain = c
 		return h, c.Err()
-	case secondVersion:
-	case thirdVersion:
-		h.Level = Third
-	case fourthVersion:
-		h.Level = Fourth
-	default:
-		return h, fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, fourthVersion)
 	}
 	r.ops.Data, r.phrases, r.reports = c.Large(), r.frames.newReader(&c), r.headers.newReader(&c)
 	if r.phrases.failed {

@@ -63,7 +63,7 @@ func (w *Writer) Flush(level Level, clock time.Duration) (entry []byte) {
 	default:
 		return nil
 	}
-	entry[0] = [...]byte{Second: secondVersion, Third: thirdVersion, Fourth: fourthVersion}[level]
+	entry[0] = level.Formats().Entry
 	le.PutUint64(entry[1:], uint64(clock))
 	return entry
 }

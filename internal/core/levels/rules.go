@@ -1,0 +1,51 @@
+package levels
+
+// Rule is a change of what is stored, or of how entries are applied. Its value is the level that brought it.
+type Rule Level
+
+// The third level's rules.
+const (
+	FullProfile        Rule = Third // and a meter may send any profile at any time
+	KeyFingerprints    Rule = Third // a reading names the AppSKey that decrypted it
+	Suspensions        Rule = Third
+	Erasures           Rule = Third
+	Intervals          Rule = Third // a meter's readings are expected
+	Splits             Rule = Third
+	KeptUntilDelivered Rule = Third // a kept frame is removed only when its counter has a reading
+	OpenCountersStay   Rule = Third // in a session that is added again
+	Encryption         Rule = Third // of logs, checkpoints and tables
+	LogGaps            Rule = Third // a replica may skip entries, and fetch them later
+	BackedUpDays       Rule = Third
+)
+
+// The fourth level's rules.
+const (
+	StoredTwins     Rule = Fourth // a session that is in use is stored beside its twin
+	DormantKeys     Rule = Fourth // a disabled device's keys are stored
+	LostHistories   Rule = Fourth // consumers and splits outlast a restore or an accepted loss
+	ConsumerMarks   Rule = Fourth // a registration can be provisional, and a holder keeps what it was sent
+	Ledgers         Rule = Fourth // each session has its own accounts, and a horizon
+	LongGrace       Rule = Fourth // a replaced session lasts seven days, and longer while it is heard
+	DoubtedKeys     Rule = Fourth // a suspension names the AppSKey that ends it
+	Census          Rule = Fourth // a directory regains the listings that it has lost
+	PendingSettings Rule = Fourth // a pending session follows its meter's settings
+	AddressLimit    Rule = Fourth // only so many sessions share an address
+	RebuiltKept     Rule = Fourth // a rebuilt frame may be kept, and the kept frames' feed may have packs
+	KeptTimes       Rule = Fourth // a kept frame keeps its time through a move, and waits while its address is due
+	WholeErasures   Rule = Fourth // an erasure covers rebuilt frames, twins and earlier addresses
+)
+
+// The fifth level's rules.
+const (
+	FrameVersions    Rule = Fifth // a session's tag may prove its AppSKey
+	RequiredTickets  Rule = Fifth // a put or a removal without one is refused
+	SmallCrowds      Rule = Fifth // fewer sessions share an address
+	SecondPass       Rule = Fifth // unexplained reports are searched again
+	ColdSessions     Rule = Fifth // a session that is not heard goes to disk, and no timer ends it
+	UncertainTimes   Rule = Fifth // a report says when its time is a guess
+	ProvedVerdicts   Rule = Fifth // a verdict claims only what is proved
+	OpenFirstImports Rule = Fifth // a first import leaves open the counters that stations may still hold
+	RisingAccounts   Rule = Fifth // the accounts count events, and take none back
+	NamedHistories   Rule = Fifth // an accepted loss gives up nodes, and begins a history with a name
+	ShutRecoveries   Rule = Fifth // a recovered cluster takes no report until it has been told what it forgot
+)

@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"fmt"
+
+	"fernmoor.example/reweave/internal/core/levels"
+)
+
+// raiseTo takes the shard up to a level, for good, through each on the way. Load and newChild call it on an empty state.
+func (p *parts) raiseTo(level levels.Level) {
+	for p.level < level {
+		p.level++
+		p.migrate()
+	}
+}
+
+// migrate turns the state of the level before into that of the present one. It runs within one entry, so it must be quick.
+func (p *parts) migrate() {
+	switch p.level {
+	case levels.Second:
+		legacy{p}.toSecond()
+	case levels.Third:
+		legacy{p}.toThird()
+	case levels.Fourth:
+		legacy{p}.toFourth()
+	case levels.Fifth:
+	default:
+		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
+	}
+}
