@@ -87,8 +87,7 @@ type Meter struct {
 	// If unspecified, the meter keeps its profile and usual header; a new meter
 	// takes the header given here, and is plain.
 	Profile Profile `protobuf:"varint,5,opt,name=profile,proto3,enum=reweave.v1.Profile" json:"profile,omitempty"`
-	// The last counter used, plus 1. For a new meter it is the lowest counter to deliver.
-	// A known meter's new session has its lower counters open too.
+	// The last counter used, plus 1. Lower counters stay open, for the frames that stations still hold, unless handover is set.
 	NextFcnt uint32 `protobuf:"varint,6,opt,name=next_fcnt,json=nextFcnt,proto3" json:"next_fcnt,omitempty"`
 	// The meter's usual header, which its frames may leave out.
 	Fport     uint32 `protobuf:"varint,7,opt,name=fport,proto3" json:"fport,omitempty"`
@@ -127,6 +126,9 @@ type Meter struct {
 	InUse bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	// Leave it out if the meter has been removed, since what the caller knows of it may be older than that.
 	UnlessRemoved bool `protobuf:"varint,55,opt,name=unless_removed,json=unlessRemoved,proto3" json:"unless_removed,omitempty"`
+	// If the meter is new, another system has delivered its readings below next_fcnt, so close those counters to
+	// all but the frames that are already kept. Before format level 5, every new meter is put so.
+	Handover      bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *Meter) GetInUse() bool {
 func (x *Meter) GetUnlessRemoved() bool {
 	if x != nil {
 		return x.UnlessRemoved
+	}
+	return false
+}
+
+func (x *Meter) GetHandover() bool {
+	if x != nil {
+		return x.Handover
 	}
 	return false
 }
@@ -2920,10 +2929,11 @@ type ShardTotals struct {
 	// These counts date from a time at which the replica was not known to be up to date.
 	Behind bool `protobuf:"varint,54,opt,name=behind,proto3" json:"behind,omitempty"`
 	// As in Tally.
-	Belated       uint64 `protobuf:"varint,55,opt,name=belated,proto3" json:"belated,omitempty"`
-	Witnessed     uint64 `protobuf:"varint,56,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Belated         uint64 `protobuf:"varint,55,opt,name=belated,proto3" json:"belated,omitempty"`
+	Witnessed       uint64 `protobuf:"varint,56,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	UncheckedCopies uint64 `protobuf:"varint,57,opt,name=unchecked_copies,json=uncheckedCopies,proto3" json:"unchecked_copies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
@@ -3183,6 +3193,13 @@ func (x *ShardTotals) GetBelated() uint64 {
 func (x *ShardTotals) GetWitnessed() uint64 {
 	if x != nil {
 		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetUncheckedCopies() uint64 {
+	if x != nil {
+		return x.UncheckedCopies
 	}
 	return 0
 }
@@ -3873,7 +3890,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x80\x06\n" +
+	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x9c\x06\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3899,7 +3916,8 @@ const file_admin_proto_rawDesc = "" +
 	"\bkeep_adr\x184 \x01(\bR\akeepAdr\x12,\n" +
 	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
 	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
-	"\x0eunless_removed\x187 \x01(\bR\runlessRemovedB\a\n" +
+	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x12\x1a\n" +
+	"\bhandover\x18F \x01(\bR\bhandoverB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_s\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
@@ -4126,7 +4144,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x17\n" +
-	"\x15_usual_verdicts_per_s\"\xd5\t\n" +
+	"\x15_usual_verdicts_per_s\"\x80\n" +
+	"\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -4162,7 +4181,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x19silent_unscheduled_meters\x185 \x01(\x04R\x17silentUnscheduledMeters\x12\x16\n" +
 	"\x06behind\x186 \x01(\bR\x06behind\x12\x18\n" +
 	"\abelated\x187 \x01(\x04R\abelated\x12\x1c\n" +
-	"\twitnessed\x188 \x01(\x04R\twitnessed\"d\n" +
+	"\twitnessed\x188 \x01(\x04R\twitnessed\x12)\n" +
+	"\x10unchecked_copies\x189 \x01(\x04R\x0funcheckedCopies\"d\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +

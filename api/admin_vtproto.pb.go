@@ -50,6 +50,18 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Handover {
+		i--
+		if m.Handover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnlessRemoved {
 		i--
 		if m.UnlessRemoved {
@@ -2687,6 +2699,13 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.UncheckedCopies != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedCopies))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Witnessed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Witnessed))
 		i--
@@ -3660,6 +3679,9 @@ func (m *Meter) SizeVT() (n int) {
 		n += 3
 	}
 	if m.UnlessRemoved {
+		n += 3
+	}
+	if m.Handover {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4704,6 +4726,9 @@ func (m *ShardTotals) SizeVT() (n int) {
 	if m.Witnessed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Witnessed))
 	}
+	if m.UncheckedCopies != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedCopies))
+	}
 	if m.AppKeyChanges != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppKeyChanges))
 	}
@@ -5482,6 +5507,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnlessRemoved = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Handover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12017,6 +12062,25 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Witnessed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedCopies", wireType)
+			}
+			m.UncheckedCopies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedCopies |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

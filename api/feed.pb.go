@@ -139,6 +139,7 @@ type Reason int32
 
 const (
 	Reason_REASON_UNSPECIFIED Reason = 0
+	// This copy could be neither repaired nor matched. Other copies may have given the reading.
 	Reason_REASON_TOO_DAMAGED Reason = 1
 	// Noise or another network's frame, as far as can be told.
 	Reason_REASON_NOISE Reason = 2
@@ -146,17 +147,16 @@ const (
 	Reason_REASON_UNKNOWN_METER Reason = 3
 	// Intact, but no session at its address verifies it.
 	Reason_REASON_BAD_TAG Reason = 4
-	// Below the counters that the session still tracks, or at or below the last
-	// counter that it was registered with.
+	// Its counter is closed, and may have no reading. It may be a late frame, or a new one of a meter that has restarted.
 	Reason_REASON_COUNTER_TOO_OLD Reason = 5
-	// The meter began counting again under the same keys.
+	// Its counter has another reading, so the meter began counting again under the same keys.
 	Reason_REASON_COUNTER_RESET Reason = 6
 	// Of a length that the meter at its address is not registered with.
 	Reason_REASON_WRONG_LENGTH Reason = 7
 	// Intact, but of a profile that the meter at its address is not registered with,
 	// and that the cluster has not found it to send.
 	Reason_REASON_WRONG_PROFILE Reason = 8
-	// Its counter has a reading, of too long ago to tell whether this is a copy of it.
+	// Its counter has a reading, of too long ago to tell whether this is a copy of it or a new reading.
 	Reason_REASON_COUNTER_USED Reason = 9
 	// Intact, but two registered meters have its address and network key.
 	Reason_REASON_SHARED_KEYS Reason = 10
@@ -165,6 +165,8 @@ const (
 	Reason_REASON_UNCONFIRMED Reason = 11
 	// Intact, but the session at its address is suspended. It is kept too.
 	Reason_REASON_KEY_IN_DOUBT Reason = 12
+	// A handover has closed its counter to all but the frames that were already kept. If one of those is a copy, that becomes the reading.
+	Reason_REASON_ONLY_IF_KEPT Reason = 13
 )
 
 // Enum value maps for Reason.
@@ -183,6 +185,7 @@ var (
 		10: "REASON_SHARED_KEYS",
 		11: "REASON_UNCONFIRMED",
 		12: "REASON_KEY_IN_DOUBT",
+		13: "REASON_ONLY_IF_KEPT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -198,6 +201,7 @@ var (
 		"REASON_SHARED_KEYS":     10,
 		"REASON_UNCONFIRMED":     11,
 		"REASON_KEY_IN_DOUBT":    12,
+		"REASON_ONLY_IF_KEPT":    13,
 	}
 )
 
@@ -1034,6 +1038,9 @@ type Verdict struct {
 	// transmission may have it too.
 	PhyPayload []byte `protobuf:"bytes,10,opt,name=phy_payload,json=phyPayload,proto3" json:"phy_payload,omitempty"`
 	TimeUnixMs int64  `protobuf:"varint,11,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// This damaged copy shows too little of its tag to prove that it is of the transmission named here, so its time and
+	// channel decided. That is wrong only if the meter used the counter twice within a second. Never set before format level 5.
+	Presumed bool `protobuf:"varint,40,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	// It may be of a meter that has been erased, and only its offset is left. Pass over it.
 	Erased bool `protobuf:"varint,20,opt,name=erased,proto3" json:"erased,omitempty"`
 	// As in Reading.
@@ -1147,6 +1154,13 @@ func (x *Verdict) GetTimeUnixMs() int64 {
 		return x.TimeUnixMs
 	}
 	return 0
+}
+
+func (x *Verdict) GetPresumed() bool {
+	if x != nil {
+		return x.Presumed
+	}
+	return false
 }
 
 func (x *Verdict) GetErased() bool {
@@ -2090,7 +2104,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12\x1a\n" +
 	"\bchildren\x18\x06 \x03(\rR\bchildren\x12*\n" +
 	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01B\x11\n" +
-	"\x0f_earlier_cursor\"\xb0\x03\n" +
+	"\x0f_earlier_cursor\"\xcc\x03\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\astation\x18\x02 \x01(\x06R\astation\x12*\n" +
@@ -2105,7 +2119,8 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"phyPayload\x12 \n" +
 	"\ftime_unix_ms\x18\v \x01(\x03R\n" +
-	"timeUnixMs\x12\x16\n" +
+	"timeUnixMs\x12\x1a\n" +
+	"\bpresumed\x18( \x01(\bR\bpresumed\x12\x16\n" +
 	"\x06erased\x18\x14 \x01(\bR\x06erased\x12%\n" +
 	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\"\x82\x01\n" +
 	"\x11FindCopiesRequest\x12\x14\n" +
@@ -2170,7 +2185,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_RECOVERED\x10\x02\x12\x19\n" +
-	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xc3\x02\n" +
+	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xdc\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_TOO_DAMAGED\x10\x01\x12\x10\n" +
@@ -2185,7 +2200,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x12REASON_SHARED_KEYS\x10\n" +
 	"\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
-	"\x13REASON_KEY_IN_DOUBT\x10\f2\x8c\a\n" +
+	"\x13REASON_KEY_IN_DOUBT\x10\f\x12\x17\n" +
+	"\x13REASON_ONLY_IF_KEPT\x10\r2\x8c\a\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +

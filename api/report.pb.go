@@ -36,13 +36,15 @@ type Tally struct {
 	// Readings that were due by their meters' intervals and have not come, beyond the lost ones:
 	// no counter shows them, since the meter is still silent or did not send.
 	Unheard uint64 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	// Unheard readings that came, or were shown to be lost, after their session had been replaced. Another shard
+	// Unheard readings that came, or were shown to be lost, after their session or interval had been replaced. Another shard
 	// may have counted them as unheard. The missing readings are the lost and the unheard ones, less these.
 	Belated uint64 `protobuf:"varint,7,opt,name=belated,proto3" json:"belated,omitempty"`
 	// Readings that a lost cluster delivered after its backup, and that a restore found in a table or a topic.
-	Witnessed     uint64 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnessed uint64 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// Clean copies that came too late to tell whether their readings had been rescued. Summed over all shards, rescued is too high by at most so many.
+	UncheckedCopies uint64 `protobuf:"varint,9,opt,name=unchecked_copies,json=uncheckedCopies,proto3" json:"unchecked_copies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -127,6 +129,13 @@ func (x *Tally) GetBelated() uint64 {
 func (x *Tally) GetWitnessed() uint64 {
 	if x != nil {
 		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *Tally) GetUncheckedCopies() uint64 {
+	if x != nil {
+		return x.UncheckedCopies
 	}
 	return 0
 }
@@ -490,7 +499,7 @@ var File_report_proto protoreflect.FileDescriptor
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\n" +
-	"reweave.v1\"\xf2\x01\n" +
+	"reweave.v1\"\x9d\x02\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\tdelivered\x18\x01 \x01(\x04R\tdelivered\x12\x18\n" +
 	"\arescued\x18\x02 \x01(\x04R\arescued\x12\x12\n" +
@@ -500,7 +509,8 @@ const file_report_proto_rawDesc = "" +
 	"\x12airtime_without_us\x18\x05 \x01(\x04R\x10airtimeWithoutUs\x12\x18\n" +
 	"\aunheard\x18\x06 \x01(\x04R\aunheard\x12\x18\n" +
 	"\abelated\x18\a \x01(\x04R\abelated\x12\x1c\n" +
-	"\twitnessed\x18\b \x01(\x04R\twitnessed\"u\n" +
+	"\twitnessed\x18\b \x01(\x04R\twitnessed\x12)\n" +
+	"\x10unchecked_copies\x18\t \x01(\x04R\x0funcheckedCopies\"u\n" +
 	"\x0fAccountsRequest\x12\x1b\n" +
 	"\tsince_day\x18\x01 \x01(\rR\bsinceDay\x12\x1b\n" +
 	"\tuntil_day\x18\x02 \x01(\rR\buntilDay\x12(\n" +

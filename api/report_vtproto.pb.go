@@ -49,6 +49,11 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncheckedCopies != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedCopies))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Witnessed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Witnessed))
 		i--
@@ -426,6 +431,9 @@ func (m *Tally) SizeVT() (n int) {
 	if m.Witnessed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Witnessed))
 	}
+	if m.UncheckedCopies != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncheckedCopies))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -730,6 +738,25 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Witnessed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedCopies", wireType)
+			}
+			m.UncheckedCopies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedCopies |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,6 +10,7 @@ func (t *Tally) Add(other *Tally) {
 	t.Unheard += other.GetUnheard()
 	t.Belated += other.GetBelated()
 	t.Witnessed += other.GetWitnessed()
+	t.UncheckedCopies += other.GetUncheckedCopies()
 	t.AirtimeUs += other.GetAirtimeUs()
 	t.AirtimeWithoutUs += other.GetAirtimeWithoutUs()
 }
@@ -33,7 +34,7 @@ func (t *ShardTotals) Tally() *Tally {
 	return &Tally{
 		Delivered: t.GetReadingsClean() + t.GetReadingsRecovered(),
 		Rescued:   t.GetRescues() - t.GetRescuesTakenBack(), Lost: t.GetLosses() - t.GetLossesTakenBack(), Unheard: t.GetUnheard(),
-		Belated: t.GetBelated(), Witnessed: t.GetWitnessed(),
+		Belated: t.GetBelated(), Witnessed: t.GetWitnessed(), UncheckedCopies: t.GetUncheckedCopies(),
 		AirtimeUs: t.GetAirtimeUs(), AirtimeWithoutUs: t.GetAirtimeAsPlainUs() + t.GetAirtimeRetriesUs(),
 	}
 }

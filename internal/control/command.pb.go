@@ -994,8 +994,10 @@ type SessionRef struct {
 	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
 	// wake: unless it is 0, its successor has taken over its silence.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// end, from the fifth level on: it was heard while it was pending, and these are the current session's.
+	Arrears       *Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionRef) Reset() {
@@ -1068,6 +1070,13 @@ func (x *SessionRef) GetExpectedUntilUnixMs() int64 {
 		return x.ExpectedUntilUnixMs
 	}
 	return 0
+}
+
+func (x *SessionRef) GetArrears() *Arrears {
+	if x != nil {
+		return x.Arrears
+	}
+	return nil
 }
 
 type SessionRefs struct {
@@ -1246,7 +1255,9 @@ type Put struct {
 	// For a session that has had readings, it is the part before the first that its lower counters may yet fill.
 	Silences []*api.Silence `protobuf:"bytes,31,rep,name=silences,proto3" json:"silences,omitempty"`
 	// Likewise: it has been replaced, and stays so. Fourth level only.
-	Mends         []bool `protobuf:"varint,32,rep,packed,name=mends,proto3" json:"mends,omitempty"`
+	Mends []bool `protobuf:"varint,32,rep,packed,name=mends,proto3" json:"mends,omitempty"`
+	// Likewise: those of the session that it replaces, if that has another interval. From the fifth level on.
+	Arrears       []*Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,6 +1348,83 @@ func (x *Put) GetMends() []bool {
 	return nil
 }
 
+func (x *Put) GetArrears() []*Arrears {
+	if x != nil {
+		return x.Arrears
+	}
+	return nil
+}
+
+// Arrears are the readings that a meter's earlier session counts as unheard as it ends: one for each interval since a time.
+// Those that were due once the meter had moved on to its next session were never owed.
+type Arrears struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceUnixMs   int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	IntervalS     uint32                 `protobuf:"varint,2,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	LastStation   uint64                 `protobuf:"fixed64,3,opt,name=last_station,json=lastStation,proto3" json:"last_station,omitempty"`
+	Type          string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrears) Reset() {
+	*x = Arrears{}
+	mi := &file_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrears) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrears) ProtoMessage() {}
+
+func (x *Arrears) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrears.ProtoReflect.Descriptor instead.
+func (*Arrears) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Arrears) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *Arrears) GetIntervalS() uint32 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
+}
+
+func (x *Arrears) GetLastStation() uint64 {
+	if x != nil {
+		return x.LastStation
+	}
+	return 0
+}
+
+func (x *Arrears) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
 // Configure changes some settings of live sessions, whose keys the caller does not have.
 type Configure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1347,7 +1435,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1447,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1460,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Configure) GetChanges() []*SettingsChange {
@@ -1398,7 +1486,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1498,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1511,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingsChange) GetRef() *SessionRef {
@@ -1481,7 +1569,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1581,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1594,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -1552,7 +1640,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1652,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1665,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -1619,7 +1707,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1719,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1732,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -1678,7 +1766,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1778,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1791,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1753,7 +1841,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1853,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1866,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -1804,7 +1892,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1904,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1917,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1851,7 +1939,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1951,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1964,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Position) GetName() string {
@@ -1916,7 +2004,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2016,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2029,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Claim) GetName() string {
@@ -1990,7 +2078,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2090,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2103,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetName() string {
@@ -2053,7 +2141,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2153,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2166,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Advance) GetName() string {
@@ -2126,7 +2214,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2226,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2239,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Settle) GetName() string {
@@ -2220,7 +2308,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2320,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2333,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -2490,7 +2578,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdd\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x94\x02\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2498,7 +2586,8 @@ const file_command_proto_rawDesc = "" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
 	"\apending\x18\x04 \x01(\bR\apending\x121\n" +
 	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\x123\n" +
-	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\"f\n" +
+	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\x125\n" +
+	"\aarrears\x18\x14 \x01(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\"f\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
 	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"G\n" +
@@ -2507,7 +2596,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\x99\x02\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xd0\x02\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -2517,7 +2606,14 @@ const file_command_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x03(\bR\breplaces\x12!\n" +
 	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\x12/\n" +
 	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\x12\x14\n" +
-	"\x05mends\x18  \x03(\bR\x05mends\"I\n" +
+	"\x05mends\x18  \x03(\bR\x05mends\x125\n" +
+	"\aarrears\x18( \x03(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\"\x83\x01\n" +
+	"\aArrears\x12\"\n" +
+	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
+	"\n" +
+	"interval_s\x18\x02 \x01(\rR\tintervalS\x12!\n" +
+	"\flast_station\x18\x03 \x01(\x06R\vlastStation\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\tR\x04type\"I\n" +
 	"\tConfigure\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xd1\x01\n" +
 	"\x0eSettingsChange\x120\n" +
@@ -2628,7 +2724,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -2641,35 +2737,36 @@ var file_command_proto_goTypes = []any{
 	(*Census)(nil),             // 8: reweave.control.v1.Census
 	(*Regain)(nil),             // 9: reweave.control.v1.Regain
 	(*Put)(nil),                // 10: reweave.control.v1.Put
-	(*Configure)(nil),          // 11: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 12: reweave.control.v1.SettingsChange
-	(*AppKeyChange)(nil),       // 13: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 14: reweave.control.v1.Erase
-	(*Aged)(nil),               // 15: reweave.control.v1.Aged
-	(*Rows)(nil),               // 16: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 17: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 18: reweave.control.v1.Meters
-	(*Position)(nil),           // 19: reweave.control.v1.Position
-	(*Claim)(nil),              // 20: reweave.control.v1.Claim
-	(*Release)(nil),            // 21: reweave.control.v1.Release
-	(*Advance)(nil),            // 22: reweave.control.v1.Advance
-	(*Settle)(nil),             // 23: reweave.control.v1.Settle
-	(*Result)(nil),             // 24: reweave.control.v1.Result
-	nil,                        // 25: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 26: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 27: reweave.v1.Node
-	(*api.HashRange)(nil),      // 28: reweave.v1.HashRange
-	(*api.Meter)(nil),          // 29: reweave.v1.Meter
-	(*api.Silence)(nil),        // 30: reweave.v1.Silence
-	(*api.Span)(nil),           // 31: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 32: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 33: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 34: reweave.v1.KeyConflict
+	(*Arrears)(nil),            // 11: reweave.control.v1.Arrears
+	(*Configure)(nil),          // 12: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 13: reweave.control.v1.SettingsChange
+	(*AppKeyChange)(nil),       // 14: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 15: reweave.control.v1.Erase
+	(*Aged)(nil),               // 16: reweave.control.v1.Aged
+	(*Rows)(nil),               // 17: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 18: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 19: reweave.control.v1.Meters
+	(*Position)(nil),           // 20: reweave.control.v1.Position
+	(*Claim)(nil),              // 21: reweave.control.v1.Claim
+	(*Release)(nil),            // 22: reweave.control.v1.Release
+	(*Advance)(nil),            // 23: reweave.control.v1.Advance
+	(*Settle)(nil),             // 24: reweave.control.v1.Settle
+	(*Result)(nil),             // 25: reweave.control.v1.Result
+	nil,                        // 26: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 27: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 28: reweave.v1.Node
+	(*api.HashRange)(nil),      // 29: reweave.v1.HashRange
+	(*api.Meter)(nil),          // 30: reweave.v1.Meter
+	(*api.Silence)(nil),        // 31: reweave.v1.Silence
+	(*api.Span)(nil),           // 32: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 33: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 34: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 35: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	18, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	18, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	19, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	19, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
@@ -2679,52 +2776,54 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	7,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
 	7,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	11, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	12, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
 	7,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
 	7,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	16, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	19, // 17: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	20, // 18: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	22, // 19: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	23, // 20: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	21, // 21: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	14, // 22: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	17, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	20, // 17: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	21, // 18: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	23, // 19: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	24, // 20: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	22, // 21: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	15, // 22: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
 	3,  // 23: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	15, // 24: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	26, // 25: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	27, // 26: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	16, // 24: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	27, // 25: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	28, // 26: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	4,  // 27: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	2,  // 28: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
 	5,  // 29: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	17, // 30: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	28, // 31: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	25, // 32: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	6,  // 33: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	28, // 34: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	6,  // 35: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	29, // 36: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	30, // 37: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	12, // 38: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 39: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	29, // 40: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 41: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 42: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	31, // 43: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 44: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 45: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	32, // 46: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	31, // 47: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	33, // 48: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	34, // 49: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 50: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 51: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	13, // 52: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	18, // 30: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	29, // 31: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	26, // 32: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	11, // 33: reweave.control.v1.SessionRef.arrears:type_name -> reweave.control.v1.Arrears
+	6,  // 34: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	29, // 35: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	6,  // 36: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	30, // 37: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	31, // 38: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	11, // 39: reweave.control.v1.Put.arrears:type_name -> reweave.control.v1.Arrears
+	13, // 40: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 41: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	30, // 42: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 43: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 44: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	32, // 45: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 46: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 47: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	33, // 48: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	32, // 49: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	34, // 50: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	35, // 51: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 52: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 53: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	14, // 54: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2769,15 +2868,15 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[18].OneofWrappers = []any{}
 	file_command_proto_msgTypes[19].OneofWrappers = []any{}
+	file_command_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,8 +65,9 @@ var reasons = map[api.Reason]string{
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
 	api.Reason_REASON_UNCONFIRMED: "The frame's MIC matched, but a MIC alone is too little for a counter that was not expected. " +
 		"It is kept until a second frame bears it out.",
-	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
-	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading.",
+	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is closed. This may be a late frame, or a new one of a meter that has restarted.",
+	api.Reason_REASON_ONLY_IF_KEPT:    "A handover has closed the counter. The reading is delivered only if a copy was already waiting for the keys.",
+	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading or a new one.",
 	api.Reason_REASON_SHARED_KEYS:     "Another meter is registered with the same address and network key. Remove the one whose EUI is wrong.",
 	api.Reason_REASON_KEY_IN_DOUBT: "Only the meter's AppSKey has changed at the network server, so the frame is kept. " +
 		"Change its network key there too, or confirm the change with the flag --confirm-keys of sync.",
