@@ -18,7 +18,7 @@ type accruer struct {
 }
 
 // reasons is one more than the highest api.Reason.
-const reasons = int(api.Reason_REASON_KEY_IN_DOUBT) + 1
+const reasons = int(api.Reason_REASON_ONLY_IF_KEPT) + 1
 
 type counts struct {
 	clean, recovered, verdicts               uint64
