@@ -46,8 +46,10 @@ func spreadLengths(ctx context.Context, p loop.Process, top *api.Topology, lengt
 		return nil
 	}
 	const patience = time.Second
-	for began, behind := p.Now(), true; behind && p.Now()-began < patience; loop.Sleep(ctx, p, 40*time.Millisecond) {
-		behind = anyBehind()
+	for began, behind := p.Now(), true; behind && p.Now()-began < patience; {
+		if behind = anyBehind(); !loop.Sleep(ctx, p, 40*time.Millisecond) {
+			return status.FromContextError(ctx.Err()).Err()
+		}
 	}
 	return nil
 }

@@ -1,9 +1,13 @@
 package admin
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -24,5 +28,18 @@ func TestAPutWaitsForALengthThatAnotherHasJustAdded(t *testing.T) {
 				t.Errorf("a peer learnt the length after %v, and the put went on after %v: %v", lag, waited, err)
 			}
 		})
+	}
+}
+
+func TestAPutThatIsCalledOffWaitsForNoLength(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	looks := 0
+	err := spreadLengths(ctx, loop.System, &api.Topology{Version: 2, ReadingBytes: 40, OtherReadingBytes: []uint32{100}}, []uint32{100}, func() map[uint32]*control.Beacon {
+		looks++
+		return map[uint32]*control.Beacon{2: {TopologyVersion: 1}}
+	}, nil)
+	if status.Code(err) != codes.Canceled || looks > 2 {
+		t.Errorf("it looked at its peers %d times, and ended with %v", looks, err)
 	}
 }

@@ -195,10 +195,9 @@ func (w *Watcher) HandOver(ctx context.Context) {
 	w.Logger.Info("handing over")
 	w.stopping.Store(true)
 	for deadline := w.Process.Now() + timing.HandOver; w.Process.Now() < deadline && fitness.AnyFit(w.Router.Alive()); {
-		if len(w.Router.Claims()) == 0 && w.Intake.Streams() == 0 {
+		if len(w.Router.Claims()) == 0 && w.Intake.Streams() == 0 || !loop.Sleep(ctx, w.Process, 20*time.Millisecond) {
 			return
 		}
-		loop.Sleep(ctx, w.Process, 20*time.Millisecond)
 	}
 }
 

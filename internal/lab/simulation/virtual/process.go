@@ -130,6 +130,7 @@ func (p *Process) Wait(ctx context.Context, c <-chan struct{}, timeout time.Dura
 	if t == nil {
 		panic("virtual: a wait outside any task")
 	}
+	w.step()
 	done := ctx.Done()
 	if t.received = timeout > 0 && mayReceive(c) && loop.Try(c); t.received || timeout > 0 && mayReceive(done) {
 		return t.received

@@ -2,7 +2,9 @@ package virtual
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +95,30 @@ func TestALeapEndsTimeoutsAndIsLeftOutOfAwakeTime(t *testing.T) {
 	w.Run(time.Minute, nil)
 	if !slices.Equal(woke, []time.Duration{time.Second, 5 * time.Second}) || p.Now()-p.Awake() != 24*time.Hour {
 		t.Errorf("they woke at %v, and %v were lost", woke, p.Now()-p.Awake())
+	}
+}
+
+func TestARunWhoseClockStandsStillFails(t *testing.T) {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	for name, pause := range map[string]func(*Process){
+		"a sleep after its context has ended": func(p *Process) { loop.Sleep(ended, p, time.Second) },
+		"a sleep of no length":                func(p *Process) { loop.Sleep(context.Background(), p, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := NewWorld(1)
+			p := w.NewProcess()
+			p.Go(func() {
+				for range 2 * mostSteps {
+					pause(p)
+				}
+			})
+			defer func() {
+				if cause := fmt.Sprint(recover()); !strings.Contains(cause, "stands still") {
+					t.Errorf("the run ended with %s", cause)
+				}
+			}()
+			w.Run(time.Minute, nil)
+		})
 	}
 }

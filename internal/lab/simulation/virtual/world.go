@@ -20,6 +20,23 @@ type World struct {
 	seq     uint64
 	current *task
 	tasks   int
+	// steps counts the waits and events since the clock last moved, which was to steppedAt.
+	steps     int
+	steppedAt time.Duration
+}
+
+// mostSteps is far more than any sound run takes in one instant.
+const mostSteps = 1 << 20
+
+// step panics once the clock stands still. Work takes no time here, so a loop that never really
+// waits would otherwise hang its run, and with it a whole sweep of seeds.
+func (w *World) step() {
+	if w.now != w.steppedAt {
+		w.steps, w.steppedAt = 0, w.now
+	}
+	if w.steps++; w.steps > mostSteps {
+		panic("virtual: the clock stands still, since something loops and never waits")
+	}
 }
 
 // NewWorld returns one with no processes, at time 0.
@@ -47,6 +64,7 @@ func (w *World) Run(limit time.Duration, done func() bool) bool {
 		}
 		e := heap.Pop(&w.agenda).(*event)
 		w.now = e.at
+		w.step()
 		if e.process == nil {
 			e.run()
 		} else {
