@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 )
 
 func TestPodsStartFromEmptyVolumes(t *testing.T) {
@@ -25,8 +26,7 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	run(t, "go", "build", "-o", dir+"/bin/reweave", "../cmd/reweave")
-	t.Setenv("PATH", dir+"/bin:"+os.Getenv("PATH"))
+	t.Setenv("PATH", filepath.Dir(clustertest.Binary(t))+":"+os.Getenv("PATH"))
 	t.Chdir(dir)
 	addresses := make([]string, 3)
 	for i := range addresses {

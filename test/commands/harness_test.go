@@ -24,18 +24,14 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/pki"
 )
 
 var program string
 
 func TestMain(m *testing.M) {
-	dir := must(os.MkdirTemp("", "reweave-commands"))
-	defer os.RemoveAll(dir)
-	program = filepath.Join(dir, "reweave")
-	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/reweave").CombinedOutput(); err != nil {
-		log.Panicf("%v\n%s", err, out)
-	}
+	program = must(clustertest.Build())
 	// These tests mostly wait, so more of them than there are cores may run at once.
 	if err := flag.Set("test.parallel", fmt.Sprint(max(5, runtime.GOMAXPROCS(0)))); err != nil {
 		log.Panic(err)

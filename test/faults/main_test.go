@@ -11,11 +11,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
+
+	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 )
 
 const (
@@ -55,14 +56,9 @@ func TestMain(m *testing.M) {
 // runInNamespaces builds the program, and runs these tests again with a network
 // and mounts of their own, so that no firewall rule or mount touches the machine.
 func runInNamespaces() error {
-	dir, err := os.MkdirTemp("", "reweave-faults-")
+	binary, err := clustertest.Build()
 	if err != nil {
 		return err
-	}
-	defer os.RemoveAll(dir)
-	binary := filepath.Join(dir, "reweave")
-	if out, err := exec.Command("go", "build", "-o", binary, "fernmoor.example/reweave/cmd/reweave").CombinedOutput(); err != nil {
-		return fmt.Errorf("build reweave: %s", out)
 	}
 	runtime.LockOSThread()                                                              // the child dies with this thread
 	parallel := "-test.parallel=" + strconv.Itoa(max(1, runtime.NumCPU()/coresPerTest)) // a later flag overrides it

@@ -47,16 +47,16 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 // Binary returns the path of the reweave program, built from this checkout.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	path, err := Build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-// build keeps the program in the checkout, under a lock, so that of all the
-// packages that `go test` runs at once only the first links it.
-var build = sync.OnceValues(func() (string, error) {
+// Build is Binary for a TestMain. It keeps the program in the checkout, under a lock,
+// so that of all the packages that need it only the first links it.
+var Build = sync.OnceValues(func() (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", err
