@@ -3795,8 +3795,11 @@ func (*VouchResponse) Descriptor() ([]byte, []int) {
 }
 
 type AcceptLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The nodes that may be given up. Name only those that you cannot reach yourself:
+	// to a node that is cut off, all others look lost.
+	LostNodes     []uint32 `protobuf:"varint,2,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3834,6 +3837,13 @@ func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
 func (x *AcceptLossRequest) GetGroups() []uint32 {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *AcceptLossRequest) GetLostNodes() []uint32 {
+	if x != nil {
+		return x.LostNodes
 	}
 	return nil
 }
@@ -4218,9 +4228,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x03new\x18\x02 \x01(\v2\x10.reweave.v1.NodeR\x03new\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x0f\n" +
-	"\rVouchResponse\"+\n" +
+	"\rVouchResponse\"J\n" +
 	"\x11AcceptLossRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\",\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x02 \x03(\rR\tlostNodes\",\n" +
 	"\x12AcceptLossResponse\x12\x16\n" +
 	"\x06forced\x18\x01 \x03(\rR\x06forced*\x9a\x01\n" +
 	"\fSessionState\x12\x1d\n" +

@@ -70,6 +70,8 @@ type AdminClient interface {
 	ChangeTopology(ctx context.Context, in *TopologyChange, opts ...grpc.CallOption) (*Topology, error)
 	// AcceptLoss restarts waiting groups from the best log among the nodes that
 	// can be reached. Acknowledged reports may be lost, and readings repeated.
+	// It gives up every node that does not answer, which can then return only with an empty disk.
+	// It fails with UNAVAILABLE while running nodes do not all hear each other.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 	// Vouch says that the disks of some nodes have lost nothing since those were last
 	// ready. Waiting groups with a majority among them then go on, and lose nothing.
@@ -260,6 +262,8 @@ type AdminServer interface {
 	ChangeTopology(context.Context, *TopologyChange) (*Topology, error)
 	// AcceptLoss restarts waiting groups from the best log among the nodes that
 	// can be reached. Acknowledged reports may be lost, and readings repeated.
+	// It gives up every node that does not answer, which can then return only with an empty disk.
+	// It fails with UNAVAILABLE while running nodes do not all hear each other.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	// Vouch says that the disks of some nodes have lost nothing since those were last
 	// ready. Waiting groups with a majority among them then go on, and lose nothing.

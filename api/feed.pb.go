@@ -270,9 +270,12 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 
 // Cursor is the offset of the next record to read in one shard.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The history of the batch that gave the offset. Reading fails with OUT_OF_RANGE if that is none of
+	// Topology.histories, or if it is left out and the offset's era belongs to one of them.
+	History       uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +320,13 @@ func (x *Cursor) GetShard() uint32 {
 func (x *Cursor) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *Cursor) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -408,7 +418,9 @@ type ReadRequest struct {
 	FollowsSplits bool `protobuf:"varint,7,opt,name=follows_splits,json=followsSplits,proto3" json:"follows_splits,omitempty"`
 	// Ask each shard's leader for the end first, and give no end_offset before it.
 	// A replica's own end may be a second behind.
-	LeadersEnd    bool `protobuf:"varint,8,opt,name=leaders_end,json=leadersEnd,proto3" json:"leaders_end,omitempty"`
+	LeadersEnd bool `protobuf:"varint,8,opt,name=leaders_end,json=leadersEnd,proto3" json:"leaders_end,omitempty"`
+	// The reader's consumer name, if a restore may have had its store as a Witness.
+	Consumer      string `protobuf:"bytes,60,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +511,13 @@ func (x *ReadRequest) GetLeadersEnd() bool {
 	return false
 }
 
+func (x *ReadRequest) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
 // ReadingBatch holds readings of one shard: consecutive ones, unless filtered.
 type ReadingBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -522,8 +541,12 @@ type ReadingBatch struct {
 	// If next_offset is the first of an era: the same place as a cursor of an
 	// earlier era. That one still works if a backup is restored again.
 	EarlierCursor *uint64 `protobuf:"varint,10,opt,name=earlier_cursor,json=earlierCursor,proto3,oneof" json:"earlier_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The name of the history that next_offset belongs to. Store it with that cursor.
+	History uint64 `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
+	// The same for earlier_cursor.
+	EarlierHistory uint64 `protobuf:"fixed64,61,opt,name=earlier_history,json=earlierHistory,proto3" json:"earlier_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadingBatch) Reset() {
@@ -622,6 +645,20 @@ func (x *ReadingBatch) GetChildren() []uint32 {
 func (x *ReadingBatch) GetEarlierCursor() uint64 {
 	if x != nil && x.EarlierCursor != nil {
 		return *x.EarlierCursor
+	}
+	return 0
+}
+
+func (x *ReadingBatch) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *ReadingBatch) GetEarlierHistory() uint64 {
+	if x != nil {
+		return x.EarlierHistory
 	}
 	return 0
 }
@@ -930,12 +967,14 @@ type VerdictBatch struct {
 	Verdicts   []*Verdict             `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	NextOffset uint64                 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	EndOffset  uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	// These three are as in ReadingBatch.
-	Sealed        bool     `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Children      []uint32 `protobuf:"varint,6,rep,packed,name=children,proto3" json:"children,omitempty"`
-	EarlierCursor *uint64  `protobuf:"varint,7,opt,name=earlier_cursor,json=earlierCursor,proto3,oneof" json:"earlier_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The rest are as in ReadingBatch.
+	Sealed         bool     `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Children       []uint32 `protobuf:"varint,6,rep,packed,name=children,proto3" json:"children,omitempty"`
+	EarlierCursor  *uint64  `protobuf:"varint,7,opt,name=earlier_cursor,json=earlierCursor,proto3,oneof" json:"earlier_cursor,omitempty"`
+	History        uint64   `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
+	EarlierHistory uint64   `protobuf:"fixed64,61,opt,name=earlier_history,json=earlierHistory,proto3" json:"earlier_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerdictBatch) Reset() {
@@ -1013,6 +1052,20 @@ func (x *VerdictBatch) GetChildren() []uint32 {
 func (x *VerdictBatch) GetEarlierCursor() uint64 {
 	if x != nil && x.EarlierCursor != nil {
 		return *x.EarlierCursor
+	}
+	return 0
+}
+
+func (x *VerdictBatch) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *VerdictBatch) GetEarlierHistory() uint64 {
+	if x != nil {
+		return x.EarlierHistory
 	}
 	return 0
 }
@@ -2023,15 +2076,16 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"feed.proto\x12\n" +
 	"reweave.v1\x1a\rstation.proto\x1a\x0etopology.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"6\n" +
+	"\x12GetTopologyRequest\"P\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"R\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"R\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xd0\x02\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xec\x02\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +
@@ -2042,7 +2096,8 @@ const file_feed_proto_rawDesc = "" +
 	"with_types\x18\x06 \x01(\bR\twithTypes\x12%\n" +
 	"\x0efollows_splits\x18\a \x01(\bR\rfollowsSplits\x12\x1f\n" +
 	"\vleaders_end\x18\b \x01(\bR\n" +
-	"leadersEnd\"\xe3\x02\n" +
+	"leadersEnd\x12\x1a\n" +
+	"\bconsumer\x18< \x01(\tR\bconsumer\"\xa6\x03\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -2056,7 +2111,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x06sealed\x18\b \x01(\bR\x06sealed\x12\x1a\n" +
 	"\bchildren\x18\t \x03(\rR\bchildren\x12*\n" +
 	"\x0eearlier_cursor\x18\n" +
-	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01B\x11\n" +
+	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
+	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
 	"\x0f_earlier_cursor\"\x83\x06\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
@@ -2093,7 +2150,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x06_shard\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +
-	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\x88\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\xcb\x02\n" +
 	"\fVerdictBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\x12\x1f\n" +
@@ -2103,7 +2160,9 @@ const file_feed_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12\x1a\n" +
 	"\bchildren\x18\x06 \x03(\rR\bchildren\x12*\n" +
-	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01B\x11\n" +
+	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
+	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
 	"\x0f_earlier_cursor\"\xcc\x03\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +

@@ -163,7 +163,10 @@ type Topology struct {
 	// The newest era that any shard is known to have had. One that loses every replica begins again in a later one.
 	NewestEra uint64 `protobuf:"varint,10,opt,name=newest_era,json=newestEra,proto3" json:"newest_era,omitempty"`
 	// Random in each restore, to tell apart two that began in one second. Consumers do not get it.
-	RestoreSalt   uint64 `protobuf:"fixed64,11,opt,name=restore_salt,json=restoreSalt,proto3" json:"restore_salt,omitempty"`
+	RestoreSalt uint64 `protobuf:"fixed64,11,opt,name=restore_salt,json=restoreSalt,proto3" json:"restore_salt,omitempty"`
+	// The histories that have led to this cluster, oldest first, and so its own last.
+	// The one that it began with is not listed, and has the name 0.
+	Histories     []*History `protobuf:"bytes,12,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +278,159 @@ func (x *Topology) GetRestoreSalt() uint64 {
 	return 0
 }
 
+func (x *Topology) GetHistories() []*History {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+// History is what a cluster stores from a restore or an accepted loss on. Two that began from
+// the same one may use the same ids, versions and offsets, so only their names tell them apart.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and never 0.
+	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The eras from this one up to the next history's are its own.
+	Era uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	// Consumers get none of the rest.
+	// The nodes that brought their data into it. Any other joins only with an empty disk. A restore has none.
+	Survivors []uint32 `protobuf:"varint,3,rep,packed,name=survivors,proto3" json:"survivors,omitempty"`
+	// The groups whose loss was accepted.
+	Groups []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The version of the topology that it began from.
+	FromVersion uint64 `protobuf:"varint,5,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
+	// The forwarders whose tables and topics a restore has read.
+	Witnesses     []*Witness `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *History) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *History) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *History) GetSurvivors() []uint32 {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *History) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *History) GetFromVersion() uint64 {
+	if x != nil {
+		return x.FromVersion
+	}
+	return 0
+}
+
+func (x *History) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Witness lets one consumer go on from its cursors, though they are of other histories.
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumer      string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Histories     []uint64               `protobuf:"fixed64,2,rep,packed,name=histories,proto3" json:"histories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Witness) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *Witness) GetHistories() []uint64 {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1, and never used again.
@@ -289,7 +445,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_topology_proto_msgTypes[1]
+	mi := &file_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +457,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[1]
+	mi := &file_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +470,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{1}
+	return file_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint32 {
@@ -363,7 +519,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +531,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +544,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{2}
+	return file_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetNodes() []uint32 {
@@ -437,7 +593,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +605,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +618,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{3}
+	return file_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HashRange) GetPart() uint32 {
@@ -494,7 +650,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +662,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +675,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{4}
+	return file_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -548,7 +704,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\xb4\x03\n" +
+	"reweave.v1\"\xe7\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -562,7 +718,18 @@ const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"newest_era\x18\n" +
 	" \x01(\x04R\tnewestEra\x12!\n" +
-	"\frestore_salt\x18\v \x01(\x06R\vrestoreSalt\"q\n" +
+	"\frestore_salt\x18\v \x01(\x06R\vrestoreSalt\x121\n" +
+	"\thistories\x18\f \x03(\v2\x13.reweave.v1.HistoryR\thistories\"\xbb\x01\n" +
+	"\aHistory\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1c\n" +
+	"\tsurvivors\x18\x03 \x03(\rR\tsurvivors\x12\x16\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\x12!\n" +
+	"\ffrom_version\x18\x05 \x01(\x04R\vfromVersion\x121\n" +
+	"\twitnesses\x18\x06 \x03(\v2\x13.reweave.v1.WitnessR\twitnesses\"C\n" +
+	"\aWitness\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x1c\n" +
+	"\thistories\x18\x02 \x03(\x06R\thistories\"q\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -610,29 +777,33 @@ func file_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_topology_proto_goTypes = []any{
 	(NodeState)(0),     // 0: reweave.v1.NodeState
 	(ShardState)(0),    // 1: reweave.v1.ShardState
 	(*Topology)(nil),   // 2: reweave.v1.Topology
-	(*Node)(nil),       // 3: reweave.v1.Node
-	(*Placement)(nil),  // 4: reweave.v1.Placement
-	(*HashRange)(nil),  // 5: reweave.v1.HashRange
-	(*Revocation)(nil), // 6: reweave.v1.Revocation
+	(*History)(nil),    // 3: reweave.v1.History
+	(*Witness)(nil),    // 4: reweave.v1.Witness
+	(*Node)(nil),       // 5: reweave.v1.Node
+	(*Placement)(nil),  // 6: reweave.v1.Placement
+	(*HashRange)(nil),  // 7: reweave.v1.HashRange
+	(*Revocation)(nil), // 8: reweave.v1.Revocation
 }
 var file_topology_proto_depIdxs = []int32{
-	3, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
-	4, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
-	4, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
-	6, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
-	0, // 4: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
-	1, // 5: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
-	5, // 6: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
+	6, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
+	6, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
+	8, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
+	3, // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
+	4, // 5: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
+	0, // 6: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
+	1, // 7: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
+	7, // 8: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_topology_proto_init() }
@@ -640,14 +811,14 @@ func file_topology_proto_init() {
 	if File_topology_proto != nil {
 		return
 	}
-	file_topology_proto_msgTypes[2].OneofWrappers = []any{}
+	file_topology_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_topology_proto_rawDesc), len(file_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1687,7 +1687,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05types\x18\x01 \x03(\tR\x05types\"]\n" +
 	"\x12RelayStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
-	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xae\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xf4\n" +
 	"\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
@@ -1700,7 +1700,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12R\n" +
 	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12L\n" +
 	"\bListDays\x12#.reweave.control.v1.ListDaysRequest\x1a\x1b.reweave.control.v1.DayList\x12A\n" +
-	"\x06GetDay\x12\x1e.reweave.control.v1.DayRequest\x1a\x17.reweave.control.v1.Day\x12F\n" +
+	"\x06GetDay\x12\x1e.reweave.control.v1.DayRequest\x1a\x17.reweave.control.v1.Day\x12D\n" +
+	"\fEnterHistory\x12\x14.reweave.v1.Topology\x1a\x1e.reweave.v1.AcceptLossResponse\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
 	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12C\n" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
@@ -1756,10 +1757,10 @@ var file_peer_proto_goTypes = []any{
 	(*api.GetTopologyRequest)(nil),     // 30: reweave.v1.GetTopologyRequest
 	(*api.CorrectReadingsRequest)(nil), // 31: reweave.v1.CorrectReadingsRequest
 	(*api.ListMetersRequest)(nil),      // 32: reweave.v1.ListMetersRequest
-	(*api.AcceptLossRequest)(nil),      // 33: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),           // 34: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),       // 35: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),               // 36: reweave.v1.Topology
+	(*api.Topology)(nil),               // 33: reweave.v1.Topology
+	(*api.AcceptLossRequest)(nil),      // 34: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),           // 35: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),       // 36: reweave.v1.GetTicketRequest
 	(*api.NodeStatus)(nil),             // 37: reweave.v1.NodeStatus
 	(*api.Explanation)(nil),            // 38: reweave.v1.Explanation
 	(*api.MeterHistory)(nil),           // 39: reweave.v1.MeterHistory
@@ -1790,33 +1791,35 @@ var file_peer_proto_depIdxs = []int32{
 	10, // 18: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
 	11, // 19: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
 	13, // 20: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	33, // 21: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	34, // 22: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	35, // 23: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 24: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 25: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 26: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 27: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	36, // 28: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	37, // 29: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	37, // 30: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	38, // 31: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	39, // 32: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	40, // 33: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 34: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	41, // 35: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	28, // 36: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 37: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 38: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	42, // 39: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	43, // 40: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 41: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 42: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 43: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	4,  // 44: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 45: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	28, // [28:46] is the sub-list for method output_type
-	10, // [10:28] is the sub-list for method input_type
+	33, // 21: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
+	34, // 22: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	35, // 23: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	36, // 24: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 25: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 26: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 27: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 28: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	33, // 29: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	37, // 30: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	37, // 31: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	38, // 32: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	39, // 33: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	40, // 34: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 35: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	41, // 36: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	28, // 37: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 38: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 39: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	42, // 40: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	42, // 41: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	43, // 42: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 43: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 44: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 45: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	4,  // 46: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 47: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	29, // [29:48] is the sub-list for method output_type
+	10, // [10:29] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

@@ -31,6 +31,7 @@ const (
 	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
 	Peer_ListDays_FullMethodName         = "/reweave.control.v1.Peer/ListDays"
 	Peer_GetDay_FullMethodName           = "/reweave.control.v1.Peer/GetDay"
+	Peer_EnterHistory_FullMethodName     = "/reweave.control.v1.Peer/EnterHistory"
 	Peer_Force_FullMethodName            = "/reweave.control.v1.Peer/Force"
 	Peer_Vouch_FullMethodName            = "/reweave.control.v1.Peer/Vouch"
 	Peer_GetClock_FullMethodName         = "/reweave.control.v1.Peer/GetClock"
@@ -60,6 +61,8 @@ type PeerClient interface {
 	// These read the node's day book.
 	ListDays(ctx context.Context, in *ListDaysRequest, opts ...grpc.CallOption) (*DayList, error)
 	GetDay(ctx context.Context, in *DayRequest, opts ...grpc.CallOption) (*Day, error)
+	// EnterHistory returns once the node has stored the topology's last history as its own.
+	EnterHistory(ctx context.Context, in *api.Topology, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error)
@@ -190,6 +193,16 @@ func (c *peerClient) GetDay(ctx context.Context, in *DayRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *peerClient) EnterHistory(ctx context.Context, in *api.Topology, opts ...grpc.CallOption) (*api.AcceptLossResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.AcceptLossResponse)
+	err := c.cc.Invoke(ctx, Peer_EnterHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.AcceptLossResponse)
@@ -280,6 +293,8 @@ type PeerServer interface {
 	// These read the node's day book.
 	ListDays(context.Context, *ListDaysRequest) (*DayList, error)
 	GetDay(context.Context, *DayRequest) (*Day, error)
+	// EnterHistory returns once the node has stored the topology's last history as its own.
+	EnterHistory(context.Context, *api.Topology) (*api.AcceptLossResponse, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error)
@@ -332,6 +347,9 @@ func (UnimplementedPeerServer) ListDays(context.Context, *ListDaysRequest) (*Day
 }
 func (UnimplementedPeerServer) GetDay(context.Context, *DayRequest) (*Day, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDay not implemented")
+}
+func (UnimplementedPeerServer) EnterHistory(context.Context, *api.Topology) (*api.AcceptLossResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EnterHistory not implemented")
 }
 func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Force not implemented")
@@ -573,6 +591,24 @@ func _Peer_GetDay_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_EnterHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.Topology)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).EnterHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_EnterHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).EnterHistory(ctx, req.(*api.Topology))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_Force_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(api.AcceptLossRequest)
 	if err := dec(in); err != nil {
@@ -749,6 +785,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetDay",
 			Handler:    _Peer_GetDay_Handler,
+		},
+		{
+			MethodName: "EnterHistory",
+			Handler:    _Peer_EnterHistory_Handler,
 		},
 		{
 			MethodName: "Force",
