@@ -99,6 +99,12 @@ type Command struct {
 	//	*Command_End
 	//	*Command_Describe
 	//	*Command_Bury
+	//	*Command_Recall
+	//	*Command_Thaw
+	//	*Command_Reprieve
+	//	*Command_DescribeFormer
+	//	*Command_NoteOffers
+	//	*Command_DestroyKeys
 	//	*Command_Register
 	//	*Command_Unregister
 	//	*Command_GetConsumer
@@ -126,7 +132,7 @@ type Command struct {
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// On the same: the time of the call. A shard has no calendar, and needs one to say which readings are overdue.
 	UnixMs int64 `protobuf:"varint,90,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// On put and describe, in a shard that has an archive.
+	// On the commands that depend on an archive, in a shard that has one.
 	Exhumed       *Exhumed `protobuf:"bytes,60,opt,name=exhumed,proto3" json:"exhumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -317,6 +323,60 @@ func (x *Command) GetBury() *Rows {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Bury); ok {
 			return x.Bury
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetThaw() *Thaw {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Thaw); ok {
+			return x.Thaw
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReprieve() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Reprieve); ok {
+			return x.Reprieve
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDescribeFormer() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DescribeFormer); ok {
+			return x.DescribeFormer
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNoteOffers() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteOffers); ok {
+			return x.NoteOffers
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDestroyKeys() *Meters {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DestroyKeys); ok {
+			return x.DestroyKeys
 		}
 	}
 	return nil
@@ -604,6 +664,35 @@ type Command_Bury struct {
 	Bury *Rows `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
 }
 
+type Command_Recall struct {
+	// These are about cold sessions, from the fifth level on.
+	Recall *Recall `protobuf:"bytes,160,opt,name=recall,proto3,oneof"`
+}
+
+type Command_Thaw struct {
+	Thaw *Thaw `protobuf:"bytes,161,opt,name=thaw,proto3,oneof"`
+}
+
+type Command_Reprieve struct {
+	// Gives a fresh grace to those that have lapsed, so that their frames are delivered whenever they were heard.
+	Reprieve *SessionRefs `protobuf:"bytes,162,opt,name=reprieve,proto3,oneof"`
+}
+
+type Command_DescribeFormer struct {
+	// It changes nothing.
+	DescribeFormer *SessionRefs `protobuf:"bytes,163,opt,name=describe_former,json=describeFormer,proto3,oneof"`
+}
+
+type Command_NoteOffers struct {
+	// Notes that these were pending when their meters were removed or disabled.
+	NoteOffers *SessionRefs `protobuf:"bytes,164,opt,name=note_offers,json=noteOffers,proto3,oneof"`
+}
+
+type Command_DestroyKeys struct {
+	// In every live shard, after a removal.
+	DestroyKeys *Meters `protobuf:"bytes,165,opt,name=destroy_keys,json=destroyKeys,proto3,oneof"`
+}
+
 type Command_Register struct {
 	// In every shard.
 	Register string `protobuf:"bytes,8,opt,name=register,proto3,oneof"`
@@ -721,6 +810,18 @@ func (*Command_End) isCommand_Op() {}
 func (*Command_Describe) isCommand_Op() {}
 
 func (*Command_Bury) isCommand_Op() {}
+
+func (*Command_Recall) isCommand_Op() {}
+
+func (*Command_Thaw) isCommand_Op() {}
+
+func (*Command_Reprieve) isCommand_Op() {}
+
+func (*Command_DescribeFormer) isCommand_Op() {}
+
+func (*Command_NoteOffers) isCommand_Op() {}
+
+func (*Command_DestroyKeys) isCommand_Op() {}
 
 func (*Command_Register) isCommand_Op() {}
 
@@ -994,6 +1095,10 @@ type SessionRef struct {
 	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
 	// wake: unless it is 0, its successor has taken over its silence.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
+	// supersede and reprieve, from the fifth level on: a list has it for its meter's session, and no reading says otherwise.
+	Contested bool `protobuf:"varint,30,opt,name=contested,proto3" json:"contested,omitempty"`
+	// note_offers: the short id of its meter's current session.
+	Beside uint32 `protobuf:"fixed32,31,opt,name=beside,proto3" json:"beside,omitempty"`
 	// end, from the fifth level on: it was heard while it was pending, and these are the current session's.
 	Arrears       *Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1068,6 +1173,20 @@ func (x *SessionRef) GetAppSKeyFingerprint() []byte {
 func (x *SessionRef) GetExpectedUntilUnixMs() int64 {
 	if x != nil {
 		return x.ExpectedUntilUnixMs
+	}
+	return 0
+}
+
+func (x *SessionRef) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
+}
+
+func (x *SessionRef) GetBeside() uint32 {
+	if x != nil {
+		return x.Beside
 	}
 	return 0
 }
@@ -1759,7 +1878,9 @@ type Rows struct {
 	// The sessions in these rows then move to the lowest free ones.
 	Moves []uint32 `protobuf:"varint,4,rep,packed,name=moves,proto3" json:"moves,omitempty"`
 	// The free rows at the end of the table are then dropped.
-	Shrink        bool `protobuf:"varint,5,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	Shrink bool `protobuf:"varint,5,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	// From the fifth level on: the cold records in memory then go to their archive.
+	SpillCold     bool `protobuf:"varint,6,opt,name=spill_cold,json=spillCold,proto3" json:"spill_cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1829,12 +1950,21 @@ func (x *Rows) GetShrink() bool {
 	return false
 }
 
+func (x *Rows) GetSpillCold() bool {
+	if x != nil {
+		return x.SpillCold
+	}
+	return false
+}
+
 // Exhumed is what the leader has found in the archive about a command's sessions.
 type Exhumed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's count of spills at the time. If it has changed since, the command does nothing.
-	Spills        uint64 `protobuf:"varint,1,opt,name=spills,proto3" json:"spills,omitempty"`
-	Tombstones    []byte `protobuf:"bytes,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Spills     uint64 `protobuf:"varint,1,opt,name=spills,proto3" json:"spills,omitempty"`
+	Tombstones []byte `protobuf:"bytes,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// As spills, for the cold records that the recalls just before the command have brought into memory.
+	ColdBatches   uint64 `protobuf:"varint,3,opt,name=cold_batches,json=coldBatches,proto3" json:"cold_batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1883,6 +2013,311 @@ func (x *Exhumed) GetTombstones() []byte {
 	return nil
 }
 
+func (x *Exhumed) GetColdBatches() uint64 {
+	if x != nil {
+		return x.ColdBatches
+	}
+	return 0
+}
+
+// Recall brings records of the cold archive into memory, unless the shard has archived another batch since they were read.
+type Recall struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Batches uint64                 `protobuf:"varint,1,opt,name=batches,proto3" json:"batches,omitempty"`
+	// End to end, and encrypted, as they are stored.
+	Records       []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Recall) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Recall) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// Thaw gives rows to the cold sessions at some addresses, where frames wait.
+type Thaw struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	DevAddrs []uint32               `protobuf:"fixed32,1,rep,packed,name=dev_addrs,json=devAddrs,proto3" json:"dev_addrs,omitempty"`
+	// For each, when the first of those frames was heard.
+	HeardUnixMs   []int64 `protobuf:"varint,2,rep,packed,name=heard_unix_ms,json=heardUnixMs,proto3" json:"heard_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Thaw) Reset() {
+	*x = Thaw{}
+	mi := &file_command_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Thaw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Thaw) ProtoMessage() {}
+
+func (x *Thaw) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
+func (*Thaw) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Thaw) GetDevAddrs() []uint32 {
+	if x != nil {
+		return x.DevAddrs
+	}
+	return nil
+}
+
+func (x *Thaw) GetHeardUnixMs() []int64 {
+	if x != nil {
+		return x.HeardUnixMs
+	}
+	return nil
+}
+
+// ColdKeys is what the cold archive stores of a session that can thaw.
+type ColdKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Meter *api.Meter             `protobuf:"bytes,1,opt,name=meter,proto3" json:"meter,omitempty"`
+	// A frame is delivered if it was heard before this.
+	//
+	// Types that are valid to be assigned to Lapsed:
+	//
+	//	*ColdKeys_UnixMs
+	//	*ColdKeys_Clock
+	Lapsed isColdKeys_Lapsed `protobuf_oneof:"lapsed"`
+	// It is set for a session that was suspended, and names the other AppSKey.
+	Doubt         *uint32     `protobuf:"fixed32,4,opt,name=doubt,proto3,oneof" json:"doubt,omitempty"`
+	LastDay       uint32      `protobuf:"varint,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	Sends         api.Profile `protobuf:"varint,6,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColdKeys) Reset() {
+	*x = ColdKeys{}
+	mi := &file_command_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColdKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColdKeys) ProtoMessage() {}
+
+func (x *ColdKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
+func (*ColdKeys) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ColdKeys) GetMeter() *api.Meter {
+	if x != nil {
+		return x.Meter
+	}
+	return nil
+}
+
+func (x *ColdKeys) GetLapsed() isColdKeys_Lapsed {
+	if x != nil {
+		return x.Lapsed
+	}
+	return nil
+}
+
+func (x *ColdKeys) GetUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.Lapsed.(*ColdKeys_UnixMs); ok {
+			return x.UnixMs
+		}
+	}
+	return 0
+}
+
+func (x *ColdKeys) GetClock() int64 {
+	if x != nil {
+		if x, ok := x.Lapsed.(*ColdKeys_Clock); ok {
+			return x.Clock
+		}
+	}
+	return 0
+}
+
+func (x *ColdKeys) GetDoubt() uint32 {
+	if x != nil && x.Doubt != nil {
+		return *x.Doubt
+	}
+	return 0
+}
+
+func (x *ColdKeys) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+func (x *ColdKeys) GetSends() api.Profile {
+	if x != nil {
+		return x.Sends
+	}
+	return api.Profile(0)
+}
+
+type isColdKeys_Lapsed interface {
+	isColdKeys_Lapsed()
+}
+
+type ColdKeys_UnixMs struct {
+	UnixMs int64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3,oneof"`
+}
+
+type ColdKeys_Clock struct {
+	// On the shard's clock, in nanoseconds.
+	Clock int64 `protobuf:"varint,3,opt,name=clock,proto3,oneof"`
+}
+
+func (*ColdKeys_UnixMs) isColdKeys_Lapsed() {}
+
+func (*ColdKeys_Clock) isColdKeys_Lapsed() {}
+
+// Former is what a shard knows of a session that may no longer be its meter's.
+type Former struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With beside, if it was pending when its meter was last removed or disabled.
+	Ref *SessionRef `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// Its grace is over, and it still has its keys: on disk, or in a row because frames wait at its address.
+	Cold          bool   `protobuf:"varint,2,opt,name=cold,proto3" json:"cold,omitempty"`
+	Thawed        bool   `protobuf:"varint,3,opt,name=thawed,proto3" json:"thawed,omitempty"`
+	LastDay       uint32 `protobuf:"varint,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Former) Reset() {
+	*x = Former{}
+	mi := &file_command_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Former) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Former) ProtoMessage() {}
+
+func (x *Former) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Former.ProtoReflect.Descriptor instead.
+func (*Former) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Former) GetRef() *SessionRef {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+func (x *Former) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
+}
+
+func (x *Former) GetThawed() bool {
+	if x != nil {
+		return x.Thawed
+	}
+	return false
+}
+
+func (x *Former) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
 type Meters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
@@ -1892,7 +2327,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2339,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2352,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1939,7 +2374,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2386,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2399,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Position) GetName() string {
@@ -2004,7 +2439,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2451,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2464,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Claim) GetName() string {
@@ -2078,7 +2513,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2525,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2538,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Release) GetName() string {
@@ -2141,7 +2576,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2588,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2601,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Advance) GetName() string {
@@ -2214,7 +2649,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2661,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2674,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settle) GetName() string {
@@ -2300,6 +2735,8 @@ type Result struct {
 	Beside []*SessionRef `protobuf:"bytes,32,rep,name=beside,proto3" json:"beside,omitempty"`
 	// put: the live sessions that it gave another AppSKey.
 	AppKeyChanges []*AppKeyChange `protobuf:"bytes,70,rep,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
+	// describe_former: one for each session.
+	Former []*Former `protobuf:"bytes,160,rep,name=former,proto3" json:"former,omitempty"`
 	// On every result of a sealed shard.
 	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2308,7 +2745,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2757,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2770,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -2504,6 +2941,13 @@ func (x *Result) GetAppKeyChanges() []*AppKeyChange {
 	return nil
 }
 
+func (x *Result) GetFormer() []*Former {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 func (x *Result) GetChildren() []uint32 {
 	if x != nil {
 		return x.Children
@@ -2516,7 +2960,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xfc\x0f\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xf8\x12\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2534,7 +2978,14 @@ const file_command_proto_rawDesc = "" +
 	"\x04wake\x18S \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x04wake\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
-	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
+	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x125\n" +
+	"\x06recall\x18\xa0\x01 \x01(\v2\x1a.reweave.control.v1.RecallH\x00R\x06recall\x12/\n" +
+	"\x04thaw\x18\xa1\x01 \x01(\v2\x18.reweave.control.v1.ThawH\x00R\x04thaw\x12>\n" +
+	"\breprieve\x18\xa2\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\breprieve\x12K\n" +
+	"\x0fdescribe_former\x18\xa3\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0edescribeFormer\x12C\n" +
+	"\vnote_offers\x18\xa4\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\n" +
+	"noteOffers\x12@\n" +
+	"\fdestroy_keys\x18\xa5\x01 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\vdestroyKeys\x12\x1c\n" +
 	"\bregister\x18\b \x01(\tH\x00R\bregister\x12 \n" +
 	"\n" +
 	"unregister\x18\t \x01(\tH\x00R\n" +
@@ -2578,7 +3029,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x94\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xca\x02\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2586,7 +3037,9 @@ const file_command_proto_rawDesc = "" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
 	"\apending\x18\x04 \x01(\bR\apending\x121\n" +
 	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\x123\n" +
-	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\x125\n" +
+	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\x12\x1c\n" +
+	"\tcontested\x18\x1e \x01(\bR\tcontested\x12\x16\n" +
+	"\x06beside\x18\x1f \x01(\aR\x06beside\x125\n" +
 	"\aarrears\x18\x14 \x01(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\"f\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
@@ -2637,18 +3090,41 @@ const file_command_proto_rawDesc = "" +
 	"find_ended\x18\x04 \x03(\x06R\tfindEnded\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"y\n" +
+	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"\x98\x01\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04rows\x18\x01 \x03(\rR\x04rows\x12\x14\n" +
 	"\x05early\x18\x02 \x01(\x03R\x05early\x12\x19\n" +
 	"\bspill_at\x18\x03 \x01(\rR\aspillAt\x12\x14\n" +
 	"\x05moves\x18\x04 \x03(\rR\x05moves\x12\x16\n" +
-	"\x06shrink\x18\x05 \x01(\bR\x06shrink\"A\n" +
+	"\x06shrink\x18\x05 \x01(\bR\x06shrink\x12\x1d\n" +
+	"\n" +
+	"spill_cold\x18\x06 \x01(\bR\tspillCold\"d\n" +
 	"\aExhumed\x12\x16\n" +
 	"\x06spills\x18\x01 \x01(\x04R\x06spills\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x02 \x01(\fR\n" +
-	"tombstones\"#\n" +
+	"tombstones\x12!\n" +
+	"\fcold_batches\x18\x03 \x01(\x04R\vcoldBatches\"<\n" +
+	"\x06Recall\x12\x18\n" +
+	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\"G\n" +
+	"\x04Thaw\x12\x1b\n" +
+	"\tdev_addrs\x18\x01 \x03(\aR\bdevAddrs\x12\"\n" +
+	"\rheard_unix_ms\x18\x02 \x03(\x03R\vheardUnixMs\"\xdb\x01\n" +
+	"\bColdKeys\x12'\n" +
+	"\x05meter\x18\x01 \x01(\v2\x11.reweave.v1.MeterR\x05meter\x12\x19\n" +
+	"\aunix_ms\x18\x02 \x01(\x03H\x00R\x06unixMs\x12\x16\n" +
+	"\x05clock\x18\x03 \x01(\x03H\x00R\x05clock\x12\x19\n" +
+	"\x05doubt\x18\x04 \x01(\aH\x01R\x05doubt\x88\x01\x01\x12\x19\n" +
+	"\blast_day\x18\x05 \x01(\rR\alastDay\x12)\n" +
+	"\x05sends\x18\x06 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sendsB\b\n" +
+	"\x06lapsedB\b\n" +
+	"\x06_doubt\"\x81\x01\n" +
+	"\x06Former\x120\n" +
+	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x12\n" +
+	"\x04cold\x18\x02 \x01(\bR\x04cold\x12\x16\n" +
+	"\x06thawed\x18\x03 \x01(\bR\x06thawed\x12\x19\n" +
+	"\blast_day\x18\x04 \x01(\rR\alastDay\"#\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"[\n" +
 	"\bPosition\x12\x12\n" +
@@ -2676,7 +3152,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xce\a\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x83\b\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -2702,7 +3178,8 @@ const file_command_proto_rawDesc = "" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
 	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
-	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x12\x1a\n" +
+	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x123\n" +
+	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12\x1a\n" +
 	"\bchildren\x18P \x03(\rR\bchildren*w\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
@@ -2724,7 +3201,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -2745,28 +3222,33 @@ var file_command_proto_goTypes = []any{
 	(*Aged)(nil),               // 16: reweave.control.v1.Aged
 	(*Rows)(nil),               // 17: reweave.control.v1.Rows
 	(*Exhumed)(nil),            // 18: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 19: reweave.control.v1.Meters
-	(*Position)(nil),           // 20: reweave.control.v1.Position
-	(*Claim)(nil),              // 21: reweave.control.v1.Claim
-	(*Release)(nil),            // 22: reweave.control.v1.Release
-	(*Advance)(nil),            // 23: reweave.control.v1.Advance
-	(*Settle)(nil),             // 24: reweave.control.v1.Settle
-	(*Result)(nil),             // 25: reweave.control.v1.Result
-	nil,                        // 26: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 27: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 28: reweave.v1.Node
-	(*api.HashRange)(nil),      // 29: reweave.v1.HashRange
-	(*api.Meter)(nil),          // 30: reweave.v1.Meter
-	(*api.Silence)(nil),        // 31: reweave.v1.Silence
-	(*api.Span)(nil),           // 32: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 33: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 34: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 35: reweave.v1.KeyConflict
+	(*Recall)(nil),             // 19: reweave.control.v1.Recall
+	(*Thaw)(nil),               // 20: reweave.control.v1.Thaw
+	(*ColdKeys)(nil),           // 21: reweave.control.v1.ColdKeys
+	(*Former)(nil),             // 22: reweave.control.v1.Former
+	(*Meters)(nil),             // 23: reweave.control.v1.Meters
+	(*Position)(nil),           // 24: reweave.control.v1.Position
+	(*Claim)(nil),              // 25: reweave.control.v1.Claim
+	(*Release)(nil),            // 26: reweave.control.v1.Release
+	(*Advance)(nil),            // 27: reweave.control.v1.Advance
+	(*Settle)(nil),             // 28: reweave.control.v1.Settle
+	(*Result)(nil),             // 29: reweave.control.v1.Result
+	nil,                        // 30: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 31: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 32: reweave.v1.Node
+	(*api.HashRange)(nil),      // 33: reweave.v1.HashRange
+	(*api.Meter)(nil),          // 34: reweave.v1.Meter
+	(*api.Silence)(nil),        // 35: reweave.v1.Silence
+	(api.Profile)(0),           // 36: reweave.v1.Profile
+	(*api.Span)(nil),           // 37: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 38: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 39: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 40: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	19, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	19, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	23, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	23, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
@@ -2781,49 +3263,59 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
 	17, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	20, // 17: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	21, // 18: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	23, // 19: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	24, // 20: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	22, // 21: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	15, // 22: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 23: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	16, // 24: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	27, // 25: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	28, // 26: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 27: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 28: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 29: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	18, // 30: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	29, // 31: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	26, // 32: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	11, // 33: reweave.control.v1.SessionRef.arrears:type_name -> reweave.control.v1.Arrears
-	6,  // 34: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	29, // 35: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	6,  // 36: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	30, // 37: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	31, // 38: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	11, // 39: reweave.control.v1.Put.arrears:type_name -> reweave.control.v1.Arrears
-	13, // 40: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 41: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	30, // 42: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 43: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 44: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	32, // 45: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 46: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 47: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	33, // 48: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	32, // 49: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	34, // 50: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	35, // 51: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 52: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 53: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	14, // 54: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	19, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	20, // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.Thaw
+	7,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	7,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	7,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	23, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	24, // 23: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	25, // 24: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	27, // 25: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	28, // 26: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	26, // 27: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	15, // 28: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 29: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	16, // 30: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	31, // 31: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	32, // 32: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 33: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 34: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 35: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	18, // 36: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	33, // 37: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	30, // 38: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	11, // 39: reweave.control.v1.SessionRef.arrears:type_name -> reweave.control.v1.Arrears
+	6,  // 40: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	33, // 41: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	6,  // 42: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	34, // 43: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	35, // 44: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	11, // 45: reweave.control.v1.Put.arrears:type_name -> reweave.control.v1.Arrears
+	13, // 46: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 47: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	34, // 48: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 49: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 50: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	34, // 51: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	36, // 52: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	6,  // 53: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	37, // 54: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 55: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 56: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	38, // 57: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	37, // 58: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	39, // 59: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	40, // 60: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 61: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 62: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	14, // 63: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	22, // 64: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2849,6 +3341,12 @@ func file_command_proto_init() {
 		(*Command_End)(nil),
 		(*Command_Describe)(nil),
 		(*Command_Bury)(nil),
+		(*Command_Recall)(nil),
+		(*Command_Thaw)(nil),
+		(*Command_Reprieve)(nil),
+		(*Command_DescribeFormer)(nil),
+		(*Command_NoteOffers)(nil),
+		(*Command_DestroyKeys)(nil),
 		(*Command_Register)(nil),
 		(*Command_Unregister)(nil),
 		(*Command_GetConsumer)(nil),
@@ -2868,15 +3366,19 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[19].OneofWrappers = []any{}
-	file_command_proto_msgTypes[20].OneofWrappers = []any{}
+	file_command_proto_msgTypes[20].OneofWrappers = []any{
+		(*ColdKeys_UnixMs)(nil),
+		(*ColdKeys_Clock)(nil),
+	}
+	file_command_proto_msgTypes[23].OneofWrappers = []any{}
+	file_command_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
