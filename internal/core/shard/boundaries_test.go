@@ -37,7 +37,8 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "entry": formats,
 		"sessions": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats,
 		"kept":   formats + "counters", // for its receipts
-		"leader": formats + "entry arrivals sessions counters kept held stats",
+		"leader": formats + "entry arrivals sessions counters kept held stats retry",
+		"retry":  formats + "entry sessions counters kept",
 	}
 	for name, files := range sources(t) {
 		allowed, known := may[name]
@@ -67,7 +68,7 @@ func TestOldRulesStayInTheirFrozenFilesAndTheLeaderOnlyReads(t *testing.T) {
 				if strings.HasPrefix(use.Sel.Name, "Legacy") && filepath.Base(path) != "legacy.go" {
 					t.Errorf("%s uses %s", path, use.Sel.Name)
 				}
-				if from, ok := use.X.(*ast.Ident); ok && name == "leader" && slices.Contains(writable, from.Name+"."+use.Sel.Name) {
+				if from, ok := use.X.(*ast.Ident); ok && (name == "leader" || name == "retry") && slices.Contains(writable, from.Name+"."+use.Sel.Name) {
 					t.Errorf("%s could change a %s.%s", path, from.Name, use.Sel.Name)
 				}
 			}

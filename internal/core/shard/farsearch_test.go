@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -16,8 +16,8 @@ func TestTwoFarFramesPairUpThoughARetryBeganBetweenThem(t *testing.T) {
 	r.spendFarBudget(m)
 
 	gather := r.gather
-	var slow *leader.Retry
-	r.gather = func(retry *leader.Retry) { slow = retry }
+	var slow *retry.Round
+	r.gather = func(round *retry.Round) { slow = round }
 	for _, fcnt := range []uint32{5000, 5001} {
 		r.offer(r.heard(m, fcnt, 0))
 		r.run(time.Second)

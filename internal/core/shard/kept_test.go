@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -219,9 +220,9 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 			"election": func(*rapid.T) { r.commit(); r.elect() },
 			"bad read": func(*rapid.T) {
 				gather := r.gather
-				r.gather = func(retry *leader.Retry) {
+				r.gather = func(round *retry.Round) {
 					r.gather = gather
-					_ = new(leader.KeptIndex).Gather(retry, func(uint64) (iter.Seq2[uint64, []byte], error) { return nil, errors.ErrUnsupported }, 0)
+					_ = new(retry.Index).Gather(round, func(uint64) (iter.Seq2[uint64, []byte], error) { return nil, errors.ErrUnsupported }, 0)
 				}
 			},
 		})
@@ -284,8 +285,8 @@ func TestARetryThatAnImportOvertakesLeavesItsAddressToTheNext(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 12)
 	r.offer(r.heard(m, 11, 0))
 	gather := r.gather
-	var slow *leader.Retry
-	r.gather = func(retry *leader.Retry) { slow = retry }
+	var slow *retry.Round
+	r.gather = func(round *retry.Round) { slow = round }
 	r.put(neighbourOf(m, 2)) // which makes the address due
 	r.run(time.Second)
 	r.offer(r.heard(m, 10, 0))

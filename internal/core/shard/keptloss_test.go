@@ -10,8 +10,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
-	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/knownbug"
@@ -132,9 +132,9 @@ func TestALateCopyOfAKeptFrameHasItsOwn72Hours(t *testing.T) {
 
 // readThrough has the present leader read kept frames from a disk on which some are bad.
 func (r *rig) readThrough(bad func(offset uint64) bool) {
-	index := new(leader.KeptIndex)
-	r.gather = func(retry *leader.Retry) {
-		_ = index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
+	index := new(retry.Index)
+	r.gather = func(round *retry.Round) {
+		_ = index.Gather(round, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
 			if bad(offset) {
 				return nil, errors.ErrUnsupported
 			}
@@ -189,7 +189,7 @@ func TestAFrameDoesNotExpireWhileItsAddressIsDue(t *testing.T) {
 		r.offer(r.heard(m, 0, 0))
 		r.run(2 * timing.HoldAtMost)
 		r.wait(kept.For - time.Minute - r.now)
-		r.gather = func(*leader.Retry) {} // as if it were busy with other addresses
+		r.gather = func(*retry.Round) {} // as if it were busy with other addresses
 		r.put(m)
 		r.wait(behind)
 		r.elect()
@@ -287,7 +287,7 @@ func TestAFrameWhoseKeysCameInTimeOutwaitsALeaderThatIsHoursBehind(t *testing.T)
 			r.offer(r.heard(newMeter(2, frame.Lean, 0), 0, 0))
 			r.run(2 * timing.HoldAtMost)
 			r.wait(kept.For - time.Minute - r.now)
-			r.gather = func(*leader.Retry) {} // as if it were busy with other addresses
+			r.gather = func(*retry.Round) {} // as if it were busy with other addresses
 			r.put(m)
 			r.wait(behind)
 			r.elect()

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -35,8 +36,8 @@ func TestOwedFramesSurviveAnOvertakenRetry(t *testing.T) {
 			r.run(timing.HoldAtMost)
 
 			gather := r.gather
-			var slow *leader.Retry
-			r.gather = func(retry *leader.Retry) { slow = retry }
+			var slow *retry.Round
+			r.gather = func(round *retry.Round) { slow = round }
 			r.put(m)
 			r.run(100 * time.Millisecond)
 			r.put(neighbourOf(m, 2))

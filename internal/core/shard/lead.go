@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 )
 
 // Leader writes the entries for a State, for one term.
@@ -24,8 +25,8 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 		Archived:    func() uint64 { return s.tombstones.Batches },
 		ForkBase:    func() uint64 { return s.readingForks.Last().Base },
 	}
-	limits := leader.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps, EntryBytes: s.limits.EntryBytes}
-	return &Leader{leader.New(view, s.log, appliedAt, now, settings, limits), s}
+	retries := retry.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps}
+	return &Leader{leader.New(view, s.log, appliedAt, now, settings, leader.Limits{Limits: retries, EntryBytes: s.limits.EntryBytes}), s}
 }
 
 // RunAlone ticks, and commits every entry at once, as in a shard with no other replica.

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/archive"
@@ -45,7 +46,7 @@ type rig struct {
 	now, appliedAt     time.Duration
 	searches           []*leader.SearchRequest
 	answers            []leader.Answer
-	gather             func(*leader.Retry)
+	gather             func(*retry.Round)
 	reports            uint64
 	archive            *archive.Archive // never saved
 	limits             Limits
@@ -111,8 +112,8 @@ func (r *rig) lead() {
 		Budget: budget, MaxHeld: 1000,
 		Noise: func(record.Report, *frame.Layout) bool { return false },
 	})
-	index := new(leader.KeptIndex)
-	r.gather = func(retry *leader.Retry) { r.must(index.Gather(retry, r.kept.read, 0)) }
+	index := new(retry.Index)
+	r.gather = func(round *retry.Round) { r.must(index.Gather(round, r.kept.read, 0)) }
 	r.carryOut()
 	if r.firstLevel {
 		r.leader.KeptRoom, r.written = 0, entry.NewReader()

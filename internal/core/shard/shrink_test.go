@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -196,8 +197,8 @@ func TestAFarSearchsFindFollowsItsSession(t *testing.T) {
 	m := r.above()
 	m.session.Profile = frame.Spread
 	gather := r.gather
-	var slow *leader.Retry
-	r.gather = func(retry *leader.Retry) { slow = retry }
+	var slow *retry.Round
+	r.gather = func(round *retry.Round) { slow = round }
 	r.offer(r.heard(m, 5000, 0))
 	r.run(time.Second)
 	r.moveAndShrink(9)

@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -92,11 +93,11 @@ func TestKeptFramesGoToOneChildEachAndExpireOnTime(t *testing.T) {
 
 func TestKeptFramesThatNoReplicaHasDoNotHoldUpASplit(t *testing.T) {
 	f := newFamily(t, 0, Limits{})
-	parent, index := f.members[0], new(leader.KeptIndex)
+	parent, index := f.members[0], new(retry.Index)
 	for _, m := range someMeters(20) {
 		parent.offer(parent.heard(m, 0, 0))
 	}
-	parent.gather = func(retry *leader.Retry) { parent.must(index.Gather(retry, parent.kept.read, 15)) }
+	parent.gather = func(round *retry.Round) { parent.must(index.Gather(round, parent.kept.read, 15)) }
 	if f.splitAll(); f.totals().KeptWaiting != 20 {
 		t.Errorf("the totals are %v", f.totals())
 	}

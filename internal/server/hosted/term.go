@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -34,7 +35,7 @@ type term struct {
 	group  *replica.Group
 	leader *shard.Leader
 	order  *registry.Order
-	gather func(*leader.Retry)
+	gather func(*retry.Round)
 	sealed func() bool
 	// realWait takes a wait that has just ended, by the shard's clock.
 	realWait func(time.Duration) time.Duration

@@ -15,7 +15,7 @@ import (
 // checks tries the tags of stations' reports, and of the search's candidates.
 type checks struct {
 	*term
-	retries *retries
+	keeper *keeper
 
 	// Scratch for one batch.
 	unknown     []unknown
@@ -211,11 +211,11 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 		switch {
 		case refusal != taken || c.KeptRoom == 0:
 		case result.Behind:
-			c.retries.postpone(u.addr, briefPause)
+			c.keeper.queue.LookSoon(u.addr)
 		case u.layout.Profile() == frame.Plain:
 			// A match would have set off a look, so a failure sets off the same one, in which it pays.
 			// That must not depend on what has matched before, or a free trial could deliver.
-			c.retries.markDue(u.addr, 0)
+			c.keeper.queue.Look(u.addr)
 		}
 		return refusal
 	default:
@@ -228,18 +228,18 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 // its verdict is clean if it is delivered in time, unless that room is short: other
 // networks' frames must not cost a damaged copy its place.
 func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reason, next entry.Follows) api.RefusalReason {
-	outcome := c.retries.keep(now, r, next)
+	outcome := c.keeper.keep(now, r, next)
 	switch {
 	case outcome == noRoom:
 		return api.RefusalReason_REFUSAL_REASON_DISK_FULL
 	case c.room.Used() < c.MaxHeld/4:
 		c.room.Charge(r.Station())
 		if c.hold(r, reason); outcome == notKept {
-			c.retries.unkeptBefore = c.shard.Held.End() + uint64(c.holding)
+			c.keeper.unkeptBefore = c.shard.Held.End() + uint64(c.holding)
 		}
 		return taken
 	case outcome == notKept:
-		c.retries.countDropped(r)
+		c.keeper.countDropped(r)
 	}
 	c.log.Judged(r, &record.Finding{Reason: reason})
 	return taken
@@ -308,7 +308,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 		}
 	}
 	if best := c.worthKeeping(request); best != nil {
-		c.retries.keepCandidate(now, best, request.Reports)
+		c.keeper.keepCandidate(now, best, request.Reports)
 	}
 	return false
 }

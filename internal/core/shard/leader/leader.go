@@ -5,7 +5,7 @@
 // its own entries that are on their way, and every entry must be right whatever those do.
 //
 // Four types share the work: checks tries tags, searches looks after the held
-// copies, retries after the kept frames, and sweeps goes round the sessions.
+// copies, keeper after the kept frames, and sweeps goes round the sessions.
 package leader
 
 import (
@@ -27,6 +27,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -83,18 +84,9 @@ type Settings struct {
 
 // Limits bound a leader's memory. A zero stands for the usual limit.
 type Limits struct {
-	// MostGathered kept frames are read for one Retry, and MostResolved of one address are looked at together.
-	MostGathered, MostResolved int
-	// MostFarFrames are searched for their counters at a time.
-	MostFarFrames int
-	// FarWraps, if set, is how many wraps of the counter bits such a search goes.
-	FarWraps int
+	retry.Limits
 	// EntryBytes is the size at which an entry is closed.
 	EntryBytes int
-}
-
-func (l Limits) orUsual() Limits {
-	return Limits{cmp.Or(l.MostGathered, 1<<17), cmp.Or(l.MostResolved, 4096), cmp.Or(l.MostFarFrames, 1<<16), l.FarWraps, cmp.Or(l.EntryBytes, entry.UsualBytes)}
 }
 
 // MaxCommand is the size of the largest command.
@@ -107,7 +99,7 @@ type Leader struct {
 	*term
 	checks   checks
 	searches searches
-	retries  retries
+	keeper   keeper
 	sweeps   sweeps
 
 	// Requests wait in the order of their operations.
@@ -122,16 +114,15 @@ type Leader struct {
 // New takes over a shard that has applied every earlier entry, the last of them at appliedAt,
 // and has read them with log. It resumes the search for each held copy.
 func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings Settings, limits Limits) *Leader {
-	limits = limits.orUsual()
 	t := &term{
 		Settings: settings, shard: shard, limits: limits, skew: shard.Clock() - appliedAt,
-		log: log.NewWriter(limits.EntryBytes), room: admit.NewWindow(now, timing.Hold), recent: newRecent(settings.RecentBytes),
+		log: log.NewWriter(cmp.Or(limits.EntryBytes, entry.UsualBytes)), room: admit.NewWindow(now, timing.Hold), recent: newRecent(settings.RecentBytes),
 		troubled: newTroubled(shard.Clock, shard.standingOf),
 	}
 	l := &Leader{term: t, sweeps: sweeps{term: t, at: now + t.skew}}
-	l.retries.resume(t, now)
-	l.checks = checks{term: t, retries: &l.retries}
-	l.searches.resume(t, &l.retries, now)
+	l.keeper.resume(t, now)
+	l.checks = checks{term: t, keeper: &l.keeper}
+	l.searches.resume(t, &l.keeper, now)
 	if shard.Sealed() {
 		l.seal()
 	}
@@ -248,7 +239,10 @@ func (l *Leader) Worst() []*api.MeterTrouble { return l.sweeps.worstServed() }
 func (l *Leader) Troubled() []*api.TroubledMeter { return l.troubled.list() }
 
 // Retrying reports whether kept frames need Tick to be called soon.
-func (l *Leader) Retrying() bool { return l.retries.busy() }
+func (l *Leader) Retrying() bool { return l.keeper.queue.Busy() }
+
+// UnreadKept returns how many kept frames wait in blocks that this replica cannot read.
+func (l *Leader) UnreadKept() int { return l.keeper.queue.Unread() }
 
 // Postponing reports whether some copies wait for a later Tick to be searched.
 func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
@@ -257,7 +251,7 @@ func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
 // It is due every timing.ShardTick, and sooner while Retrying or Postponing.
 func (l *Leader) Tick(now time.Duration) {
 	clock := now + l.skew
-	l.retries.tick(now)
+	l.keeper.tick(now)
 	l.searches.passOn(clock)
 	l.searches.giveUp(clock)
 	l.sweeps.freeRows(clock)
@@ -305,7 +299,7 @@ func (l *Leader) Applied(events *Events) {
 		}
 	}
 	l.stepBytes -= events.stepBytes
-	l.retries.unapplied -= events.keptBytes
+	l.keeper.unapplied -= events.keptBytes
 	for _, a := range pop(&l.inFlight) {
 		if l.sealedBy > 0 && a.commandsBefore >= l.sealedBy {
 			a = Answer{To: a.To, Moved: true}

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 )
 
 // RequestID is the caller's name for a request to a Leader.
@@ -39,8 +40,8 @@ type Output struct {
 	Searches []*SearchRequest
 	// Waits are how long the held copies that have got their verdicts waited.
 	Waits []time.Duration
-	// Retry, unless it is nil, must be passed to KeptIndex.Gather, on any goroutine.
-	Retry *Retry
+	// Retry, unless it is nil, must be passed to retry.Index.Gather, on any goroutine.
+	Retry *retry.Round
 }
 
 // Output returns what has come up since the last call. It is valid until the next.
@@ -51,3 +52,9 @@ func (l *Leader) Output() *Output {
 	l.out = Output{Answers: l.out.Answers[:0], Searches: l.out.Searches[:0], Waits: l.out.Waits[:0]}
 	return &l.given
 }
+
+// Retry and KeptIndex are the names by which a node knows those of package retry.
+type (
+	Retry     = retry.Round
+	KeptIndex = retry.Index
+)

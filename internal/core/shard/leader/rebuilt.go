@@ -40,7 +40,7 @@ func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
 
 // keepCandidate adds one to the kept frames. From then on its trials are paid for as those of a frame that came intact.
 // Its reports are acknowledged already, so it cannot be refused. It leaves half of the room to frames that can.
-func (k *retries) keepCandidate(now time.Duration, c *control.Candidate, sources []byte) {
+func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, sources []byte) {
 	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, c.Frame, 0) {
 		return
 	}

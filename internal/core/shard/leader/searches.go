@@ -49,15 +49,15 @@ func (r *SearchRequest) Explain(f *record.Finding) { r.finding.Store(new(f.Appen
 // the search, or at last the one that it was stored with.
 type searches struct {
 	*term
-	retries   *retries
+	keeper    *keeper
 	since     time.Duration // when the term began, on the shard's clock
 	givenUp   uint64        // the copies before this number have been
 	requests  requestIndex
 	postponed []*SearchRequest // oldest first
 }
 
-func (s *searches) resume(t *term, retries *retries, now time.Duration) {
-	*s = searches{term: t, retries: retries, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
+func (s *searches) resume(t *term, keeper *keeper, now time.Duration) {
+	*s = searches{term: t, keeper: keeper, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
 	for h := range t.shard.Held.From(0) {
 		t.holding++
 		t.room.Charge(h.Report.Station())
@@ -152,7 +152,7 @@ func (s *searches) giveUp(clock time.Duration) {
 			break
 		}
 		if h.Intact() {
-			s.retries.lastChance(clock-s.skew, h)
+			s.keeper.lastChance(clock-s.skew, h)
 		}
 		before = h.Number + 1
 	}

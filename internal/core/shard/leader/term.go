@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -154,7 +155,7 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 	}
 	if layout.Profile() == frame.Plain && t.shard.Level() > entry.First { // which kept no time of hearing
 		for i := range meters {
-			meters[i].Overdue = isOverdue(t.shard.Sessions.At(table.Row(meters[i].ID)), now+t.skew)
+			meters[i].Overdue = retry.IsOverdue(t.shard.Sessions.At(table.Row(meters[i].ID)), now+t.skew)
 		}
 	}
 	result := t.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)

@@ -1,4 +1,4 @@
-package leader
+package retry
 
 import (
 	"cmp"
@@ -7,25 +7,26 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 )
 
-// KeptReader returns some records of the feed of kept frames, from an offset on.
+// Reader returns some records of the feed of kept frames, from an offset on.
 // They are valid until the next call.
-type KeptReader func(offset uint64) (iter.Seq2[uint64, []byte], error)
+type Reader func(offset uint64) (iter.Seq2[uint64, []byte], error)
 
-// KeptIndex finds kept frames by their address. It takes 4 bytes for each, and
-// only a leader has one, from its first Retry on. The zero value is empty.
-type KeptIndex struct {
+// Index finds kept frames by their address. It takes 4 bytes for each, and
+// only a leader has one, from its first Round on. The zero value is empty.
+type Index struct {
 	first  uint64
 	addrs  []frame.DevAddr
 	unread []span
 	cause  error // of the last of those
 }
 
-// Gather reads the frames that a Retry wants, and gives it back to its leader. After an error the leader asks
+// Gather reads the frames that a Round wants, and gives it back to its Queue. After an error the Queue asks
 // again later for what it lacks. No replica has the frames before lostBefore.
-func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
+func (x *Index) Gather(r *Round, read Reader, lostBefore uint64) error {
 	defer r.gathered.Store(true)
 	r.first = min(max(r.first, lostBefore), r.end)
 	x.cover(r, read)
@@ -42,8 +43,8 @@ func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
 	return nil
 }
 
-// cover makes the index that of a Retry's offsets, which only ever move forward.
-func (x *KeptIndex) cover(r *Retry, read KeptReader) {
+// cover makes the index that of a Round's offsets, which only ever move forward.
+func (x *Index) cover(r *Round, read Reader) {
 	x.first, x.addrs = r.first, x.addrs[min(r.first-x.first, uint64(len(x.addrs))):]
 	if len(x.addrs) < cap(x.addrs)/4 || len(x.addrs) == 0 {
 		x.addrs = append([]frame.DevAddr(nil), x.addrs...)
@@ -57,9 +58,9 @@ func (x *KeptIndex) cover(r *Retry, read KeptReader) {
 	}
 }
 
-// choose returns the offsets of the waiting frames at as many of a Retry's
+// choose returns the offsets of the waiting frames at as many of a Round's
 // addresses as fit, and leaves it the others.
-func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
+func (x *Index) choose(r *Round) (offsets []uint64) {
 	switch {
 	case r.reviews > 0:
 		return r.waitingFrom(r.reviewFrom, r.reviews)
@@ -78,10 +79,7 @@ func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
 	r.waiting = map[frame.DevAddr]int{}
 	total := 0
 	for _, addr := range r.addrs {
-		count, first := counts[addr]
-		delete(counts, addr)
-		switch {
-		case !first:
+		switch count := counts[addr]; {
 		case count == 0:
 			r.vacant = append(r.vacant, addr)
 		case total > 0 && total+count > r.limits.MostGathered:
@@ -97,7 +95,7 @@ func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
 }
 
 // waitingFrom returns the offsets of the first frames that wait from one on.
-func (r *Retry) waitingFrom(from uint64, most int) (offsets []uint64) {
+func (r *Round) waitingFrom(from uint64, most int) (offsets []uint64) {
 	for offset := max(from, r.first); offset < r.end && len(offsets) < most; offset++ {
 		if !r.gone.Has(offset) {
 			offsets = append(offsets, offset)
@@ -107,7 +105,7 @@ func (r *Retry) waitingFrom(from uint64, most int) (offsets []uint64) {
 }
 
 // waitingAt yields the waiting frames at some addresses. A sieve spares most others the visit to the map.
-func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[uint64, frame.DevAddr] {
+func (x *Index) waitingAt(r *Round, addrs map[frame.DevAddr]int) iter.Seq2[uint64, frame.DevAddr] {
 	return func(yield func(uint64, frame.DevAddr) bool) {
 		if len(addrs) == 0 {
 			return
@@ -129,7 +127,7 @@ func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[u
 }
 
 // fetch reads the frames at some rising offsets. With an error, it returns the first that it cannot.
-func (r *Retry) fetch(offsets []uint64, read KeptReader) (uint64, error) {
+func (r *Round) fetch(offsets []uint64, read Reader) (uint64, error) {
 	var overfull *pageReader
 	if len(offsets) > r.limits.MostGathered { // which are then all at one address
 		overfull = &pageReader{eachStation: 2 * r.limits.MostResolved, taken: map[uint64]int{}}
@@ -161,4 +159,13 @@ func (r *Retry) fetch(offsets []uint64, read KeptReader) (uint64, error) {
 		slices.SortFunc(r.frames, func(a, b keptFrame) int { return cmp.Or(cmp.Compare(a.addr, b.addr), cmp.Compare(a.offset, b.offset)) })
 	}
 	return 0, nil
+}
+
+// find needs an index that covers a Round's frames.
+func (s *sides) find(x *Index) {
+	const atOnce = 8 * entry.UsualBytes
+	if s.from < s.to {
+		s.from = max(s.from, x.first)
+		s.data = kept.AppendSides(nil, s.whole, x.addrs[s.from-x.first:][:min(max(s.to, s.from)-s.from, atOnce)])
+	}
 }

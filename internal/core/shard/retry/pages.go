@@ -1,4 +1,4 @@
-package leader
+package retry
 
 import (
 	"maps"
@@ -8,11 +8,11 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 )
 
-// An address may have more kept frames than one Retry reads. They are then read a page at a time, and other
+// An address may have more kept frames than one Round reads. They are then read a page at a time, and other
 // addresses take their turns between the pages. Each page has some frames of every station. So a flood
 // holds up no other station's frames and no other address, and frames that stay kept hide no later ones.
 
-// page has, by station, the offset from which its frames are read. It is never changed once a Retry has it.
+// page has, by station, the offset from which its frames are read. It is never changed once a Round has it.
 type page map[uint64]uint64
 
 // pages is how far the reading of one address has come.
@@ -30,7 +30,7 @@ type pageReader struct {
 	next        page
 }
 
-func (p *pageReader) takes(r *Retry, f keptFrame) bool {
+func (p *pageReader) takes(r *Round, f keptFrame) bool {
 	station, from := f.report.Station(), r.from[f.addr]
 	if p.next == nil {
 		p.next = page{}
@@ -50,44 +50,44 @@ func (p *pageReader) takes(r *Retry, f keptFrame) bool {
 	return true
 }
 
-func (k *retries) nextPages() map[frame.DevAddr]page {
-	from := make(map[frame.DevAddr]page, len(k.pages))
-	for addr, p := range k.pages {
-		from[addr] = p.next
+func (k *rounds) nextPages() map[frame.DevAddr]page {
+	from := map[frame.DevAddr]page{}
+	for _, j := range k.members {
+		if j.pages != nil {
+			from[j.addr] = j.pages.next
+		}
 	}
 	return from
 }
 
-// readAgain is for an address whose earlier pages may now give more.
-func (k *retries) readAgain(due kept.Due) {
-	if p := k.pages[due.Addr()]; p != nil {
-		p.again |= due | kept.Changed
+// readAgain is for a job whose earlier pages may now give more.
+func (j *job) readAgain(due kept.Due) {
+	if j.pages != nil {
+		j.pages.again |= due | kept.Changed
 	}
 }
 
-// turnPages postpones the addresses of a Retry that have another page to come.
-func (k *retries) turnPages(r *Retry) {
+// turnPages postpones the jobs of a Round that have another page to come.
+func (k *rounds) turnPages(r *Round) {
 	if r.failed {
 		return
 	}
-	for addr := range r.next {
-		if k.pages[addr] == nil {
-			k.pages[addr] = &pages{why: r.why[addr]}
+	for _, j := range k.members {
+		if j.pages == nil && r.next[j.addr] != nil {
+			j.pages = &pages{why: j.cause}
 		}
-	}
-	for _, addr := range slices.Sorted(maps.Keys(k.pages)) {
-		if !slices.Contains(r.addrs, addr) || slices.Contains(r.rest, addr) {
+		p := j.pages
+		if p == nil || !slices.Contains(r.addrs, j.addr) || slices.Contains(r.rest, j.addr) {
 			continue
 		}
-		p := k.pages[addr]
-		r.why[addr] |= p.why
-		if p.next = r.next[addr]; p.next == nil {
+		j.cause |= p.why
+		if p.next = r.next[j.addr]; p.next == nil {
 			if p.again == 0 {
-				delete(k.pages, addr)
+				j.pages = nil
 				continue
 			}
 			p.why, p.again = p.again, 0
 		}
-		k.postpone(addr, 0)
+		k.postpone(j, 0)
 	}
 }

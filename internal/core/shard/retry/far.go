@@ -1,7 +1,6 @@
-package leader
+package retry
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -20,12 +19,12 @@ import (
 // which no Window had. It goes on where it stopped. Stations take turns, and so
 // do each one's searches, so a hopeless one holds up no other.
 type farSearch struct {
-	addr     frame.DevAddr
+	job      *job
 	station  uint64
 	frames   []farFrame // none once it is over
 	turns    int
 	position uint64 // its address is not due before it
-	ofRetry  bool
+	ofRound  bool
 }
 
 type farFrame struct {
@@ -53,26 +52,26 @@ type searchCause uint8
 
 const (
 	onArrival searchCause = iota
-	// afterPut is for a Retry that a change to a session called for.
+	// afterPut is for a Round that a change to a session called for.
 	afterPut
-	// afterSaving is for one that searchUnpaid did. The frame has had its search, so this one goes only as far as it is paid for.
+	// afterSaving is for one that the savings did. The frame has had its search, so this one goes only as far as it is paid for.
 	afterSaving
-	// afterSearch is for any other Retry. The frame's own match may have set that off, while the frames that
+	// afterSearch is for any other Round. The frame's own match may have set that off, while the frames that
 	// matched nothing are left alone. So paying for such a search would not count its risk.
 	afterSearch
 )
 
-// hint names its session by ID, since the sweep may move that to another row before a Retry comes.
+// hint names its session by ID, since the sweep may move that to another row before a Round comes.
 type hint struct {
 	session uint64
 	fcnt    uint32
 	paid    bool
 }
 
-func (k *retries) hintsAt(addr frame.DevAddr) (hints []verify.Hint) {
-	for _, h := range k.hints[addr] {
-		for r := range k.shard.Sessions.Find(addr) {
-			if k.shard.Sessions.At(r).ID() == h.session {
+func (s *farSearches) hintsOf(j *job) (hints []verify.Hint) {
+	for _, h := range j.hints {
+		for r := range s.shard.Sessions.Find(j.addr) {
+			if s.shard.Sessions.At(r).ID() == h.session {
 				hints = append(hints, verify.Hint{Match: verify.Match{Meter: uint32(r), FCnt: h.fcnt}, Paid: h.paid})
 			}
 		}
@@ -84,18 +83,24 @@ func (k *retries) hintsAt(addr frame.DevAddr) (hints []verify.Hint) {
 func nameOf(r record.Report) uint64 { return xxhash.Sum64(r.Frame()) }
 
 // farSearches see to it that each frame that waits at an address gets one whole search for each change
-// of the sessions there. Only a few of them are in memory at a time, and a further Retry fetches the next.
+// of the sessions there. Only a few of them are in memory at a time, and a further Round fetches the next.
 type farSearches struct {
-	byAddr    map[frame.DevAddr]*addrSearches
+	*jobs
+	savings *savings
+
 	byStation map[uint64]*stationSearches
 	turns     []uint64 // the stations that have any
-	// Counts of frames: all, and those of searches that a Retry began.
-	count, ofRetries int
+	// Counts of frames: all, and those of searches that a Round began.
+	count, ofRounds int
+	// remembered has the jobs that have been given a cursor, and found the frames whose counters a search has found.
+	remembered []*job
+	found      verify.Seen
 }
 
-type addrSearches struct {
+// searched is how far the searches at one address have come.
+type searched struct {
 	running []*farSearch
-	// done names the frames that have had theirs. So each Retry that a search calls for gets further than the last.
+	// done names the frames that have had theirs. So each Round that a search calls for gets further than the last.
 	done map[uint64]bool
 	// found names those of them whose counters are among the hints. They are done only while the hints last.
 	found    []uint64
@@ -115,21 +120,16 @@ const (
 	searchTurn, turnsAFrame = 256, 4
 )
 
-func newFarSearches() farSearches {
-	return farSearches{byAddr: map[frame.DevAddr]*addrSearches{}, byStation: map[uint64]*stationSearches{}}
-}
-
-func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCause) {
-	s, station, name, ofRetry := &k.far, r.Station(), nameOf(r), cause != onArrival
-	if cause == afterSaving && (k.layoutOf(r).Profile() == frame.Plain || k.unpaid.spent[name]) {
+func (s *farSearches) begin(j *job, r record.Report, cause searchCause) {
+	station, name, ofRound := r.Station(), nameOf(r), cause != onArrival
+	if cause == afterSaving && (s.layoutOf(r).Profile() == frame.Plain || s.savings.spent[name]) {
 		return
 	}
-	here := s.byAddr[addr]
-	if here == nil {
-		here = &addrSearches{}
-		s.byAddr[addr] = here
+	if j.far == nil {
+		j.far, s.remembered = &searched{}, append(s.remembered, j)
 	}
-	if here.idleFrom = k.workedAt; ofRetry && cause != afterSaving && here.done[name] {
+	here := j.far
+	if here.idleFrom = s.now; ofRound && cause != afterSaving && here.done[name] {
 		return
 	}
 	own := s.byStation[station]
@@ -138,26 +138,26 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCau
 		s.byStation[station], s.turns = own, append(s.turns, station)
 	}
 	at := slices.IndexFunc(here.running, func(other *farSearch) bool { return other.station == station })
-	switch room := (admit.Quota[int]{Limit: k.limits.MostFarFrames, Used: s.count}); {
+	switch room := (admit.Quota[int]{Limit: s.limits.MostFarFrames, Used: s.count}); {
 	case at >= 0 && here.running[at].takeOver(name, cause):
 		return
 	case at >= 0 && (len(here.running[at].frames) == mostInASearch || !room.Allows(own.count)):
 		if cause == afterSaving {
-			k.queueUnpaid(addr, 0)
+			s.savings.queue(j.addr, 0)
 		} else {
 			here.leftOut = true
 		}
 		return
 	case cause == afterSaving && !room.Allows(own.count):
-		k.queueUnpaid(addr, 0)
+		s.savings.queue(j.addr, 0)
 		return
 	case !room.Allows(own.count):
-		k.postpone(addr, briefPause)
+		s.postpone(j, briefPause)
 		return
 	case at < 0:
-		fresh := &farSearch{addr: addr, station: station, position: k.dueEnd(), ofRetry: ofRetry}
-		if ofRetry { // a new frame's own step makes it due
-			k.markDue(addr, kept.InHand)
+		fresh := &farSearch{job: j, station: station, position: s.dueEnd(), ofRound: ofRound}
+		if ofRound { // a new frame's own step makes it due
+			s.markDue(j.addr, kept.InHand)
 		}
 		at, here.running, own.queue = len(here.running), append(here.running, fresh), append(own.queue, fresh)
 	}
@@ -178,19 +178,13 @@ func (one *farSearch) takeOver(name uint64, cause searchCause) bool {
 func (s *farSearches) recount(one *farSearch, by int) {
 	s.count += by
 	s.byStation[one.station].count += by
-	if one.ofRetry {
-		s.ofRetries += by
+	if one.ofRound {
+		s.ofRounds += by
 	}
 }
 
-// runningAt reports whether an address has any.
-func (s *farSearches) runningAt(addr frame.DevAddr) bool {
-	here := s.byAddr[addr]
-	return here != nil && len(here.running) > 0
-}
-
 // drop ends the searches for some frames at an address.
-func (s *farSearches) drop(here *addrSearches, which func(farFrame) bool) {
+func (s *farSearches) drop(here *searched, which func(farFrame) bool) {
 	here.running = slices.DeleteFunc(here.running, func(one *farSearch) bool {
 		before := len(one.frames)
 		one.frames = slices.DeleteFunc(one.frames, which)
@@ -199,9 +193,10 @@ func (s *farSearches) drop(here *addrSearches, which func(farFrame) bool) {
 	})
 }
 
-// restart is for an address whose sessions have changed.
-func (s *farSearches) restart(addr frame.DevAddr) {
-	if here := s.byAddr[addr]; here != nil {
+// restartSearches is for a job whose sessions have changed.
+func (j *job) restartSearches() {
+	j.stopped = nil
+	if here := j.far; here != nil {
 		here.done = nil
 		for _, one := range here.running {
 			for i := range one.frames {
@@ -211,9 +206,9 @@ func (s *farSearches) restart(addr frame.DevAddr) {
 	}
 }
 
-// forgetFound lets the frames that gave hints be searched again. A Retry that began
+// forgetFound lets the frames that gave hints be searched again. A Round that began
 // before such a frame was stored has used up its hint, and the next one needs it.
-func (here *addrSearches) forgetFound() {
+func (here *searched) forgetFound() {
 	if here == nil {
 		return
 	}
@@ -237,16 +232,19 @@ func (s *farSearches) from() uint64 {
 }
 
 // forgetIdle drops what is known of the addresses whose searches have long been over.
-func (k *retries) forgetIdle(now time.Duration) {
-	maps.DeleteFunc(k.far.byAddr, func(addr frame.DevAddr, here *addrSearches) bool {
-		return len(here.running) == 0 && now-here.idleFrom > time.Minute && !k.later.has(addr) && (k.retry == nil || k.retry.why[addr] == 0)
+func (s *farSearches) forgetIdle() {
+	s.remembered = slices.DeleteFunc(s.remembered, func(j *job) bool {
+		if j.far != nil && !j.searching() && s.now-j.far.idleFrom > time.Minute && !j.awaits(forPause|forRound) {
+			j.far = nil
+			s.release(j)
+		}
+		return j.far == nil
 	})
 }
 
-// stepFarSearches returns how much of the work it has used. A trial counts twice,
+// step returns how much of the work it has used. A trial counts twice,
 // so that searches without end take less than a backlog may.
-func (k *retries) stepFarSearches(now time.Duration, work int) (used int) {
-	s := &k.far
+func (s *farSearches) step(work int) (used int) {
 	for used < work && len(s.turns) > 0 {
 		station := pop(&s.turns)
 		own := s.byStation[station]
@@ -256,7 +254,7 @@ func (k *retries) stepFarSearches(now time.Duration, work int) (used int) {
 		}
 		one := pop(&own.queue)
 		if len(one.frames) > 0 {
-			used += 2 * k.stepFarSearch(now, one)
+			used += 2 * s.turn(one)
 		}
 		if len(one.frames) > 0 {
 			own.queue = append(own.queue, one)
@@ -266,40 +264,41 @@ func (k *retries) stepFarSearches(now time.Duration, work int) (used int) {
 	return used
 }
 
-func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) {
-	f, here := &one.frames[one.turns/turnsAFrame%len(one.frames)], k.far.byAddr[one.addr]
+func (s *farSearches) turn(one *farSearch) (trials int) {
+	j := one.job
+	f, here := &one.frames[one.turns/turnsAFrame%len(one.frames)], j.far
 	one.turns++
-	layout, name := k.layoutOf(f.report), f.name
-	meters := k.keptMetersAt(layout, one.addr)
+	layout, name := s.layoutOf(f.report), f.name
+	meters, proofs := s.leader.MetersAt(layout, j.addr)
 	if basis := basisOf(meters); basis != f.basis {
-		if f.basis != 0 { // the frame may now lie among the guesses that are over, or in the Window, which only a Retry tries
+		if f.basis != 0 { // the frame may now lie among the guesses that are over, or in the Window, which only a Round tries
 			f.FarSearch = verify.FarSearch{}
-			k.markDue(one.addr, kept.Changed)
-		} else if stopped := k.unpaid.stopped[one.addr][name]; f.cause == afterSaving && stopped.basis == basis {
+			s.markDue(j.addr, kept.Changed)
+		} else if stopped := j.stopped[name]; f.cause == afterSaving && stopped.basis == basis {
 			f.FarSearch = stopped.FarSearch
 		}
 		f.basis = basis
 	}
 	// The last frame of a search goes furthest, since it holds up no other, and one that is found proves all of its run.
-	f.MostWraps, f.FromSavings = k.limits.FarWraps, f.cause == afterSaving
-	f.Thorough = f.FromSavings || len(one.frames) == 1 && !here.leftOut && k.far.count <= 1+k.limits.MostFarFrames/8
+	f.MostWraps, f.FromSavings = s.limits.FarWraps, f.cause == afterSaving
+	f.Thorough = f.FromSavings || len(one.frames) == 1 && !here.leftOut && s.count <= 1+s.limits.MostFarFrames/8
 	var result verify.Result
 	var paid bool
 	if f.cause == afterSearch {
 		result = f.Step(layout, f.report.Frame(), meters, searchTurn)
 	} else {
 		before := stoppedSearch{f.FarSearch, f.basis}
-		result, paid = k.Budget.PayForStep(now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
+		result, paid = s.leader.Budget().PayForStep(s.now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
 		if f.FromSavings && !paid {
-			k.unpaid.noteStopped(one.addr, name, before)
+			s.savings.noteStopped(j, name, before)
 		}
 		if layout.Profile() != frame.Plain && !paid && !f.unpaid { // whatever the step has found
 			f.unpaid = true
-			delete(k.unpaid.spent, name)
-			k.queueUnpaid(one.addr, leastWanted+2*f.failed)
+			delete(s.savings.spent, name)
+			s.savings.queue(j.addr, leastWanted+2*f.failed)
 		} else if others := len(one.frames)+len(here.running) > 2 || here.leftOut || f.FromSavings; others && paid && result.OK &&
 			meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
-			k.unpaid.add(&k.unpaid.queues[0], one.addr, 0, k.limits.MostFarFrames) // for the other frames, whose paid searches end here
+			s.savings.add(pressingQueue, j.addr, 0) // for the other frames, whose paid searches end here
 		}
 	}
 	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
@@ -308,32 +307,32 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 	if here.done == nil {
 		here.done = map[uint64]bool{}
 	}
-	if here.idleFrom = k.workedAt; !result.Starved {
+	if here.idleFrom = s.now; !result.Starved {
 		if here.done[name] = true; f.FromSavings && paid && !result.OK {
-			k.unpaid.noteSpent(name)
+			s.savings.noteSpent(name)
 		}
 	}
-	if result.OK { // the Retry begins the others again, if they are still needed
-		k.hints[one.addr] = append(k.hints[one.addr], hint{k.shard.Sessions.At(k.proof(result).Session).ID(), result.FCnt, paid})
+	if result.OK { // the Round begins the others again, if they are still needed
+		j.hints = append(j.hints, hint{s.shard.Sessions.At(proofs[result.Meter].Session).ID(), result.FCnt, paid})
 		here.found = append(here.found, name)
-		k.hinted.Add(f.report.Frame(), 0, 0)
+		s.found.Add(f.report.Frame(), 0, 0)
 	}
-	k.far.drop(here, func(other farFrame) bool { return result.OK || other.name == name })
-	k.afterFarSearches(one.addr, result.OK)
+	s.drop(here, func(other farFrame) bool { return result.OK || other.name == name })
+	s.after(j, result.OK)
 	return result.Failed + 1
 }
 
-// afterFarSearches calls for the next Retry of an address, if its searches are over and have found a counter or left a frame out.
-func (k *retries) afterFarSearches(addr frame.DevAddr, found bool) {
-	switch here := k.far.byAddr[addr]; {
-	case k.far.runningAt(addr):
+// after calls for the next Round of an address, if its searches are over and have found a counter or left a frame out.
+func (s *farSearches) after(j *job, found bool) {
+	switch here := j.far; {
+	case j.searching():
 	case found || here != nil && here.leftOut:
 		here.leftOut = false
-		k.markDue(addr, kept.Changed)
-	case k.pages[addr] != nil: // a hint may be for a frame on another page
-	case k.later.awaitsRetry(addr): // or for one that the risk budget starved, and the searches must not begin all over again
+		s.markDue(j.addr, kept.Changed)
+	case j.pages != nil: // a hint may be for a frame on another page
+	case j.awaits(forPause) && j.pause.lasts != damagePause: // or for one that the risk budget starved, and the searches must not begin all over again
 	default:
-		delete(k.hints, addr)
+		j.hints = nil
 		here.forgetFound()
 	}
 }

@@ -1,4 +1,4 @@
-package leader
+package retry
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ type span struct{ from, to uint64 }
 
 // learn reads the addresses of a span that the index has room for, and notes the parts that it cannot read.
 // It reports whether it could read any.
-func (x *KeptIndex) learn(s span, read KeptReader) (some bool) {
+func (x *Index) learn(s span, read Reader) (some bool) {
 	for next := s.from; next < s.to; {
 		count, err := x.readAddrs(span{next, s.to}, read)
 		if err != nil {
@@ -29,7 +29,7 @@ func (x *KeptIndex) learn(s span, read KeptReader) (some bool) {
 }
 
 // readAddrs reads some from the start of a span, and returns how many.
-func (x *KeptIndex) readAddrs(s span, read KeptReader) (count uint64, err error) {
+func (x *Index) readAddrs(s span, read Reader) (count uint64, err error) {
 	records, err := read(s.from)
 	if err != nil {
 		return 0, err
@@ -49,7 +49,7 @@ func (x *KeptIndex) readAddrs(s span, read KeptReader) (count uint64, err error)
 
 // skip notes that a span's first frame cannot be read, and returns the offset at which that damage ends.
 // It goes in growing steps, since much may be missing.
-func (x *KeptIndex) skip(s span, read KeptReader, cause error) uint64 {
+func (x *Index) skip(s span, read Reader, cause error) uint64 {
 	readable := func(offset uint64) bool {
 		_, err := read(offset)
 		return err == nil
@@ -65,7 +65,7 @@ func (x *KeptIndex) skip(s span, read KeptReader, cause error) uint64 {
 }
 
 // reread tries the spans again, and reports whether any part has been mended.
-func (x *KeptIndex) reread(read KeptReader) (mended bool) {
+func (x *Index) reread(read Reader) (mended bool) {
 	spans := x.unread
 	x.unread = nil
 	for _, s := range spans {
@@ -74,8 +74,8 @@ func (x *KeptIndex) reread(read KeptReader) (mended bool) {
 	return mended
 }
 
-// hideUnread has a Retry pass over the frames that cannot be read, and counts those that wait.
-func (x *KeptIndex) hideUnread(r *Retry) {
+// hideUnread has a Round pass over the frames that cannot be read, and counts those that wait.
+func (x *Index) hideUnread(r *Round) {
 	x.unread = slices.DeleteFunc(x.unread, func(s span) bool { return s.to <= r.first })
 	for _, s := range x.unread {
 		for offset := max(s.from, r.first); offset < min(s.to, r.end); offset++ {
@@ -87,30 +87,24 @@ func (x *KeptIndex) hideUnread(r *Retry) {
 	}
 }
 
-// unread is what a leader knows of the waiting frames that it cannot read.
+// unread is what a Queue knows of the waiting frames that it cannot read.
 type unread struct {
 	count    int
 	rereadAt time.Duration
 }
 
-// rereadDue reports whether a Retry should see if they have been mended.
+// rereadDue reports whether a Round should see if they have been mended.
 func (u *unread) rereadDue(now time.Duration) bool { return u.count > 0 && now >= u.rereadAt }
 
-// noteUnread takes note of the frames that a Retry has passed over.
-func (k *retries) noteUnread(r *Retry) {
+// noteUnread takes note of the frames that a Round has passed over.
+func (k *rounds) noteUnread(r *Round) {
 	if r.mended || r.unread == 0 && k.unread.count > 0 {
-		k.later.wakeDamaged()
-		k.unpaid.review.wanted = true
+		k.wakeDamaged()
+		k.savings.review.wanted = true
 	}
 	if k.unread.count = r.unread; r.unread == 0 {
 		return
 	}
 	r.vacant = nil
-	for _, addr := range r.addrs {
-		k.legacyProlong(addr)
-		k.postpone(addr, damagePause)
-	}
+	k.postponeAll(r, damagePause)
 }
-
-// UnreadKept returns how many kept frames wait in blocks that this replica cannot read.
-func (l *Leader) UnreadKept() int { return l.retries.unread.count }

@@ -1,4 +1,4 @@
-package leader
+package retry
 
 import (
 	"slices"
@@ -25,44 +25,44 @@ const (
 	silenceRound = record.HeardUnit / 2
 )
 
-// isOverdue reports whether a plain meter has been silent for 4 to 8 hours, in which it may have sent
+// IsOverdue reports whether a plain meter has been silent for 4 to 8 hours, in which it may have sent
 // verify.PlainStep frames, or has lately been heard at most one time in four.
-func isOverdue(m record.Session, clock time.Duration) bool {
+func IsOverdue(m record.Session, clock time.Duration) bool {
 	heard, sent := m.DeliveredInWindow(), m.Tracked()
 	seldom := heard > 0 && sent >= verify.PlainStep && 4*heard <= sent
 	return m.SendsOnlyPlain() && (seldom || m.UnitsSinceHeard(clock) >= overdueUnits)
 }
 
 // seekSilent goes on round the sessions, to a place that the clock gives.
-func (k *retries) seekSilent(clock time.Duration) {
-	rows := int64(k.shard.Sessions.Rows())
+func (q *Queue) seekSilent() {
+	clock, rows := q.clock(), int64(q.shard.Sessions.Rows())
 	place := func(clock time.Duration) int64 {
 		return int64(clock/time.Second) * rows / int64(silenceRound/time.Second)
 	}
-	from, to := place(max(k.soughtAt, clock-silenceRound)), place(clock)
-	k.soughtAt = clock
-	for at := from; at < to && k.shard.Kept.Counts().Waiting > 0; at++ {
-		m := k.shard.Sessions.At(table.Row(at % rows))
+	from, to := place(max(q.soughtAt, clock-silenceRound)), place(clock)
+	q.soughtAt = clock
+	for at := from; at < to && q.shard.Kept.Counts().Waiting > 0; at++ {
+		m := q.shard.Sessions.At(table.Row(at % rows))
 		switch units := m.UnitsSinceHeard(clock); {
 		case units < silentUnits || !m.Live():
 		case !m.SendsOnlyPlain():
-			k.queueUnpaid(m.Addr(), 0)
+			q.savings.queue(m.Addr(), 0)
 		case units <= lastUnit:
-			k.markDue(m.Addr(), 0)
+			q.markDue(m.Addr(), 0)
 		}
 	}
 }
 
 // withSilences returns the meters for one kept frame. It marks those that were
 // last heard shortly before the frame came, and have been silent since.
-func (t *term) withSilences(meters []verify.Meter, offset uint64, clock time.Duration) []verify.Meter {
-	shared := true
+func (k *rounds) withSilences(meters []verify.Meter, offset uint64) []verify.Meter {
+	clock, shared := k.clock(), true
 	for i := range meters {
-		m := t.shard.Sessions.At(table.Row(meters[i].ID))
+		m := k.shard.Sessions.At(table.Row(meters[i].ID))
 		if !m.SendsOnlyPlain() || m.UnitsSinceHeard(clock) < silentUnits {
 			continue
 		}
-		if came := t.shard.Kept.AddedAt(offset); m.UnitsSinceHeard(came) < overdueUnits || m.UnitsSinceHeard(came+kept.StretchTime) == 0 {
+		if came := k.shard.Kept.AddedAt(offset); m.UnitsSinceHeard(came) < overdueUnits || m.UnitsSinceHeard(came+kept.StretchTime) == 0 {
 			if shared {
 				meters, shared = slices.Clone(meters), false
 			}
@@ -74,11 +74,11 @@ func (t *term) withSilences(meters []verify.Meter, offset uint64, clock time.Dur
 
 // noteUnconfirmed stores the matches that must wait for a second frame. After a meter's first, its
 // address gets one more look, for the frames that have come since this one began.
-func (k *retries) noteUnconfirmed(addr frame.DevAddr, matches []verify.Match) {
+func (k *rounds) noteUnconfirmed(addr frame.DevAddr, matches []verify.Match) {
 	for _, m := range matches {
 		known, ok := k.shard.Kept.Unconfirmed(table.Row(m.Meter))
 		if !ok || known != m.FCnt {
-			k.step(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
+			k.leader.Write(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
 		}
 		if !ok && k.noted.Add(nil, uint64(addr), uint64(m.FCnt)+1) {
 			k.noted.Add(nil, uint64(addr), 0)

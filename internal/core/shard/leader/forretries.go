@@ -1,0 +1,36 @@
+package leader
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// forRetries implements retry.Leader.
+type forRetries struct{ t *term }
+
+func (f forRetries) Level() levels.Level                   { return f.t.level() }
+func (f forRetries) Clock(now time.Duration) time.Duration { return now + f.t.skew }
+func (f forRetries) Room() uint64                          { return f.t.KeptRoom }
+func (f forRetries) Budget() *verify.Budget                { return f.t.Budget }
+func (f forRetries) SaveRisk(now time.Duration)            { f.t.saveRisk(now) }
+func (f forRetries) Write(s entry.Step)                    { f.t.step(s) }
+
+func (f forRetries) Steps() (written, applied uint64) {
+	return f.t.stepsWritten, f.t.stepsWritten - f.t.stepBytes
+}
+
+func (f forRetries) MetersAt(layout *frame.Layout, addr frame.DevAddr) ([]verify.Meter, []entry.Proof) {
+	meters := f.t.metersAt(layout, addr, anyMeter)
+	for i := range meters {
+		meters[i].Gaps = openToKept{openCounters{&f.t.shard}}
+	}
+	return meters, f.t.proofs
+}
+
+func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte {
+	return f.t.sourcesUnder(p, layout, rebuilt, searched)
+}
