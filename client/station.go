@@ -154,6 +154,16 @@ func newStation(credential *Credential, options StationOptions) *Station {
 // station received it, or zero for now: a report over 10 s old is backlog, and
 // gives way to live ones. After ErrFull, try again once OnAck has been called.
 func (s *Station) Offer(report *api.Report, heard time.Time) error {
+	return s.offer(report, heard, false)
+}
+
+// OfferUncertain is Offer for a report whose time is only a guess, such as one that
+// was stored before the station rebooted. Its reading and its verdict say so.
+func (s *Station) OfferUncertain(report *api.Report, guess time.Time) error {
+	return s.offer(report, guess, true)
+}
+
+func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) error {
 	if n := len(report.Frame); n == 0 || n > api.MaxFrameBytes {
 		return fmt.Errorf("a frame has 1 to %d bytes, not %d", api.MaxFrameBytes, n)
 	}
@@ -187,7 +197,7 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 		p = new(pending)
 	}
 	p.id, p.heard, p.refusedSince, p.wire = report.Id, heard, time.Time{}, p.wire[:0].withElement(report)
-	p.lot = api.LotOf(report.Frame)
+	p.lot, p.uncertain = api.LotOf(report.Frame), uncertain
 	s.reports[p.id] = p
 	if s.withdrawn[p.id] != nil {
 		s.namesakes.push(p)

@@ -15,6 +15,8 @@ type pending struct {
 	lot   api.Lot
 	sent  bool // and its link owes an answer
 
+	uncertain bool // heard is only a guess
+
 	refusedSince, retryAt time.Time
 
 	in         *queue

@@ -142,7 +142,8 @@ func (b *batch) fill(from, to *queue, limit int, last api.Lot, spread time.Durat
 	waitedMs := now.Sub(first).Milliseconds()
 	b.trailer.WaitedMs = uint32(min(waitedMs, math.MaxUint32))
 	b.trailer.WaitedLongerS = uint32(min(max(0, waitedMs-math.MaxUint32)/1000, math.MaxUint32))
-	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread {
+	b.trailer.WaitUncertain = p.uncertain
+	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread && p.uncertain == b.trailer.WaitUncertain {
 		b.wire, b.ids = append(b.wire, p.wire...), append(b.ids, p.id)
 		next := p.next.drawn(last)
 		to.push(p)

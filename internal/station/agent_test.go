@@ -35,17 +35,26 @@ type fakeUplink struct {
 }
 
 type offer struct {
-	report *api.Report
-	heard  time.Time
+	report    *api.Report
+	heard     time.Time
+	uncertain bool
 }
 
 func (u *fakeUplink) Offer(r *api.Report, heard time.Time) error {
+	return u.take(offer{r, heard, false})
+}
+
+func (u *fakeUplink) OfferUncertain(r *api.Report, guess time.Time) error {
+	return u.take(offer{r, guess, true})
+}
+
+func (u *fakeUplink) take(o offer) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if _, ok := u.pending[r.Id]; ok {
+	if _, ok := u.pending[o.report.Id]; ok {
 		return client.ErrDuplicateID
 	}
-	u.pending[r.Id] = offer{r, heard}
+	u.pending[o.report.Id] = o
 	return nil
 }
 

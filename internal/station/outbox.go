@@ -38,6 +38,7 @@ const (
 // Uplink offers reports until they are answered or withdrawn, as client.Station does.
 type Uplink interface {
 	Offer(report *api.Report, heard time.Time) error
+	OfferUncertain(report *api.Report, guess time.Time) error
 	Withdraw(id uint64) bool
 	SetPosition(*api.Position)
 	Close()
@@ -430,7 +431,11 @@ func (o *outbox) offerBacklog() {
 	for range min(backlogPerTick, maxBacklog-len(o.backlog), len(o.loaded)) {
 		e := o.loaded[0]
 		o.counts.stalled.Store(true)
-		if o.uplink.Offer(e.Report, e.Heard) != nil {
+		offer := o.uplink.Offer
+		if e.Uncertain {
+			offer = o.uplink.OfferUncertain
+		}
+		if offer(e.Report, e.Heard) != nil {
 			return // for now, as when an id from an earlier run is in use
 		}
 		o.backlog[e.Report.Id], o.loaded = &pending{Entry: e, place: withSpool}, o.loaded[1:]

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/station/spool"
 )
 
@@ -285,15 +283,30 @@ func TestAJumpOfTheClockWithinOneBootMisdatesNoReport(t *testing.T) {
 	}
 }
 
-func TestReportsOfARunWhoseClockWasWrongAreDatedRight(t *testing.T) {
-	knownbug.Expect(t, "spooled-by-a-wrong-clock", func() error {
-		b := newBench(t, 1<<20)
-		b.pass(t, 5*time.Second, 0)
-		if b.restart(t, time.Hour, 24*time.Hour); b.waited() != time.Hour { // the first run's clock was a day behind
-			return fmt.Errorf("a report that waited for an hour is said to have waited %v", b.waited())
+// A gateway whose clock was a day behind leaves the same files as one that was off for a day longer.
+func TestOnlyTheReportsOfAnotherBootHaveUncertainTimes(t *testing.T) {
+	b, dir := newBench(t, 1<<20), t.TempDir()
+	run := func(boot spool.Boot) {
+		b.begin(t, func(now time.Time) (*spool.Spool, error) { return openSpool(dir, 1<<20, now, boot) })
+		b.pass(t, time.Second, 0)
+		b.spool.Close(b.now)
+		b.now = b.now.Add(time.Hour)
+	}
+	run(spool.Boot{ID: "a", Began: b.now})
+	ofFirstBoot := uint32(len(b.heard))
+	b.now = b.now.Add(24 * time.Hour)
+	second := spool.Boot{ID: "b", Began: b.now}
+	run(second)
+	run(second)
+	if len(b.link.offers()) != len(b.heard) {
+		t.Fatalf("%d of %d reports are on offer", len(b.link.offers()), len(b.heard))
+	}
+	for _, o := range b.link.offers() {
+		off := o.heard.Sub(b.heard[o.report.Tmst]).Abs()
+		if o.uncertain != (o.report.Tmst < ofFirstBoot) || !o.uncertain && off > time.Millisecond {
+			t.Fatalf("report %d is off by %v, and whether it says so is %t", o.report.Tmst, off, o.uncertain)
 		}
-		return nil
-	})
+	}
 }
 
 func TestAReportWaitsOnWhileItsGatewayIsSuspended(t *testing.T) {

@@ -56,6 +56,11 @@ func (r resender) Offer(report *api.Report, _ time.Time) error {
 	return err
 }
 
+// OfferUncertain is no different, since the server is told no time but the gateway's own.
+func (r resender) OfferUncertain(report *api.Report, guess time.Time) error {
+	return r.Offer(report, guess)
+}
+
 func (resender) Withdraw(uint64) bool      { return false }
 func (resender) SetPosition(*api.Position) {}
 

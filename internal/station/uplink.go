@@ -96,6 +96,13 @@ func (r *renewal) Offer(report *api.Report, heard time.Time) error {
 	return errExpired
 }
 
+func (r *renewal) OfferUncertain(report *api.Report, guess time.Time) error {
+	if station := r.station.Load(); station != nil {
+		return station.OfferUncertain(report, guess)
+	}
+	return errExpired
+}
+
 func (r *renewal) Withdraw(id uint64) bool {
 	station := r.station.Load()
 	return station != nil && station.Withdraw(id)

@@ -186,13 +186,15 @@ type reading struct {
 	Ciphertext  []byte  `json:"ciphertext"`
 	Fingerprint *string `json:"app_s_key_fingerprint"`
 	Relayed     bool    `json:"relayed"`
+
+	TimeUncertain bool `json:"time_uncertain"`
 }
 
 func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
 	value := reading{
 		Shard: shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr),
 		Session: frame.EUI64(r.Session), FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Recovered: r.Recovered, Payload: append([]byte{}, r.Payload...),
-		Profile: r.Profile.Name(), Ciphertext: append([]byte{}, r.Ciphertext()...), Relayed: r.Relayed,
+		Profile: r.Profile.Name(), Ciphertext: append([]byte{}, r.Ciphertext()...), Relayed: r.Relayed, TimeUncertain: r.TimeUncertain,
 	}
 	if len(r.AppSKeyFingerprint) > 0 {
 		value.Fingerprint = new(hex.EncodeToString(r.AppSKeyFingerprint))

@@ -38,10 +38,11 @@ type deviceInfo struct {
 }
 
 type tags struct {
-	Session   string `json:"reweaveSession"`
-	Recovered string `json:"reweaveRecovered"`
-	Replay    string `json:"reweaveReplay,omitempty"`
-	Relayed   string `json:"reweaveRelayed,omitempty"`
+	Session       string `json:"reweaveSession"`
+	Recovered     string `json:"reweaveRecovered"`
+	Replay        string `json:"reweaveReplay,omitempty"`
+	Relayed       string `json:"reweaveRelayed,omitempty"`
+	TimeUncertain string `json:"reweaveTimeUncertain,omitempty"`
 	// These two are for a payload that the AppSKey decrypted.
 	Ciphertext  []byte `json:"reweaveCiphertext,omitempty"`
 	Fingerprint string `json:"reweaveAppSKeyFingerprint,omitempty"`
@@ -123,6 +124,9 @@ func message(application string, r *api.Reading, replay bool) (topic string, pay
 		own.Relayed = "true"
 	default:
 		own.Ciphertext, own.Fingerprint = r.Ciphertext(), hex.EncodeToString(r.AppSKeyFingerprint)
+	}
+	if r.TimeUncertain {
+		e.DeviceInfo.Tags.TimeUncertain = "true"
 	}
 	if replay {
 		e.DeviceInfo.Tags.Replay = "true"

@@ -60,6 +60,7 @@ var laterColumns = []column{
 	}},
 	// A relayed frame has its row, with no payload, because a restore learns from the rows which counters were used.
 	{"relayed", "boolean", "", func(r row) any { return r.Relayed }},
+	{"time_uncertain", "boolean", "", func(r row) any { return r.TimeUncertain }},
 }
 
 func nullUnless(present bool, value any) any {

@@ -114,7 +114,7 @@ func parseReading(text []byte) (*api.Reading, error) {
 	const header, mic = 9, 4
 	r := &api.Reading{
 		Offset: line.Offset, TimeUnixMs: line.Time.UnixMilli(), DevEui: uint64(line.DevEUI), DevAddr: uint32(line.DevAddr), Session: uint64(line.Session),
-		Fcnt: line.FCnt, Fport: line.FPort, Confirmed: line.Confirmed, Payload: line.Payload, Recovered: line.Outcome == "recovered",
+		Fcnt: line.FCnt, Fport: line.FPort, Confirmed: line.Confirmed, Payload: line.Payload, Recovered: line.Outcome == "recovered", TimeUncertain: line.TimeUncertain,
 		PhyPayload: slices.Concat(make([]byte, header), line.Ciphertext, make([]byte, mic)),
 		Profile:    api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(line.Profile)]),
 	}

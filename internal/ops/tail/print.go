@@ -54,6 +54,7 @@ type reading struct {
 	Correction     bool     `json:"correction,omitempty"`
 	Relayed        bool     `json:"relayed,omitempty"`
 	RelayedPayload hexBytes `json:"relayed_payload,omitempty"`
+	TimeUncertain  bool     `json:"time_uncertain,omitempty"`
 }
 
 type verdict struct {
@@ -75,6 +76,8 @@ type verdict struct {
 	SF          uint32      `json:"sf"`
 	RSSI        int32       `json:"rssi_dbm"`
 	SNR         float64     `json:"snr_db"`
+
+	TimeUncertain bool `json:"time_uncertain,omitempty"`
 }
 
 func word(enum fmt.Stringer, prefix string) string {
@@ -86,7 +89,7 @@ func (p *Printer) Readings(b *api.ReadingBatch) error {
 	readings := slices.DeleteFunc(slices.Clone(b.Readings), func(r *api.Reading) bool { return r.Erased || r.Relayed && !p.Relayed })
 	return printAll(p, readings, func(r *api.Reading) any {
 		line := &reading{
-			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(),
+			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), TimeUncertain: r.TimeUncertain,
 			DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr), Session: frame.EUI64(r.Session),
 			FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Payload: r.Payload,
 			Outcome: "clean", Profile: word(r.Profile, "PROFILE_"), Replay: b.Replay,
@@ -107,7 +110,7 @@ func (p *Printer) Verdicts(b *api.VerdictBatch) error {
 	return printAll(p, slices.DeleteFunc(slices.Clone(b.Verdicts), (*api.Verdict).GetErased), func(v *api.Verdict) any {
 		r := v.Report
 		line := &verdict{
-			Shard: b.Shard, Offset: v.Offset, Time: time.UnixMilli(v.TimeUnixMs).UTC(),
+			Shard: b.Shard, Offset: v.Offset, Time: time.UnixMilli(v.TimeUnixMs).UTC(), TimeUncertain: v.TimeUncertain,
 			Station: frame.EUI64(v.Station), ReportID: r.GetId(), Outcome: word(v.Outcome, "OUTCOME_"),
 			DevEUI: frame.EUI64(v.DevEui), Session: frame.EUI64(v.Session),
 			Frame: r.GetFrame(), Marks: r.GetMarks(), Rebuilt: v.RebuiltFrame, CRC: word(r.GetCrc(), "RADIO_CRC_"),

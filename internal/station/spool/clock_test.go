@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -90,6 +89,9 @@ func (g *gateway) misdated(want int) error {
 		if got, want := g.opened.Sub(e.Heard), time.Duration(g.hour-e.Report.Tmst)*time.Hour; got != want {
 			err = errors.Join(err, fmt.Errorf("a report that waited %v is said to have waited %v", want, got))
 		}
+		if rebooted := start.Add(time.Duration(e.Report.Tmst) * time.Hour).Before(g.booted[g.boot.ID]); e.Uncertain != rebooted {
+			err = errors.Join(err, fmt.Errorf("whether a report is of another boot is %t, and whether its time is uncertain is %t", rebooted, e.Uncertain))
+		}
 	}
 	return err
 }
@@ -164,13 +166,15 @@ func TestAShiftDoesNotPassToASegmentThatReusesItsNumber(t *testing.T) {
 	}
 }
 
-func TestAJumpThatOnlyTheLastReleaseSawShiftsNoLaterSegment(t *testing.T) {
+func TestAJumpThatNoAgentNotedMakesATimeUncertain(t *testing.T) {
 	g := newGateway(t)
 	g.check(g.run("a", -day))
 	g.runLastRelease(0)
 	g.hear()
 	g.check(g.run("a", 0))
-	knownbug.Expect(t, "spooled-by-a-wrong-clock", func() error { return g.misdated(1) })
+	if entries, err := drain(g.Spool); err != nil || len(entries) != 1 || !entries[0].Uncertain {
+		t.Errorf("a report that cannot be dated came back as %+v: %v", entries, err)
+	}
 }
 
 func TestAReportKeepsItsTimeForMonthsWithinOneBoot(t *testing.T) {

@@ -52,6 +52,8 @@ var (
 type Entry struct {
 	Report *api.Report
 	Heard  time.Time // on this process's monotonic clock
+	// Uncertain says that Heard is only a guess.
+	Uncertain bool
 	Handle
 }
 
@@ -303,7 +305,8 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 			g.parked.SetBit(&g.parked, int(r.report.Id-g.firstID), 0)
 		}
 		if parked || g.unread && i >= g.read {
-			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Handle{r.report.Id, g, true, !g.deferredAt.IsZero()}})
+			heard, exact := s.heardAt(g, r.heardUnixMs)
+			entries = append(entries, Entry{r.report, heard, !exact, Handle{r.report.Id, g, true, !g.deferredAt.IsZero()}})
 		}
 	}
 	g.held, g.heldBacklog, g.read = g.held+len(entries), g.heldBacklog+len(entries), max(g.read, len(records))
@@ -321,16 +324,16 @@ func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
 
 // heardAt puts a stored time on the monotonic clock. Within one boot that is
 // exact. Across a reboot only the wall clock is left, and a gateway's may have
-// been unset on either side. So it is believed only where it says that the
-// report is backlog, and no older than 2^32 ms (49.7 days): a wrong clock can
-// misdate a reading, but never pass an old report off as live.
-func (s *Spool) heardAt(g *segment, unixMs int64) time.Time {
+// been unset on either side, so the time is a guess. It follows that clock only
+// where it says that the report is backlog, and no older than 2^32 ms (49.7 days):
+// a wrong clock must never pass an old report off as live.
+func (s *Spool) heardAt(g *segment, unixMs int64) (_ time.Time, exact bool) {
 	ageMs := s.unixMs(s.opened.Add(-g.shift)) - unixMs
-	exact := !g.made.IsZero() || g.number >= s.firstOfBoot && ageMs >= 0
+	exact = !g.made.IsZero() || g.number >= s.firstOfBoot && ageMs >= 0
 	if !exact && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32) {
 		ageMs = api.BacklogAfterMs + 1
 	}
-	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond)
+	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond), exact
 }
 
 // Tidy deletes the segments that are done with, and returns the paths that the

@@ -41,7 +41,7 @@ func appendAll(s *Spool, reports []*api.Report, now time.Time) (entries []Entry,
 		}
 		report.Id = lastID
 		handle, failed := s.Append(report, now)
-		entries, err = append(entries, Entry{report, now, handle}), errors.Join(err, failed)
+		entries, err = append(entries, Entry{report, now, false, handle}), errors.Join(err, failed)
 	}
 	return entries, err
 }
