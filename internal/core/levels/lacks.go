@@ -22,6 +22,6 @@ var lackedBelow = [Newest + 1][]string{
 		"A kept frame can expire before it is tried although its keys came in time, and one that is moved to free room waits its 72 hours anew.",
 	},
 	Fifth: {
-		"The fixes that need level 5 are not in force.",
+		"A reading that was spooled across a gateway's reboot does not say that its time is only a guess.",
 	},
 }

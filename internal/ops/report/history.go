@@ -61,7 +61,9 @@ type Event struct {
 	// A gap has the time at which its first reading was due, and is cut to the period. If its meter has no interval, it
 	// has the time of the reading after it, or of the one before if there is none.
 	Time time.Time `json:"time"`
-	Kind string    `json:"kind"`
+	// TimeUncertain says that a reading's or a failed copy's time is only a guess.
+	TimeUncertain bool   `json:"time_uncertain,omitempty"`
+	Kind          string `json:"kind"`
 	// A failed copy has a session and a counter only if its tag was verified. If
 	// not, it may be from another meter with the same address.
 	Session string  `json:"session,omitempty"`
@@ -157,7 +159,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		if v.TimeUnixMs < h.fromMs {
 			continue
 		}
-		e := Event{Time: timeOf(v.TimeUnixMs), Kind: KindFailed, Outcome: lower(v.Reason, "REASON_"), Heard: []Heard{heard(v.Station, v.Report)}}
+		e := Event{Time: timeOf(v.TimeUnixMs), TimeUncertain: v.TimeUncertain, Kind: KindFailed, Outcome: lower(v.Reason, "REASON_"), Heard: []Heard{heard(v.Station, v.Report)}}
 		if v.Session != 0 {
 			e.Session, e.FCnt = sessionName(v.Session), &v.Fcnt
 		}
@@ -213,7 +215,7 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 }
 
 func (h *History) addReading(r *api.Reading) {
-	e := Event{Time: timeOf(r.TimeUnixMs), Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload}
+	e := Event{Time: timeOf(r.TimeUnixMs), TimeUncertain: r.TimeUncertain, Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload}
 	if e.Time.After(h.LastReading) {
 		h.LastReading = e.Time
 	}
@@ -236,6 +238,9 @@ func notes(asked *api.MeterHistoryRequest, found *api.MeterHistory) []string {
 	}
 	if from := found.FailuresFromUnixMs; from > asked.SinceUnixMs {
 		notes = append(notes, "Failed copies before "+stamp(timeOf(from))+" have been deleted.")
+	}
+	if slices.ContainsFunc(found.Readings, (*api.Reading).GetTimeUncertain) {
+		notes = append(notes, "Some readings waited at a gateway while it rebooted, so their times are only guesses. Their counters give their order.")
 	}
 	if found.Erased {
 		notes = append(notes, explain.Erased)

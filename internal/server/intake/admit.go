@@ -32,10 +32,26 @@ type station struct {
 
 const mostWaitedLongerS = 365 * 24 * 3600
 
+// heardTime is when a batch's reports were heard.
+type heardTime struct {
+	unixMs    int64
+	uncertain bool
+}
+
+// StoreUncertainTimes lets reports say from now on that their times are guesses. Every node must understand that.
+func (in *Intake) StoreUncertainTimes() { in.uncertainTimes.Store(true) }
+
+func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64) heardTime {
+	return heardTime{
+		unixMs:    cameAtMs - int64(batch.WaitedMs) - 1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS)),
+		uncertain: (batch.WaitUncertain || batch.WaitedLongerS > mostWaitedLongerS) && in.uncertainTimes.Load(),
+	}
+}
+
 // admit queues a batch's reports for their shards, or refuses them.
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	now, cameAt := in.now(), in.cfg.Process.Wall().UnixMilli()
-	heardAt := cameAt - int64(batch.WaitedMs) - 1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS))
+	heardAt := in.date(batch, cameAt)
 	s.setStandby(batch.Standby && len(batch.Reports) == 0)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)
@@ -103,7 +119,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 }
 
 // queue takes a report from a stream that has `ahead` in flight.
-func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.Kind, r *api.Report, heardAt int64) api.RefusalReason {
+func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.Kind, r *api.Report, heardAt heardTime) api.RefusalReason {
 	key := kind.Key(r)
 	box := &in.outboxes[shards.OfKey(key)]
 	box.mu.Lock()
@@ -113,7 +129,11 @@ func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	box.inFlight++
-	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt)
+	start := len(box.reports)
+	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt.unixMs)
+	if heardAt.uncertain {
+		record.Report(box.reports[start:]).DoubtTime()
+	}
 	box.senders = append(box.senders, sender{s, r.Id, key})
 	return taken
 }

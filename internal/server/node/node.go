@@ -122,7 +122,7 @@ func (n *Node) Open() (err error) {
 		ID: n.ID, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas, MemoryFull: func() bool { return n.admin.MemoryFull() },
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
 	}
-	steered.UseLengths(n.layout.Get())
+	steered.UseFormats(n.layout.Get())
 	n.watcher = steering.NewWatcher(steered)
 	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
 	splitter := &steering.Splitter{Node: steered, Peers: others}
@@ -136,7 +136,7 @@ func (n *Node) Open() (err error) {
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowLengths,
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys, n.layout.Run, func(ctx context.Context) {
 		n.layout.Seek(ctx, func() bool { return len(n.router.Alive()) == 0 })

@@ -4,19 +4,23 @@ import (
 	"context"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// FollowLengths calls UseLengths for each new topology.
-func (n Node) FollowLengths(ctx context.Context) {
+// FollowFormats calls UseFormats for each new topology.
+func (n Node) FollowFormats(ctx context.Context) {
 	for n.Process.Wait(ctx, n.Layout.Adopted(), loop.Forever) {
-		n.UseLengths(n.Layout.Get())
+		n.UseFormats(n.Layout.Get())
 	}
 }
 
-// UseLengths tells the search, the intake and so the stations of the lengths in use.
-func (n Node) UseLengths(top *api.Topology) {
+// UseFormats tells the search, the intake and so the stations of the lengths in use, and the intake what a stored report may say.
+func (n Node) UseFormats(top *api.Topology) {
 	n.Pool.SetLongest(topology.LongestFormat(top))
 	n.Intake.SetLengths(topology.ReadingBytes(top))
+	if topology.Has(top, levels.UncertainTimes) {
+		n.Intake.StoreUncertainTimes()
+	}
 }

@@ -95,7 +95,7 @@ func AppendVerdict(batch []byte, offset uint64, r Report, f *Finding) []byte {
 	m, start := message(batch).open(recordsField)
 	m = m.varint(1, offset).fixed64(2, r.Station()).report(3, r).varint(4, uint64(outcome)).varint(5, uint64(f.Reason))
 	m = m.fixed64(6, f.EUI).fixed64(7, f.Session).varint(8, uint64(f.FCnt)).bytes(9, f.Frame).bytes(10, f.Repeat)
-	return m.varint(11, uint64(r.UnixMs())).close(start)
+	return m.varint(11, uint64(r.UnixMs())).varint(30, protowire.EncodeBool(r.TimeUncertain())).close(start)
 }
 
 // AppendErasedVerdict adds the place of one that is withheld. It has an empty report, for programs that expect one.
@@ -135,13 +135,18 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	m = m.bytes(9, payload).varint(10, protowire.EncodeBool(len(rebuilt) > 0))
 	m = m.varint(11, uint64(APIProfile(frame.Profile(profile)))).bytes(12, phy)
 	var unixMs int64
+	uncertain := len(c.Data) > 0 // until a report has a measured time, which no guess replaces
 	for len(c.Data) > 0 {
 		r := NextReport(&c)
 		reception, start := m.open(13)
-		m, unixMs = reception.fixed64(1, r.Station()).report(2, r).close(start), r.UnixMs()
+		m = reception.fixed64(1, r.Station()).report(2, r).close(start)
+		if uncertain || !r.TimeUncertain() {
+			unixMs, uncertain = r.UnixMs(), r.TimeUncertain()
+		}
 	}
 	m = m.varint(14, uint64(unixMs)).bytes(15, rebuilt).bytes(16, expected)
-	return m.bytes(20, fingerprint).varint(21, protowire.EncodeBool(relayed)).bytes(22, relayedPayload).close(start), c.Err()
+	m = m.bytes(20, fingerprint).varint(21, protowire.EncodeBool(relayed)).bytes(22, relayedPayload)
+	return m.varint(30, protowire.EncodeBool(uncertain)).close(start), c.Err()
 }
 
 // Decoder collects records as clients see them.

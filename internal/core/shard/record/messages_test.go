@@ -48,7 +48,11 @@ func TestVerdictsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 				v.Reason, v.RebuiltFrame = api.Reason(rapid.IntRange(1, 16-1).Draw(t, "reason")), drawBytes(t, 0)
 			}
 			finding := Finding{v.Reason, v.DevEui, v.Session, v.Fcnt, v.RebuiltFrame, v.PhyPayload}
-			got = AppendVerdict(got, v.Offset, AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &finding)
+			report := Report(AppendReport(nil, v.Report, v.Station, v.TimeUnixMs))
+			if v.TimeUncertain = rapid.Bool().Draw(t, "uncertain"); v.TimeUncertain {
+				report.DoubtTime()
+			}
+			got = AppendVerdict(got, v.Offset, report, &finding)
 			want.Verdicts = append(want.Verdicts, v)
 		}
 		wantEncoded(t, got, want)
@@ -70,8 +74,17 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			r.Receptions = append(r.Receptions, rapid.SliceOfN(rapid.Custom(drawReception), 0, 80).Draw(t, "more")...)
 		}
 		var reports []byte
-		for _, heard := range r.Receptions {
-			reports = AppendReport(reports, heard.Report, heard.Station, r.TimeUnixMs)
+		measured := rapid.IntRange(-1, len(r.Receptions)-1).Draw(t, "a report with a measured time")
+		r.TimeUncertain = measured < 0
+		for i, heard := range r.Receptions {
+			start, unixMs := len(reports), r.TimeUnixMs
+			guessed := r.TimeUncertain || i != measured && rapid.Bool().Draw(t, "guessed")
+			if guessed && !r.TimeUncertain {
+				unixMs = rapid.Int64().Draw(t, "guess")
+			}
+			if reports = AppendReport(reports, heard.Report, heard.Station, unixMs); guessed {
+				Report(reports[start:]).DoubtTime()
+			}
 			if !r.Recovered {
 				heard.Report.Frame = nil
 			}

@@ -23,7 +23,7 @@ var le = binary.LittleEndian
 //	2 data rate (1)       9 frequency, Hz (4)  33 time, Unix ms (8)
 //	3 marks (2)          13 tmst (4)           41 frame
 //
-// The radio crc shares its byte with the stamp and with hasRadio. If that is set,
+// The radio crc shares its byte with the stamp, timeUncertain and hasRadio. If the last is set,
 // the frame is followed by an encoded api.Radio, after its length (1).
 type Report []byte
 
@@ -31,6 +31,8 @@ const (
 	// HeaderBytes is the size of a Report before its frame.
 	HeaderBytes = 41
 	hasRadio    = 0x04
+	// timeUncertain needs levels.UncertainTimes: earlier programs would take it for a part of the crc.
+	timeUncertain = 0x08
 )
 
 // CheckReport says why r cannot be stored as it is, if it cannot.
@@ -120,15 +122,23 @@ func (r Report) SNR() float32 { return float32(r.SNRQuarters()) / 4 }
 func (r Report) Frequency() uint32 { return le.Uint32(r[9:]) }
 
 // CRC returns what the station's radio said of the frame.
-func (r Report) CRC() api.RadioCRC { return api.RadioCRC(r[1] &^ (byte(stampBits) | hasRadio)) }
+func (r Report) CRC() api.RadioCRC {
+	return api.RadioCRC(r[1] &^ (byte(stampBits) | hasRadio | timeUncertain))
+}
 
 // SNRQuarters returns the signal-to-noise ratio in 1/4 dB.
 func (r Report) SNRQuarters() int16 { return int16(le.Uint16(r[7:])) }
 
 func (r Report) tmst() uint32 { return le.Uint32(r[13:]) }
 
-// UnixMs returns when the cluster took it.
+// UnixMs returns when it was heard: a node's time of day, less its wait at the station.
 func (r Report) UnixMs() int64 { return int64(le.Uint64(r[33:])) }
+
+// TimeUncertain reports whether UnixMs is only a guess, which may be early or late by any amount.
+func (r Report) TimeUncertain() bool { return r[1]&timeUncertain != 0 }
+
+// DoubtTime sets TimeUncertain, in place.
+func (r Report) DoubtTime() { r[1] |= timeUncertain }
 
 func (r Report) dataRate() uint8 { return r[2] }
 
