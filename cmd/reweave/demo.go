@@ -11,7 +11,7 @@ import (
 
 type demoCmd struct {
 	Duration time.Duration `default:"20s" help:"How long the fleet transmits."`
-	Profile  frame.Profile `default:"lean" help:"The meters' frames: full, lean, spread, strong or plain."`
+	Profile  frame.Profile `default:"full" help:"The meters' frames: full, lean, spread, strong or plain."`
 	Rate     float64       `default:"2000" help:"Readings a second."`
 	Seed     uint64        `default:"1" help:"Seed of the region and its traffic."`
 	Stay     bool          `help:"After the summary, keep the fleet and the dashboard running until Ctrl-C."`

@@ -3,15 +3,16 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 )
+
+// releaseNumber is in the source, since a build from an archive knows no tag. docs/releases.md lists them all.
+const releaseNumber = "0.6"
 
 type versionCmd struct{}
 
 func (versionCmd) Run() error {
-	build, _ := debug.ReadBuildInfo()
-	_, err := fmt.Printf("reweave %s, formats of level %d, %s %s/%s\n", build.Main.Version, topology.Level, build.GoVersion, runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Printf("reweave %s, formats of level %d, %s %s/%s\n", releaseNumber, levels.Newest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }

@@ -26,7 +26,7 @@ func (s *screen) Write(p []byte) (int, error) {
 
 func TestTheDemoTellsItsStory(t *testing.T) {
 	var out screen
-	d, err := New(Options{Duration: 2 * time.Second, Profile: frame.Lean, Rate: 300, Seed: 1}, &out)
+	d, err := New(Options{Duration: 2 * time.Second, Profile: frame.Full, Rate: 300, Seed: 1}, &out)
 	if err != nil {
 		t.Fatal(err)
 	}
