@@ -103,6 +103,21 @@ static bool message_mac(uint8_t mac[BLOCK], const struct reweave_session *s, uin
     return s->aes(s->aes_context, REWEAVE_NWK_S_KEY, mac);
 }
 
+/* XORs the 20 bits of the tag that follow the MIC with the AppSKey's fingerprint, so that the tag
+ * proves that key too. They are never all zero, or the frame would pass for one of version 1. */
+static bool prove_app_key(uint8_t mac[BLOCK], const struct reweave_session *s)
+{
+    uint8_t print[BLOCK];
+
+    memset(print, 0x01, BLOCK);
+    if (!s->aes(s->aes_context, REWEAVE_APP_S_KEY, print))
+        return false;
+    print[0] |= (print[0] | print[1] | print[2] >> 4) == 0;
+    for (size_t i = 0; i < 3; i++)
+        mac[MIC_LEN + i] ^= print[i];
+    return true;
+}
+
 /* Lean and strong */
 
 enum {
@@ -515,12 +530,13 @@ enum reweave_status reweave_encode(const struct reweave_session *s, const struct
     out->len = 0;
     if (s->aes == NULL || (unsigned)s->profile > LAST_PROFILE || !lengths_are_valid(s))
         return REWEAVE_BAD_SESSION;
-    if (u->fopts_len > MAX_FOPTS || (u->no_port && u->payload_len > 0) ||
+    if (u->fopts_len > MAX_FOPTS || (u->no_port ? u->payload_len > 0 : u->header.port == 0 && u->fopts_len > 0) ||
         u->payload_len > REWEAVE_MAX_FRAME - HEADER_LEN - MIC_LEN - u->fopts_len)
         return REWEAVE_BAD_UPLINK;
 
     len = write_message(out->bytes, s, u);
-    if (len == 0 || !message_mac(mac, s, u->fcnt, out->bytes, len))
+    if (len == 0 || !message_mac(mac, s, u->fcnt, out->bytes, len) ||
+        (s->profile != REWEAVE_PLAIN && !prove_app_key(mac, s)))
         return REWEAVE_AES_FAILED;
     out->radio_crc = !use_profile(out, len, s, u, mac);
     if (out->radio_crc) {

@@ -13,7 +13,7 @@
 extern "C" {
 #endif
 
-#define REWEAVE_FRAME_VERSION 1
+#define REWEAVE_FRAME_VERSION 2
 #define REWEAVE_MAX_FRAME 255
 
 enum reweave_profile { REWEAVE_PLAIN, REWEAVE_LEAN, REWEAVE_STRONG, REWEAVE_SPREAD, REWEAVE_FULL };
@@ -78,7 +78,7 @@ struct reweave_frame {
 enum reweave_status {
     REWEAVE_OK,
     REWEAVE_BAD_SESSION, /* no AES, an unknown profile, or a reading length twice or outside 1 to 231 */
-    REWEAVE_BAD_UPLINK,  /* too long for a frame, or a payload with no port */
+    REWEAVE_BAD_UPLINK,  /* too long for a frame, a payload with no port, or FOpts with port 0 */
     REWEAVE_AES_FAILED
 };
 

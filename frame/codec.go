@@ -89,13 +89,33 @@ func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 		mac := messageMAC(s, fcnt, msg)
 		return subtle.ConstantTimeCompare(mac[:micLen], mic) == 1
 	}
+	rest, ok := l.checkMIC(frame, s, fcnt)
+	return ok && rest == s.tagMask()
+}
+
+// BearsMIC is Verify for the part of the tag that depends on the network key alone, which is the same in every
+// version. A wrong frame passes it once in 2^32 times, so it may explain why a frame failed, and must never deliver one.
+func (l *Layout) BearsMIC(frame []byte, s *Session, fcnt uint32) bool {
+	if l.profile == Plain {
+		return l.Verify(frame, s, fcnt)
+	}
+	_, ok := l.checkMIC(frame, s, fcnt)
+	return ok
+}
+
+// checkMIC reports whether a tag begins with the MIC, and returns by what all of it differs from the CMAC.
+func (l *Layout) checkMIC(frame []byte, s *Session, fcnt uint32) (difference uint64, ok bool) {
 	if len(frame) != l.size || l.NwkAddr(frame) != s.Addr.NwkAddr() {
-		return false
+		return 0, false
 	}
 	l = l.SentBy(s)
 	var buf [MaxSize]byte
 	msg, ok := l.appendMessage(buf[:0], frame, s, fcnt)
-	return ok && l.tagBits.number(frame) == l.tag(messageMAC(s, fcnt, msg))
+	if !ok {
+		return 0, false
+	}
+	difference = l.tagBits.number(frame) ^ l.tag(messageMAC(s, fcnt, msg))
+	return difference, uint32(difference) == 0
 }
 
 // HasForm reports whether an intact frame can be read as session s sends its frames.
@@ -190,7 +210,7 @@ func (l *Layout) encode(dst []byte, s *Session, u Uplink) []byte {
 	msg := appendMessage(buf[:0], s, u)
 	var reading bitString
 	copy(reading[:], msg[len(msg)-l.readingLen:])
-	return l.assemble(dst, s.Addr, u.FCnt, &reading, l.tag(messageMAC(s, u.FCnt, msg)))
+	return l.assemble(dst, s.Addr, u.FCnt, &reading, l.tag(messageMAC(s, u.FCnt, msg))^s.tagMask())
 }
 
 // assemble appends the frame that has these fields, and computes its other bits.

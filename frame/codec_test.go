@@ -20,6 +20,7 @@ func drawSession(t *rapid.T) *frame.Session {
 		AppSKey: frame.Key(drawBytes(t, 16, "app")),
 		Profile: rapid.SampledFrom(allProfiles).Draw(t, "profile"),
 		Usual:   rapid.Make[frame.Header]().Draw(t, "header"),
+		Version: rapid.Uint8Max(frame.Version).Draw(t, "version"),
 	}
 }
 

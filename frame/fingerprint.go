@@ -3,6 +3,7 @@ package frame
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 )
 
 // Fingerprint tells keys apart, and does not reveal them. It is the first three bytes of
@@ -12,6 +13,16 @@ import (
 type Fingerprint [3]byte
 
 func (f Fingerprint) String() string { return hex.EncodeToString(f[:]) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *Fingerprint) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(f) {
+		return errors.New("a fingerprint must be 6 hex digits")
+	}
+	*f = Fingerprint(decoded)
+	return nil
+}
 
 var fingerprintBlock = block(bytes.Repeat([]byte{1}, len(block{})))
 
@@ -27,6 +38,16 @@ func (k *KeyStream) Fingerprint() Fingerprint {
 	b := fingerprintBlock
 	k.cipher.Encrypt(&b)
 	return Fingerprint(b[:])
+}
+
+// tagMask returns what the session's tags are XORed with: from version 2 on, 20 bits of the AppSKey's
+// fingerprint, after the MIC. They are never all zero, or the frame would pass for version 1 under any AppSKey.
+func (s *Session) tagMask() uint64 {
+	if s.Version < 2 {
+		return 0
+	}
+	f := s.AppSKey.Fingerprint()
+	return max(1, uint64(f[0])|uint64(f[1])<<8|uint64(f[2]>>4)<<16) << (8 * micLen)
 }
 
 // SplitPHYPayload returns the uplink in a standard frame whose whole counter is fcnt. It checks

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// Version numbers the bit layout of the profiles. It is not sent.
-	Version = 1
+	// Version is the newest version of the frame. It is not sent. The tag of version 2
+	// proves both session keys, and that of version 1 only the network key. Nothing else differs.
+	Version = 2
 	// DefaultReadingLen is the usual length of a reading, in bytes.
 	DefaultReadingLen = 40
 	// MaxSize is the longest frame that a LoRa radio carries.
@@ -42,6 +43,8 @@ type Session struct {
 	Usual Header
 	// Form is how a full frame is to be read. Encode ignores it.
 	Form Form
+	// Version is that of its frames. 0 stands for 1, and new meters should send the newest.
+	Version uint8
 }
 
 // Uplink is one message from a meter, in the clear.
@@ -51,7 +54,7 @@ type Uplink struct {
 	Payload []byte
 
 	// Only a plain or a full frame can carry these, and only a plain one ClassB.
-	FOpts     []byte // at most 15 bytes of MAC commands
+	FOpts     []byte // at most 15 bytes of MAC commands, and none on port 0
 	ADRACKReq bool
 	ClassB    bool
 	NoPort    bool // neither port nor payload
@@ -173,6 +176,9 @@ func (f *Format) Classify(length int, radioCRC bool) (Profile, bool) {
 func (f *Format) Encode(dst []byte, s *Session, u Uplink) ([]byte, Profile, error) {
 	if !s.Profile.Valid() {
 		return dst, Plain, fmt.Errorf("unknown %s", s.Profile)
+	}
+	if s.Version > Version {
+		return dst, Plain, fmt.Errorf("unknown frame version %d", s.Version)
 	}
 	if err := u.check(); err != nil {
 		return dst, Plain, err

@@ -222,7 +222,7 @@ func appendFull(dst []byte, s *Session, u Uplink, size int, usual bool) []byte {
 	var cargo bitString
 	l := FormatOf(size - leanOverhead).full.whole()
 	msg := appendMessage(buf[:0], s, u)
-	tag := l.tag(messageMAC(s, u.FCnt, msg))
+	tag := l.tag(messageMAC(s, u.FCnt, msg)) ^ s.tagMask()
 
 	filled := append(cargo[:0], msg[len(msg)-len(u.Payload):]...)
 	if !usual && !u.NoPort {

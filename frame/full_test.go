@@ -18,6 +18,8 @@ func drawUplink(t *rapid.T, s *frame.Session, readingLen int) frame.Uplink {
 	}
 	if u.NoPort = readingLen < 0; u.NoPort {
 		u.Header.Port = 0
+	} else if len(u.FOpts) > 0 {
+		u.Header.Port = max(1, u.Header.Port)
 	}
 	u.Payload = drawBytes(t, max(readingLen, 0), "payload")
 	return u
@@ -96,7 +98,7 @@ func TestWhatFullCannotCarryGoesAsPlain(t *testing.T) {
 	s := &frame.Session{Profile: frame.Full}
 	for _, u := range []frame.Uplink{
 		{ClassB: true},
-		{FOpts: make([]byte, 15), ADRACKReq: true, Header: frame.Header{ACK: true}},
+		{FOpts: make([]byte, 15), ADRACKReq: true, Header: frame.Header{ACK: true, Port: 1}},
 		{Payload: make([]byte, 230)},
 	} {
 		if _, p, err := frame.Default().Encode(nil, s, u); err != nil || p != frame.Plain {
@@ -167,7 +169,7 @@ func TestStrongKeepsToTheDwellLimitOfUS915(t *testing.T) {
 }
 
 func TestAnIntactFullFrameOfStrongsSizeGetsNoMarks(t *testing.T) {
-	data, _, _ := frame.Default().Encode(nil, &frame.Session{Profile: frame.Full}, frame.Uplink{Payload: make([]byte, 40), FOpts: make([]byte, 5), SF: 9})
+	data, _, _ := frame.Default().Encode(nil, &frame.Session{Profile: frame.Full}, frame.Uplink{Header: frame.Header{Port: 1}, Payload: make([]byte, 40), FOpts: make([]byte, 5), SF: 9})
 	if l := (frame.Lengths{40}).Guess(data); len(data) != frame.Default().Layout(frame.Strong).Size() || l.Marks(data) != 0 {
 		t.Errorf("a frame of %d bytes is taken for %v", len(data), l.Profile())
 	}

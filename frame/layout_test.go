@@ -43,7 +43,7 @@ func TestVersion1IsFrozen(t *testing.T) {
 		{frame.Strong, 27, "34120160954b65bc95fd39dbe2904bef114f7324b4ec9e5b647bc78977789e6069c353e74ca3cf83121ea1b22807e55a2d9304"},
 	} {
 		f, _ := frame.NewFormat(c.readingLen)
-		if got, _ := exampleFrame(f, c.profile); hex.EncodeToString(got) != c.want || frame.Version != 1 {
+		if got, _ := exampleFrame(f, c.profile); hex.EncodeToString(got) != c.want {
 			t.Errorf("%v, %d bytes: %x", c.profile, c.readingLen, got)
 		}
 	}

@@ -32,7 +32,7 @@ func randomVector(r *rand.Rand) vector {
 		// Lengths about a block's end are where a CMAC goes wrong.
 		Payload: random([]int{6, 7, 8, 16, 23, 40, 1 + r.IntN(227)}[r.IntN(7)]),
 	}
-	if oneIn(5) {
+	if oneIn(5) && v.Port != 0 {
 		v.FOpts = random(1 + r.IntN(15))
 	}
 	if oneIn(10) {

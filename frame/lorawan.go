@@ -33,6 +33,8 @@ func (u *Uplink) check() error {
 		return fmt.Errorf("FOpts has %d bytes, and at most %d fit", len(u.FOpts), ctrlFOptsLen)
 	case u.NoPort && len(u.Payload) > 0:
 		return errors.New("a payload needs a port")
+	case len(u.FOpts) > 0 && !u.NoPort && u.Header.Port == 0:
+		return errors.New("MAC commands go in FOpts or on port 0, and not in both")
 	case plainOverhead+len(u.FOpts)+len(u.Payload) > MaxSize:
 		return fmt.Errorf("a payload of %d bytes does not fit a frame", len(u.Payload))
 	}

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"io"
 	"os"
 	"reflect"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 type hexBytes []byte
@@ -52,6 +50,9 @@ func checkVectors(t *testing.T, r io.Reader) (n int) {
 		for _, p := range allProfiles {
 			s := &frame.Session{Addr: v.Addr, NwkSKey: frame.Key(v.NwkSKey), AppSKey: frame.Key(v.AppSKey), Profile: p, Usual: v.Header}
 			data, sentAs, err := f.Encode(nil, s, u)
+			if len(v.FOpts) > 0 && v.Port == 0 && !v.NoPort { // which no encoder of ours sends, and which is still read
+				data, sentAs, err = v.PHYPayload, frame.Plain, nil
+			}
 			l := f.Layout(sentAs)
 			if err != nil || !l.Intact(data) || !l.Verify(data, s, v.FCnt) {
 				t.Fatalf("vector %d as %v: %x, %v", n, p, data, err)
@@ -80,22 +81,13 @@ func TestVectorsFromLoraPacket(t *testing.T) {
 
 func TestUplinksThatNoFrameCanCarry(t *testing.T) {
 	for name, u := range map[string]frame.Uplink{
-		"long FOpts":          {FOpts: make([]byte, 16)},
+		"long FOpts":          {FOpts: make([]byte, 16), NoPort: true},
 		"payload, no port":    {NoPort: true, Payload: []byte{1}},
+		"FOpts and port 0":    {FOpts: []byte{2}, Payload: []byte{2}},
 		"longer than a frame": {Payload: make([]byte, 243)},
 	} {
 		if data, _, err := frame.Default().Encode(nil, &frame.Session{Profile: frame.Lean}, u); err == nil || len(data) > 0 {
 			t.Errorf("%s: encoded as %x", name, data)
 		}
 	}
-}
-
-// LoRaWAN forbids MAC commands in both places at once. The published vectors have such frames.
-func TestFOptsWithPortZeroAreRefused(t *testing.T) {
-	knownbug.Expect(t, "fopts-with-port-0", func() error {
-		if _, _, err := frame.Default().Encode(nil, &frame.Session{}, frame.Uplink{FOpts: []byte{2}, Payload: []byte{2}}); err == nil {
-			return errors.New("the uplink was encoded")
-		}
-		return nil
-	})
 }

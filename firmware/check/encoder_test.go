@@ -37,11 +37,9 @@ func TestCEncoderMatchesGo(t *testing.T) {
 	for n := range frame.MaxReadingLen + 2 {
 		everyLength = append(everyLength, n)
 	}
-	lines := slices.Concat(published(), publishedAtRates(), rateVectors(3, allProfiles, 1000, frame.DefaultReadingLen), rateVectors(4, allProfiles, 10, everyLength...))
 	var inputs, wants []string
-	for _, line := range lines {
-		input, want, _ := strings.Cut(line, " = ")
-		inputs, wants = append(inputs, input), append(wants, want)
+	for _, l := range slices.Concat(published(), newest.draw(3, allProfiles, 1000, frame.DefaultReadingLen), newest.draw(4, allProfiles, 10, everyLength...)) {
+		inputs, wants = append(inputs, l.given), append(wants, l.gives)
 	}
 	gots := strings.Split(strings.TrimSpace(run(t, strings.Join(inputs, "\n"), driver)), "\n")
 	if len(gots) != len(wants) {

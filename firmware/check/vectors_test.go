@@ -2,7 +2,9 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"flag"
 	"fmt"
@@ -18,13 +20,10 @@ import (
 
 var freeze = flag.Bool("freeze", false, "write the files of vectors that do not exist yet")
 
-const vectorsHeading = `# Test vectors of frame version %d, one a line:
-#   profile reading-length address NwkSKey AppSKey usual-flags usual-port counter flags port FOpts payload = radio-CRC frame
+const heading = `# Test vectors of frame version 2, one a line:
+#   profile reading-length address NwkSKey AppSKey usual-flags usual-port counter flags port FOpts payload spreading-factor max-on-air = radio-CRC frame
 # Flags: C confirmed, A ADR, K ACK, R ADRACKReq, B class B, N no port. "-" is none.
-`
-
-const rateHeading = `# More test vectors, for the profile full, for limits on a frame's length and for port 226.
-# They are as in vectors.txt, with two more columns before the "=": spreading-factor max-on-air
+# The AppSKey of the last five has a fingerprint that begins with 20 zero bits.
 `
 
 // A vector is one call of an encoder.
@@ -111,73 +110,120 @@ func (v vector) output(format *frame.Format) string {
 	return fmt.Sprintf("crc-off %x", data)
 }
 
-// vectors gives lines as in vectors.txt: each for every profile at every reading length.
-func vectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int) []string {
-	return draw(seed, false, profiles, each, readingLens)
+// A series draws vectors of one version of the frame.
+type series struct {
+	version uint8
+	// atRate adds the columns for a data rate, which vectors.txt lacks.
+	atRate bool
 }
 
-// rateVectors gives lines as in vectors-full.txt.
-func rateVectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int) []string {
-	return draw(seed, true, profiles, each, readingLens)
-}
+var newest = series{frame.Version, true}
 
-func draw(seed uint64, atRate bool, profiles []frame.Profile, each int, readingLens []int) (lines []string) {
+// draw gives lines of a file of vectors: each for every profile at every reading length.
+func (s series) draw(seed uint64, profiles []frame.Profile, each int, readingLens ...int) (lines []line) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	for _, n := range readingLens {
-		format, err := frame.NewFormat(n)
 		for _, p := range profiles {
 			for range each {
-				v, output := randomVector(r, p, max(n, 1)), "refused"
-				v.readingLen = n
-				var rate string
-				if atRate {
+				v := randomVector(r, p, max(n, 1))
+				if v.readingLen = n; s.atRate {
 					v.atRate(r)
-					rate = fmt.Sprintf(" %d %d", v.uplink.SF, v.uplink.MaxOnAir)
 				}
-				if err == nil {
-					output = v.output(format)
-				}
-				lines = append(lines, v.input()+rate+" = "+output)
+				lines = append(lines, s.lineOf(v))
 			}
 		}
 	}
 	return lines
 }
 
+// A line is a vector as a file has it.
+type line struct {
+	vector
+	given, gives string
+}
+
+func (l line) String() string { return l.given + " = " + l.gives }
+
+func (s series) lineOf(v vector) line {
+	v.session.Version = s.version
+	l := line{v, v.input(), "refused"}
+	if s.atRate {
+		l.given += fmt.Sprintf(" %d %d", v.uplink.SF, v.uplink.MaxOnAir)
+	}
+	if format := frame.FormatOf(v.readingLen); format != nil {
+		l.gives = v.output(format)
+	}
+	return l
+}
+
 var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread, frame.Full}
 
-var published = sync.OnceValue(func() []string {
-	first, spread := allProfiles[:frame.Spread], allProfiles[frame.Spread:frame.Full]
-	return slices.Concat(vectors(1, first, 12, frame.DefaultReadingLen), vectors(2, first, 3, 1, 7, 51, frame.MaxReadingLen),
-		vectors(5, spread, 12, frame.DefaultReadingLen), vectors(6, spread, 6, 1, 7, 24, 51, frame.MaxReadingLen))
-})
-
-var publishedAtRates = sync.OnceValue(func() []string {
-	others, full := allProfiles[:frame.Full], allProfiles[frame.Full:]
-	return slices.Concat(rateVectors(7, full, 70, frame.DefaultReadingLen), rateVectors(8, full, 8, 1, 7, 11, 24, 51, frame.MaxReadingLen),
-		rateVectors(9, others, 40, 11))
+var published = sync.OnceValue(func() []line {
+	lines := slices.Concat(newest.draw(10, allProfiles, 40, frame.DefaultReadingLen), newest.draw(11, allProfiles, 4, 1, 7, 11, 24, 51, frame.MaxReadingLen))
+	var rare frame.Key
+	for n := uint32(0); !strings.HasPrefix(rare.Fingerprint().String(), "00000"); n++ {
+		binary.BigEndian.PutUint32(rare[12:], n)
+	}
+	for _, p := range allProfiles {
+		session := frame.Session{Addr: 0x26011234, NwkSKey: frame.Key{1}, AppSKey: rare, Profile: p, Usual: frame.Header{Port: 1}}
+		lines = append(lines, newest.lineOf(vector{4, session, frame.Uplink{Header: session.Usual, Payload: []byte{1, 2, 3, 4}}}))
+	}
+	return lines
 })
 
 func TestPublishedVectorsAreTheGoEncoders(t *testing.T) {
-	for path, want := range map[string]string{
-		"../vectors.txt":      fmt.Sprintf(vectorsHeading, frame.Version) + strings.Join(published(), "\n") + "\n",
-		"../vectors-full.txt": rateHeading + strings.Join(publishedAtRates(), "\n") + "\n",
+	const path = "../vectors-2.txt"
+	want := []byte(heading)
+	for _, l := range published() {
+		want = fmt.Appendln(want, l)
+	}
+	got, err := os.ReadFile(path)
+	if *freeze && os.IsNotExist(err) {
+		got, err = want, os.WriteFile(path, want, 0o644)
+	}
+	if err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the frame format differs from %s (%v), which meters in the field follow", path, err)
+	}
+}
+
+// Some of version 1's vectors have FOpts with port 0. No encoder makes those now, but they must still verify.
+func TestTheVectorsOfVersion1StillHold(t *testing.T) {
+	bare, atRate := series{1, false}, series{1, true}
+	first, spread, full := allProfiles[:frame.Spread], allProfiles[frame.Spread:frame.Full], allProfiles[frame.Full:]
+	for path, lines := range map[string][]line{
+		"../vectors.txt": slices.Concat(bare.draw(1, first, 12, frame.DefaultReadingLen), bare.draw(2, first, 3, 1, 7, 51, frame.MaxReadingLen),
+			bare.draw(5, spread, 12, frame.DefaultReadingLen), bare.draw(6, spread, 6, 1, 7, 24, 51, frame.MaxReadingLen)),
+		"../vectors-full.txt": slices.Concat(atRate.draw(7, full, 70, frame.DefaultReadingLen), atRate.draw(8, full, 8, 1, 7, 11, 24, 51, frame.MaxReadingLen),
+			atRate.draw(9, allProfiles[:frame.Full], 40, 11)),
 	} {
-		got, err := os.ReadFile(path)
-		if *freeze && os.IsNotExist(err) {
-			got, err = []byte(want), os.WriteFile(path, []byte(want), 0o644)
+		text, err := os.ReadFile(path)
+		wants := slices.DeleteFunc(strings.Split(string(text), "\n"), func(s string) bool { return s == "" || s[0] == '#' })
+		if err != nil || len(wants) != len(lines) {
+			t.Fatalf("%s has %d of %d vectors (%v)", path, len(wants), len(lines), err)
 		}
-		if err != nil || string(got) != want {
-			t.Errorf("the frame format differs from %s (%v), which meters in the field follow", path, err)
+		for i, l := range lines {
+			forbidden := len(l.uplink.FOpts) > 0 && l.uplink.Header.Port == 0
+			if l.String() != wants[i] && (!forbidden || !l.verifies(wants[i])) {
+				t.Errorf("%s has\n%s\nand the encoder gives %s", path, wants[i], l.gives)
+			}
 		}
 	}
 }
 
+// verifies reports whether the frame at the end of a file's line bears the vector's tag.
+func (v vector) verifies(text string) bool {
+	data, err := hex.DecodeString(text[strings.LastIndex(text, " ")+1:])
+	layout := frame.Default().Layout(frame.Plain)
+	if strings.Contains(text, "crc-off") {
+		layout, v.session.Form = frame.LayoutOf(frame.Lean, len(data)), frame.Explicit
+	}
+	return err == nil && layout.Verify(data, &v.session, v.uplink.FCnt)
+}
+
 func TestTheVectorsCoverTheRelayPortInEveryProfile(t *testing.T) {
 	for _, p := range allProfiles {
-		if !slices.ContainsFunc(publishedAtRates(), func(line string) bool {
-			columns := strings.Fields(line)
-			return columns[0] == p.String() && columns[9] == "226" && (p == frame.Plain || strings.Contains(line, "crc-off"))
+		if !slices.ContainsFunc(published(), func(l line) bool {
+			return l.session.Profile == p && l.uplink.Header.Port == frame.RelayPort && (p == frame.Plain || strings.HasPrefix(l.gives, "crc-off"))
 		}) {
 			t.Errorf("no %v frame is on port 226", p)
 		}

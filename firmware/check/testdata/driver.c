@@ -67,11 +67,9 @@ int main(void)
     struct reweave_frame f;
 
     while (fgets(line, sizeof line, stdin)) {
-        u.spreading_factor = 0; /* the first file of vectors lacks the last two columns */
-        u.max_on_air = 0;
         if (sscanf(line, "%7s %zu %" SCNx32 " %32s %32s %7s %" SCNu8 " %" SCNu32 " %7s %" SCNu8 " %600s %600s %" SCNu8 " %zu",
                    profile, &s.reading_len, &s.addr, nwk, app, usual, &usual_port, &u.fcnt, flags, &port, fopts, payload,
-                   &u.spreading_factor, &u.max_on_air) < 12)
+                   &u.spreading_factor, &u.max_on_air) != 14)
             return EXIT_FAILURE;
         s.profile = !strcmp(profile, "lean")     ? REWEAVE_LEAN
                     : !strcmp(profile, "strong") ? REWEAVE_STRONG

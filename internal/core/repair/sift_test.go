@@ -70,7 +70,7 @@ func TestAMetersNextFrameIsNotSimilar(t *testing.T) {
 			for fcnt := range uint32(20_000) {
 				u := frame.Uplink{FCnt: fcnt, Payload: reading}
 				if p == frame.Plain {
-					u.FOpts = make([]byte, fcnt/100%16)
+					u.Header.Port, u.FOpts = 1, make([]byte, fcnt/100%16)
 				}
 				next, _, _ := f.Encode(nil, s, u)
 				if repair.Similar(last, next) || !repair.Similar(next, next) {

@@ -25,7 +25,7 @@ const (
 
 // nameOfTrial covers all that a trial's outcome depends on.
 func nameOfTrial(f Frame, g guess) uint64 {
-	var space [frame.MaxSize + 32]byte
+	var space [frame.MaxSize + 48]byte
 	s := f.Meters[g.meter].Session
 	name := append(append(space[:0], s.NwkSKey[:]...), byte(f.Layout.Profile()), byte(s.Profile), byte(s.Form), s.Usual.Port)
 	for i, set := range [...]bool{s.Usual.Confirmed, s.Usual.ADR, s.Usual.ACK} {
@@ -33,6 +33,7 @@ func nameOfTrial(f Frame, g guess) uint64 {
 			name[len(s.NwkSKey)] |= 0x80 >> i
 		}
 	}
+	name = append(append(name, s.Version), s.AppSKey[:]...)
 	return xxhash.Sum64(append(binary.LittleEndian.AppendUint32(name, g.fcnt), f.Data...))
 }
 
