@@ -13,3 +13,6 @@ The node that receives such a call does take a ticket for it, but only when it r
 Only refusing all such calls would close it, and that breaks programs that follow the API. The Go client and every command take tickets.
 
 **The test.** `registry.TestOfTwoSessionsThatArePutAtOnceOneIsReplaced`. `simulation.TestACallWithNoTicketThatWasHeldUpUndoesNothing` is an expected failure.
+
+**Fixed at level 5.** `PutMeters`, `RemoveMeters` and `EraseMeters` refuse a call with no ticket, as `INVALID_ARGUMENT`, which no client repeats. Until the upgrade is final they take one as before, so a program can be changed while the nodes are.
+A node goes by its own topology. One that has missed the end of the upgrade may take such a call for a moment longer. The simulation's test is now an ordinary one.

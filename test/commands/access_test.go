@@ -230,7 +230,7 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 	shortKey := newMeter(7, 0).joined()
 	shortKey.AppSKey = shortKey.AppSKey[1:]
 	for _, meters := range [][]*api.Meter{tooMany, {newMeter(1, 0).joined(), shortKey}} {
-		if _, err := direct.PutMeters(s.ctx, &api.PutMetersRequest{Meters: meters}); status.Code(err) != codes.InvalidArgument {
+		if _, err := direct.PutMeters(s.ctx, &api.PutMetersRequest{Meters: meters, Ticket: must(direct.GetTicket(s.ctx, &api.GetTicketRequest{})).Ticket}); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("%d meters: %v", len(meters), err)
 		}
 	}

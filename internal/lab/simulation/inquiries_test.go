@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 )
 
 // What the operator asks is checked against what the consumers have received.
@@ -167,7 +168,15 @@ func TestNoFormerLeaderCorrectsWithAnOldKey(t *testing.T) {
 		c.do("the correction", func() {
 			row := listing(r.eui, r.Session)
 			c.beforePut(r.session, row, false)
-			_, err := api.NewAdminClient(channel{c.clients, other.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{row}})
+			ticket := &control.Ticket{Clocks: map[uint32]uint64{}} // GetTicket would wait until the former leader knows better
+			for _, m := range c.machines {
+				if m != former {
+					clock, err := control.NewPeerClient(channel{c.clients, m.id, operator}).GetClock(c.ctx, &api.GetTicketRequest{})
+					c.check(err)
+					ticket.Clocks[m.id] = clock.Now
+				}
+			}
+			_, err := api.NewAdminClient(channel{c.clients, other.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{row}, Ticket: control.Encode(ticket)})
 			c.check(err)
 			found, err := api.NewAdminClient(channel{c.clients, former.id, operator}).CorrectReadings(c.ctx, &api.CorrectReadingsRequest{Readings: []*api.Reading{g.reading}})
 			if err == nil && len(found.Readings) == 0 {

@@ -114,8 +114,9 @@ func (c *cluster) register(meters ...*meter) {
 	for _, m := range meters {
 		request.Meters = append(request.Meters, m.listing())
 	}
-	c.insist("PutMeters", func(ctx context.Context, ch channel) error {
-		_, err := api.NewAdminClient(ch).PutMeters(ctx, request)
+	c.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+		request.Ticket = ticket
+		_, err := admin.PutMeters(ctx, request)
 		return err
 	})
 }

@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -37,10 +35,7 @@ func TestACallWithNoTicketThatWasHeldUpUndoesNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "L14", func() error {
-		if removed {
-			return errors.New("the late removal has undone the import")
-		}
-		return nil
-	})
+	if removed {
+		t.Error("the late removal has undone the import")
+	}
 }

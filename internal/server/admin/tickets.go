@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -53,13 +54,16 @@ func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.T
 	return &api.Ticket{Ticket: control.Encode(s.NewTicket(ctx))}, nil
 }
 
-// underTicket makes a call on meters under its caller's ticket, or else one taken now.
+// underTicket makes a call on meters under its caller's ticket. Until an upgrade is final, one that is taken now stands in for none.
 func underTicket[Response any](ctx context.Context, s Service, given []byte, call func(registry.Registry) (*Response, error)) (*Response, error) {
 	const maxTicket = 64 << 10
 	ticket := &control.Ticket{}
-	if len(given) == 0 {
+	switch {
+	case len(given) == 0 && topology.Has(s.Layout.Get(), levels.RequiredTickets):
+		return nil, status.Error(codes.InvalidArgument, "the call has no ticket, so it could undo a later one: call GetTicket first, and send what it gives")
+	case len(given) == 0:
 		ticket = s.NewTicket(ctx)
-	} else if len(given) > maxTicket || ticket.UnmarshalVT(given) != nil {
+	case len(given) > maxTicket || ticket.UnmarshalVT(given) != nil:
 		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
 	}
 	response, err := call(registry.Registry{Shards: s.Router.Shards().Under(ticket, s.Process.Wall())})
