@@ -128,7 +128,10 @@ type Meter struct {
 	UnlessRemoved bool `protobuf:"varint,55,opt,name=unless_removed,json=unlessRemoved,proto3" json:"unless_removed,omitempty"`
 	// If the meter is new, another system has delivered its readings below next_fcnt, so close those counters to
 	// all but the frames that are already kept. Before format level 5, every new meter is put so.
-	Handover      bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
+	Handover bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The version of the frame to expect of it until it is heard: 1 or 2. Both are read in any case. If 0,
+	// the meter keeps its own, and a new one has 1. It is stored from format level 5 on.
+	FrameVersion  uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +325,13 @@ func (x *Meter) GetHandover() bool {
 		return x.Handover
 	}
 	return false
+}
+
+func (x *Meter) GetFrameVersion() uint32 {
+	if x != nil {
+		return x.FrameVersion
+	}
+	return 0
 }
 
 // UplinkFormat is a header and a length, which a meter's frames may leave out.
@@ -1026,7 +1036,9 @@ type SessionInfo struct {
 	// The day of its last reading, counted from 1970, or 0 if it has had none.
 	LastDay uint32 `protobuf:"varint,41,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	// Only in GetMeter, and for a session whose readings are expected.
-	Silence       *Silence `protobuf:"bytes,42,opt,name=silence,proto3" json:"silence,omitempty"`
+	Silence *Silence `protobuf:"bytes,42,opt,name=silence,proto3" json:"silence,omitempty"`
+	// That of its latest frame with a tag, or else the one that it was registered with. 0 stands for 1.
+	FrameVersion  uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1211,13 @@ func (x *SessionInfo) GetSilence() *Silence {
 		return x.Silence
 	}
 	return nil
+}
+
+func (x *SessionInfo) GetFrameVersion() uint32 {
+	if x != nil {
+		return x.FrameVersion
+	}
+	return 0
 }
 
 // Silence is the time since a meter with an interval was last heard.
@@ -1616,7 +1635,9 @@ type ListMetersRequest struct {
 	CountOnly bool `protobuf:"varint,5,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	// With silent_since_day: the present time. A meter with an interval is then
 	// silent if its last two readings are missing, whatever the day.
-	NowUnixMs     int64 `protobuf:"varint,30,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	NowUnixMs int64 `protobuf:"varint,30,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	// List none, and count only the meters at the shard's most crowded address.
+	MostCrowded   bool `protobuf:"varint,71,opt,name=most_crowded,json=mostCrowded,proto3" json:"most_crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1693,6 +1714,13 @@ func (x *ListMetersRequest) GetNowUnixMs() int64 {
 	return 0
 }
 
+func (x *ListMetersRequest) GetMostCrowded() bool {
+	if x != nil {
+		return x.MostCrowded
+	}
+	return false
+}
+
 type MeterPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*ListedSession       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -1700,9 +1728,11 @@ type MeterPage struct {
 	Next  uint32 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// If any, the shard has been split, and the page is empty. Ask each of these with the same `from`.
-	Children      []uint32 `protobuf:"varint,4,rep,packed,name=children,proto3" json:"children,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Children []uint32 `protobuf:"varint,4,rep,packed,name=children,proto3" json:"children,omitempty"`
+	// With most_crowded.
+	CrowdedDevAddr uint32 `protobuf:"fixed32,71,opt,name=crowded_dev_addr,json=crowdedDevAddr,proto3" json:"crowded_dev_addr,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MeterPage) Reset() {
@@ -1761,6 +1791,13 @@ func (x *MeterPage) GetChildren() []uint32 {
 		return x.Children
 	}
 	return nil
+}
+
+func (x *MeterPage) GetCrowdedDevAddr() uint32 {
+	if x != nil {
+		return x.CrowdedDevAddr
+	}
+	return 0
 }
 
 type ListedSession struct {
@@ -2909,6 +2946,8 @@ type ShardTotals struct {
 	// upgrade is final, duplicates are left out of both.
 	KeptAdded      uint64 `protobuf:"varint,37,opt,name=kept_added,json=keptAdded,proto3" json:"kept_added,omitempty"`
 	KeptDuplicates uint64 `protobuf:"varint,38,opt,name=kept_duplicates,json=keptDuplicates,proto3" json:"kept_duplicates,omitempty"`
+	// The size of this replica's feed of kept frames, though it may share files with a sibling's.
+	KeptFeedBytes uint64 `protobuf:"varint,39,opt,name=kept_feed_bytes,json=keptFeedBytes,proto3" json:"kept_feed_bytes,omitempty"`
 	// Readings that were counted as rescued, and those of them whose clean copy came after all.
 	Rescues          uint64 `protobuf:"varint,40,opt,name=rescues,proto3" json:"rescues,omitempty"`
 	RescuesTakenBack uint64 `protobuf:"varint,41,opt,name=rescues_taken_back,json=rescuesTakenBack,proto3" json:"rescues_taken_back,omitempty"`
@@ -3102,6 +3141,13 @@ func (x *ShardTotals) GetKeptAdded() uint64 {
 func (x *ShardTotals) GetKeptDuplicates() uint64 {
 	if x != nil {
 		return x.KeptDuplicates
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptFeedBytes() uint64 {
+	if x != nil {
+		return x.KeptFeedBytes
 	}
 	return 0
 }
@@ -3900,7 +3946,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x9c\x06\n" +
+	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xc1\x06\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3927,7 +3973,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
 	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
 	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x12\x1a\n" +
-	"\bhandover\x18F \x01(\bR\bhandoverB\a\n" +
+	"\bhandover\x18F \x01(\bR\bhandover\x12#\n" +
+	"\rframe_version\x18G \x01(\rR\fframeVersionB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_s\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
@@ -3976,7 +4023,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xbd\x05\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xe2\x05\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -4000,7 +4047,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vstill_heard\x18( \x01(\bR\n" +
 	"stillHeard\x12\x19\n" +
 	"\blast_day\x18) \x01(\rR\alastDay\x12-\n" +
-	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\"\xa0\x01\n" +
+	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\x12#\n" +
+	"\rframe_version\x18G \x01(\rR\fframeVersion\"\xa0\x01\n" +
 	"\aSilence\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12!\n" +
 	"\flast_station\x18\x02 \x01(\x06R\vlastStation\x12\x1c\n" +
@@ -4033,7 +4081,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05later\x18\a \x03(\v2\x13.reweave.v1.ReadingR\x05later\x12!\n" +
 	"\ras_of_unix_ms\x18\b \x01(\x03R\n" +
 	"asOfUnixMs\x12\x16\n" +
-	"\x06erased\x18\t \x01(\bR\x06erased\"\xdf\x01\n" +
+	"\x06erased\x18\t \x01(\bR\x06erased\"\x82\x02\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
@@ -4042,12 +4090,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x05 \x01(\bR\tcountOnly\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\"\x88\x01\n" +
+	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\x12!\n" +
+	"\fmost_crowded\x18G \x01(\bR\vmostCrowded\"\xb2\x01\n" +
 	"\tMeterPage\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1a\n" +
-	"\bchildren\x18\x04 \x03(\rR\bchildren\"\xf9\x01\n" +
+	"\bchildren\x18\x04 \x03(\rR\bchildren\x12(\n" +
+	"\x10crowded_dev_addr\x18G \x01(\aR\x0ecrowdedDevAddr\"\xf9\x01\n" +
 	"\rListedSession\x12+\n" +
 	"\x04info\x18\x01 \x01(\v2\x17.reweave.v1.SessionInfoR\x04info\x122\n" +
 	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x12\x19\n" +
@@ -4154,7 +4204,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x17\n" +
-	"\x15_usual_verdicts_per_s\"\x80\n" +
+	"\x15_usual_verdicts_per_s\"\xa8\n" +
 	"\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
@@ -4178,7 +4228,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rkept_expiring\x18$ \x01(\x04R\fkeptExpiring\x12\x1d\n" +
 	"\n" +
 	"kept_added\x18% \x01(\x04R\tkeptAdded\x12'\n" +
-	"\x0fkept_duplicates\x18& \x01(\x04R\x0ekeptDuplicates\x12\x18\n" +
+	"\x0fkept_duplicates\x18& \x01(\x04R\x0ekeptDuplicates\x12&\n" +
+	"\x0fkept_feed_bytes\x18' \x01(\x04R\rkeptFeedBytes\x12\x18\n" +
 	"\arescues\x18( \x01(\x04R\arescues\x12,\n" +
 	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +

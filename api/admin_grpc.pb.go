@@ -42,10 +42,10 @@ const (
 // Admin serves holders of an admin credential, on any node. Every call is safe
 // to repeat, and should be repeated after UNAVAILABLE.
 type AdminClient interface {
-	// GetTicket dates the PutMeters or RemoveMeters that follows. If that call is
-	// held up until a later one has changed one of its meters, it changes nothing more
-	// and fails with ABORTED: repeat it with a new ticket. A call without one is
-	// dated when a node reads it, which a paused node may do late.
+	// GetTicket dates the PutMeters, RemoveMeters or EraseMeters that follows. If that
+	// call is held up until a later one has changed one of its meters, it changes nothing more
+	// and fails with ABORTED: repeat it with a new ticket. From format level 5 on,
+	// a call without one fails with INVALID_ARGUMENT.
 	GetTicket(ctx context.Context, in *GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
 	// start a new session; the one before it is accepted for seven days more.
@@ -234,10 +234,10 @@ func (c *adminClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.
 // Admin serves holders of an admin credential, on any node. Every call is safe
 // to repeat, and should be repeated after UNAVAILABLE.
 type AdminServer interface {
-	// GetTicket dates the PutMeters or RemoveMeters that follows. If that call is
-	// held up until a later one has changed one of its meters, it changes nothing more
-	// and fails with ABORTED: repeat it with a new ticket. A call without one is
-	// dated when a node reads it, which a paused node may do late.
+	// GetTicket dates the PutMeters, RemoveMeters or EraseMeters that follows. If that
+	// call is held up until a later one has changed one of its meters, it changes nothing more
+	// and fails with ABORTED: repeat it with a new ticket. From format level 5 on,
+	// a call without one fails with INVALID_ARGUMENT.
 	GetTicket(context.Context, *GetTicketRequest) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
 	// start a new session; the one before it is accepted for seven days more.

@@ -50,6 +50,13 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FrameVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Handover {
 		i--
 		if m.Handover {
@@ -909,6 +916,13 @@ func (m *SessionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FrameVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Silence != nil {
 		size, err := m.Silence.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1466,6 +1480,18 @@ func (m *ListMetersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MostCrowded {
+		i--
+		if m.MostCrowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.NowUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUnixMs))
 		i--
@@ -1540,6 +1566,14 @@ func (m *MeterPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CrowdedDevAddr != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.CrowdedDevAddr))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xbd
 	}
 	if len(m.Children) > 0 {
 		var pksize2 int
@@ -2795,6 +2829,13 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.KeptFeedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFeedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.KeptDuplicates != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDuplicates))
 		i--
@@ -3704,6 +3745,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.Handover {
 		n += 3
 	}
+	if m.FrameVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4004,6 +4048,9 @@ func (m *SessionInfo) SizeVT() (n int) {
 		l = m.Silence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FrameVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4178,6 +4225,9 @@ func (m *ListMetersRequest) SizeVT() (n int) {
 	if m.NowUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowUnixMs))
 	}
+	if m.MostCrowded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4206,6 +4256,9 @@ func (m *MeterPage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CrowdedDevAddr != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4709,6 +4762,9 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.KeptDuplicates != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptDuplicates))
+	}
+	if m.KeptFeedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFeedBytes))
 	}
 	if m.Rescues != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rescues))
@@ -5554,6 +5610,25 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Handover = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameVersion", wireType)
+			}
+			m.FrameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7372,6 +7447,25 @@ func (m *SessionInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameVersion", wireType)
+			}
+			m.FrameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8378,6 +8472,26 @@ func (m *ListMetersRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostCrowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MostCrowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8577,6 +8691,16 @@ func (m *MeterPage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
 			}
+		case 71:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrowdedDevAddr", wireType)
+			}
+			m.CrowdedDevAddr = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CrowdedDevAddr = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11860,6 +11984,25 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptDuplicates |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFeedBytes", wireType)
+			}
+			m.KeptFeedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFeedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1376,7 +1376,9 @@ type Put struct {
 	// Likewise: it has been replaced, and stays so. Fourth level only.
 	Mends []bool `protobuf:"varint,32,rep,packed,name=mends,proto3" json:"mends,omitempty"`
 	// Likewise: those of the session that it replaces, if that has another interval. From the fifth level on.
-	Arrears       []*Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
+	Arrears []*Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
+	// From the fifth level on: the shard has one in so many of the cluster's meters, which limits those at one address.
+	OneIn         uint32 `protobuf:"varint,71,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1474,13 @@ func (x *Put) GetArrears() []*Arrears {
 		return x.Arrears
 	}
 	return nil
+}
+
+func (x *Put) GetOneIn() uint32 {
+	if x != nil {
+		return x.OneIn
+	}
+	return 0
 }
 
 // Arrears are the readings that a meter's earlier session counts as unheard as it ends: one for each interval since a time.
@@ -3049,7 +3058,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xd0\x02\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xe7\x02\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -3060,7 +3069,8 @@ const file_command_proto_rawDesc = "" +
 	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\x12/\n" +
 	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\x12\x14\n" +
 	"\x05mends\x18  \x03(\bR\x05mends\x125\n" +
-	"\aarrears\x18( \x03(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\"\x83\x01\n" +
+	"\aarrears\x18( \x03(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\x12\x15\n" +
+	"\x06one_in\x18G \x01(\rR\x05oneIn\"\x83\x01\n" +
 	"\aArrears\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
 	"\n" +

@@ -1646,6 +1646,13 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OneIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OneIn))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Arrears) > 0 {
 		for iNdEx := len(m.Arrears) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Arrears[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4076,6 +4083,9 @@ func (m *Put) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OneIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OneIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8217,6 +8227,25 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OneIn", wireType)
+			}
+			m.OneIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OneIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
