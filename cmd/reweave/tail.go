@@ -21,6 +21,7 @@ type tailCmd struct {
 	From         string        `enum:"oldest,newest," default:"" placeholder:"oldest|newest" help:"Where to begin. The default is newest, or oldest with --cursors or --no-follow."`
 	Follow       bool          `default:"true" negatable:"" help:"Wait for more at the end of the feed."`
 	Cursors      string        `xor:"place" type:"path" placeholder:"FILE" help:"Keep the place in this file, and resume from it."`
+	AllowRepeats bool          `help:"With --cursors, go on after a run that was killed while it printed to a pipe, or to a file that is gone. Up to a second of its lines come again."`
 	Subscription string        `xor:"place,feed,filter" placeholder:"NAME" help:"Take this named subscription, and confirm what is printed."`
 	Station      []frame.EUI64 `xor:"filter" placeholder:"EUI" help:"Print only what these stations reported."`
 	Share        client.Share  `placeholder:"I/N" help:"Read only the Ith of N equal parts of the shards."`
@@ -43,7 +44,7 @@ func (c *tailCmd) Run(ctx context.Context) error {
 	}
 	options := tail.Options{
 		Audit: c.Audit, Relayed: c.Relayed, Share: c.Share, Follow: c.Follow, Subscription: c.Subscription,
-		CursorsFile: c.Cursors, Cluster: credential.Cluster(),
+		CursorsFile: c.Cursors, Cluster: credential.Cluster(), AllowRepeats: c.AllowRepeats,
 		OnWait: func() { fmt.Fprintf(os.Stderr, "waiting for the other run that uses %s to end\n", c.Cursors) },
 		OnDoubt: func(span *api.Span) {
 			fmt.Fprintf(os.Stderr, "in doubt: %s (see 'reweave consumers replay %s')\n", tail.FormatSpan(span), c.Subscription)

@@ -12,3 +12,6 @@ Saving a limit ahead would let the next run label possible repeats, but it would
 A reader can discard repeats by `shard` and `offset`, or use `--subscription`.
 
 **Test.** `TestTailRepeatsNoLineAfterSIGKILL` is expected to fail.
+
+**Fixed since.** The next run [reads the output back](../tail-reads-back.md), and leaves out the lines that it finds, so the last save is no longer needed. If the output was a pipe, it refuses to go on without `--allow-repeats`.
+The tests are `TestAFileHasEachLineOnceThoughTailIsKilled`, `TestTailRepeatsNoLineAfterSIGKILL` and `tail.TestEachLineIsPrintedOnceWhicheverSavesAreMade`.

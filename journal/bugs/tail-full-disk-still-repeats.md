@@ -11,3 +11,6 @@
 **What remains.** A file system that copies on write may refuse that too when it is full. The run then fails, and the next repeats lines as after SIGKILL.
 
 **The test.** `tail.TestTheLastSaveNeedsNoNewFile`.
+
+**Fixed since.** The next run [reads the output back](../tail-reads-back.md), and leaves out the lines that it finds, so the last save is no longer needed. If the output was a pipe, it refuses to go on without `--allow-repeats`.
+The tests are `TestAFileHasEachLineOnceThoughTailIsKilled`, `TestTailRepeatsNoLineAfterSIGKILL` and `tail.TestEachLineIsPrintedOnceWhicheverSavesAreMade`.

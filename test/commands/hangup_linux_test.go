@@ -2,17 +2,19 @@ package commands_test
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 func TestTailSavesItsPlaceWhenItsTerminalOrPipeCloses(t *testing.T) {
@@ -61,10 +63,41 @@ func TestTailRepeatsNoLineAfterSIGKILL(t *testing.T) {
 	must(bufio.NewReader(out).ReadString('\n'))
 	s.check(tail.Process.Kill())
 	_ = tail.Wait() // it says that it was killed
-	knownbug.Expect(t, "U15-tail-repeats-after-sigkill", func() error {
-		if len(s.lines("tail --no-follow --cursors place.json")) == readings {
-			return errors.New("the first line was printed again")
+	for range 2 {
+		if said := s.refused("tail --no-follow --cursors place.json", "--allow-repeats"); strings.Contains(said, "dev_eui") {
+			t.Errorf("it printed lines again: %s", said)
 		}
-		return nil
-	})
+	}
+	if again, later := s.lines("tail --no-follow --cursors place.json --allow-repeats"), s.lines("tail --no-follow --cursors place.json"); len(again) != readings || len(later) > 0 {
+		t.Errorf("when allowed to, it printed %d lines, and the next run %d", len(again), len(later))
+	}
+}
+
+func TestAFileHasEachLineOnceThoughTailIsKilled(t *testing.T) {
+	s := newSite(t)
+	const meters, rounds = 20, 4
+	fleet, station := s.register(meters), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	for round := range rounds {
+		s.transmit(station, uint32(round), fleet...)
+		for name, flags := range map[string]string{"readings": "", "verdicts": "--audit"} {
+			out := must(os.OpenFile(filepath.Join(s.work, name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
+			defer out.Close()
+			lines := func() []string { return slices.Sorted(strings.Lines(string(must(os.ReadFile(out.Name()))))) }
+			command := "tail --cursors " + name + ".json " + flags
+			tail := s.command(command)
+			tail.Stdout = out
+			s.check(tail.Start())
+			await.Until(t, "the round's lines", func() bool { return len(slices.Compact(lines())) == meters*(round+1) })
+			s.check(tail.Process.Kill())
+			_ = tail.Wait() // it says that it was killed
+			if round == rounds-1 {
+				last := s.command(command + " --no-follow")
+				last.Stdout = out
+				s.check(last.Run())
+			}
+			if got := len(lines()); got != meters*(round+1) {
+				t.Fatalf("after round %d, the file has %d %s", round, got, name)
+			}
+		}
+	}
 }

@@ -16,7 +16,8 @@ import (
 // file, it sees that they are whole, and can make them outlast a power cut.
 type Output struct {
 	out  io.Writer
-	file file // nil unless out is a regular one
+	file file   // nil unless out is a regular one
+	path string // the file's, if the system tells it
 
 	writes atomic.Uint64 // that have ended
 
@@ -39,6 +40,7 @@ func NewOutput(out io.Writer) (*Output, error) {
 	o := &Output{out: out}
 	if f, is := out.(file); is {
 		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+			o.path, _ = os.Readlink(fmt.Sprint("/dev/fd/", f.Fd()))
 			if o.file = f; endsMidLine(f, info.Size()) {
 				_, err := o.Write([]byte{'\n'})
 				return o, err
@@ -93,9 +95,25 @@ func (o *Output) Sync() error {
 	defer o.syncing.Unlock()
 	if o.file != nil && o.failed == nil && writes >= o.unsynced {
 		o.unsynced = o.writes.Load() + 1
-		if err := o.file.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
-			o.failed = err
-		}
+		o.failed = syncFile(o.file)
 	}
 	return o.failed
+}
+
+// syncFile lets a file system go without syncs.
+func syncFile(f file) error {
+	if err := f.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
+
+// trail returns where the next line will go.
+func (o *Output) trail() trail {
+	if o.path != "" {
+		if info, err := o.file.Stat(); err == nil {
+			return trail{o.path, inodeOf(info), info.Size()}
+		}
+	}
+	return trail{}
 }

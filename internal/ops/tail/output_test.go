@@ -91,20 +91,6 @@ func TestASecondRunWaitsForTheCursorsFile(t *testing.T) {
 	}
 }
 
-// The folder of the path is missing, so no new file can be made, as on a full disk.
-func TestTheLastSaveNeedsNoNewFile(t *testing.T) {
-	cursors := appendTo(t, "old").Name()
-	room, err := reserveBeside(cursors)
-	p := &place{path: filepath.Join(t.TempDir(), "missing", "place"), output: &Output{}, mark: bookmark{Cursors: client.Cursors{}}}
-	if p.advance(0, 7, nil); err != nil || p.save() == nil {
-		t.Fatal("the first save did not fail, or there is no reserve:", err)
-	}
-	next := &place{path: cursors, output: &Output{}}
-	if err := errors.Join(p.saveLast(room), next.load()); err != nil || next.mark.Cursors[0] != 7 {
-		t.Errorf("the next run begins at %v: %v", next.mark.Cursors, err)
-	}
-}
-
 type watchedFile struct {
 	*os.File
 	onSync func()

@@ -36,6 +36,8 @@ type Options struct {
 	// CursorsFile, if set, keeps the place between runs. Cluster names the
 	// cluster, so that the file is never applied to another.
 	CursorsFile, Cluster string
+	// AllowRepeats goes on from the cursors file even if the last run may have printed further, and that cannot be read back.
+	AllowRepeats bool
 	// Subscription, if set, is the name under which the cluster keeps the place.
 	Subscription string
 	// OnDoubt is told of each span that an earlier holder left in doubt.
@@ -50,6 +52,8 @@ type bookmark struct {
 	Cluster string         `json:"cluster"`
 	Audit   bool           `json:"audit"`
 	Cursors client.Cursors `json:"cursors"`
+	// Unsaved is where lines beyond the cursors may be. The last is that of the run which saved the file, unless it was ending.
+	Unsaved []trail `json:"unsaved,omitempty"`
 }
 
 var errAtEnd = errors.New("every shard is at its end")
@@ -69,13 +73,11 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	if err != nil {
 		return err
 	}
-	p := &place{path: o.CursorsFile, output: output, mark: bookmark{1, o.Cluster, o.Audit, client.Cursors{}}}
+	p := &place{path: o.CursorsFile, output: output, mark: bookmark{Version: 1, Cluster: o.Cluster, Audit: o.Audit, Cursors: client.Cursors{}}}
 	if err := p.load(); err != nil {
 		return err
 	}
-	room, err := reserveBeside(p.path)
-	defer room.free()
-	if err != nil {
+	if err := p.resume(inShare(ctx, cluster, o.Share), o.AllowRepeats); err != nil {
 		return err
 	}
 	reading, stop := context.WithCancelCause(ctx)
@@ -86,6 +88,7 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	passed := func(printErr error, shard uint32, next uint64, earlier *uint64) error {
 		if printErr == nil {
 			p.advance(shard, next, earlier)
+			p.moveTrail()
 		}
 		return printErr
 	}
@@ -93,13 +96,15 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		for _, span := range b.InDoubt {
 			o.OnDoubt(span)
 		}
-		return passed(printer.Readings(b), b.Shard, b.NextOffset, b.EarlierCursor)
+		fresh := &api.ReadingBatch{Shard: b.Shard, Replay: b.Replay, Readings: unprinted(p.unsaved[b.Shard], b.Readings)}
+		return passed(printer.Readings(fresh), b.Shard, b.NextOffset, b.EarlierCursor)
 	}
 	options := client.ReadOptions{Cursors: p.mark.Cursors, Start: o.Start, Share: o.Share, Stations: o.Stations, ToEnd: !o.Follow}
 	switch {
 	case o.Audit:
 		err = cluster.ReadVerdicts(reading, options, func(b *api.VerdictBatch) error {
-			return passed(printer.Verdicts(b), b.Shard, b.NextOffset, b.EarlierCursor)
+			fresh := &api.VerdictBatch{Shard: b.Shard, Verdicts: unprinted(p.unsaved[b.Shard], b.Verdicts)}
+			return passed(printer.Verdicts(fresh), b.Shard, b.NextOffset, b.EarlierCursor)
 		})
 	case o.Subscription != "":
 		err = cluster.NewSubscription(o.Subscription, client.SubscribeOptions{Share: o.Share, Finish: true, ToEnd: !o.Follow, Sync: output.Sync}).Run(reading, readings)
@@ -115,7 +120,19 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	default:
 		err = cause
 	}
-	return errors.Join(err, p.saveLast(room))
+	return errors.Join(err, p.saveLast())
+}
+
+// inShare returns a test that fails only for a shard which is known to be another share's.
+func inShare(ctx context.Context, cluster *client.Client, share client.Share) func(shard uint32) bool {
+	answers := map[uint32]bool{}
+	return func(shard uint32) bool {
+		if _, asked := answers[shard]; !asked {
+			own, err := cluster.InShare(ctx, share, []*api.Span{{Shard: shard}})
+			answers[shard] = err != nil || len(own) > 0
+		}
+		return answers[shard]
+	}
 }
 
 // lockCursors waits for any other run, which would print the same lines. The cursors file is replaced at each save, so
@@ -129,11 +146,11 @@ func lockCursors(ctx context.Context, o Options) (unlock func()) {
 	return func() { lock.Close() }
 }
 
-// place is how far the output has got. The file never runs ahead of the output,
-// so a crash may repeat a second of lines, and never skips one.
+// place is how far the output has got. The file never runs ahead of the output, so a crash skips no line.
 type place struct {
-	path   string
-	output *Output
+	path    string
+	output  *Output
+	unsaved unsaved // belongs to the goroutine that prints
 
 	mu    sync.Mutex
 	mark  bookmark
@@ -159,9 +176,8 @@ func (p *place) load() error {
 		return nil
 	}
 	text, err := os.ReadFile(p.path)
-	p.dirty = true // so that a file that cannot be saved shows before anything is printed
 	if errors.Is(err, fs.ErrNotExist) {
-		return p.save()
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -175,7 +191,38 @@ func (p *place) load() error {
 		return fmt.Errorf("%s holds cursors of the other feed: readings and --audit each need their own file", p.path)
 	}
 	p.mark = saved
+	return nil
+}
+
+// resume reads back what earlier runs left unsaved. It saves this run's trail, which must be on disk before anything is printed.
+func (p *place) resume(inShare func(shard uint32) bool, allowRepeats bool) error {
+	p.unsaved = unsaved{}
+	var readable []trail
+	for _, t := range p.mark.Unsaved {
+		if err := p.unsaved.readBack(t, p.mark.Audit, p.mark.Cursors, inShare); err == nil {
+			readable = append(readable, t)
+		} else if !allowRepeats {
+			return fmt.Errorf("a run with %s ended without saving its place, and %w. To go on, and print up to a second of its lines again, add --allow-repeats", p.path, err)
+		}
+	}
+	p.mark.Unsaved = append(readable, p.output.trail())
+	p.moveTrail()
 	return p.save()
+}
+
+// moveTrail follows advance, so that the cursors cover every line before the trail. Earlier trails stay until their lines are covered too.
+func (p *place) moveTrail() {
+	if p.path == "" {
+		return
+	}
+	own := p.output.trail()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	earlier := p.mark.Unsaved[:len(p.mark.Unsaved)-1]
+	if p.unsaved.forgetBefore(p.mark.Cursors); len(p.unsaved) == 0 {
+		earlier = earlier[:0]
+	}
+	p.mark.Unsaved, p.dirty = append(earlier, own), true
 }
 
 func (p *place) keepSaving(ctx context.Context) error {
@@ -191,20 +238,13 @@ func (p *place) keepSaving(ctx context.Context) error {
 	}
 }
 
+// saveLast says that this run has printed nothing beyond the cursors.
+func (p *place) saveLast() error {
+	p.mark.Unsaved, p.dirty = p.mark.Unsaved[:len(p.mark.Unsaved)-1], true
+	return p.save()
+}
+
 func (p *place) save() error {
-	return p.saveBy(func(text []byte) error { return renameio.WriteFile(p.path, text, 0o644) })
-}
-
-// saveLast falls back on the reserve, which serves only once.
-func (p *place) saveLast(room reserve) error {
-	err := p.save()
-	if err != nil && p.saveBy(room.replace) == nil {
-		return nil
-	}
-	return err
-}
-
-func (p *place) saveBy(replace func(text []byte) error) error {
 	p.mu.Lock()
 	text, err := json.Marshal(p.mark)
 	dirty := p.dirty
@@ -214,7 +254,7 @@ func (p *place) saveBy(replace func(text []byte) error) error {
 		return err
 	}
 	if err = p.output.Sync(); err == nil {
-		err = replace(append(text, '\n'))
+		err = renameio.WriteFile(p.path, append(text, '\n'), 0o644)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
