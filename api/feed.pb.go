@@ -1547,7 +1547,10 @@ type Consumer struct {
 	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// It has confirmed nothing since it was registered. Never set for a name that
 	// was registered before the cluster reached format level 4.
-	Unused        bool `protobuf:"varint,6,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unused bool `protobuf:"varint,6,opt,name=unused,proto3" json:"unused,omitempty"`
+	// The part of `unconfirmed` that a subscription's holder has been sent, in the shards that have any. If that
+	// holder has died, it becomes in doubt when the next one starts. `gap` is not set, though offsets may jump.
+	Outstanding   []*Span `protobuf:"bytes,7,rep,name=outstanding,proto3" json:"outstanding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1625,13 @@ func (x *Consumer) GetUnused() bool {
 		return x.Unused
 	}
 	return false
+}
+
+func (x *Consumer) GetOutstanding() []*Span {
+	if x != nil {
+		return x.Outstanding
+	}
+	return nil
 }
 
 type ConfirmRequest struct {
@@ -2197,7 +2207,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x0fConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\xcf\x01\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x83\x02\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\vunconfirmed\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\vunconfirmed\x12+\n" +
@@ -2206,7 +2216,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
-	"\x06unused\x18\x06 \x01(\bR\x06unused\"\x94\x01\n" +
+	"\x06unused\x18\x06 \x01(\bR\x06unused\x122\n" +
+	"\voutstanding\x18\a \x03(\v2\x10.reweave.v1.SpanR\voutstanding\"\x94\x01\n" +
 	"\x0eConfirmRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12\x16\n" +
@@ -2338,43 +2349,44 @@ var file_feed_proto_depIdxs = []int32{
 	11, // 11: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
 	5,  // 12: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
 	5,  // 13: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
-	4,  // 14: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 15: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 16: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 17: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 18: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 19: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	3,  // 20: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 21: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 22: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 23: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	15, // 24: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	17, // 25: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	17, // 26: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	17, // 27: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	19, // 28: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	21, // 29: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	22, // 30: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	23, // 31: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	25, // 32: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	28, // 33: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 34: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 35: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 36: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	16, // 37: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	18, // 38: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	18, // 39: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	18, // 40: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	20, // 41: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 42: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 43: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	24, // 44: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	26, // 45: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 14: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
+	4,  // 15: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 16: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 17: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 18: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 19: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 20: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	3,  // 21: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 22: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 23: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	12, // 24: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	15, // 25: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	17, // 26: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	17, // 27: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	17, // 28: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	19, // 29: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	21, // 30: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	22, // 31: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	23, // 32: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	25, // 33: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	28, // 34: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 35: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	10, // 36: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	13, // 37: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	16, // 38: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	18, // 39: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	18, // 40: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	18, // 41: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	20, // 42: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 43: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 44: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	24, // 45: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	26, // 46: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

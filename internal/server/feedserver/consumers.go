@@ -60,6 +60,9 @@ func everywhere(ctx context.Context, shards control.Shards, r *api.ConsumerReque
 			consumer.Unconfirmed = append(consumer.Unconfirmed, &api.Span{Shard: uint32(number), From: result.Confirmed, To: result.End, Gap: result.Gap})
 			consumer.Holder, consumer.Unused = max(consumer.Holder, result.Holder), consumer.Unused && result.Unused
 			consumer.InDoubt = append(consumer.InDoubt, inDoubt(number, result)...)
+			if result.Confirmed < result.Sent {
+				consumer.Outstanding = append(consumer.Outstanding, &api.Span{Shard: uint32(number), From: result.Confirmed, To: result.Sent})
+			}
 		}
 	}
 	return consumer, nil
