@@ -1,5 +1,0 @@
-package erased
-
-// AnyAfterVerdict reports whether some meter was erased after the report came whose verdict lies at a position.
-// If that report's address is damaged, only its tag can show whether it is that meter's.
-func (l *List) AnyAfterVerdict(position uint64) bool { return position < l.indexed().all.Verdicts }
