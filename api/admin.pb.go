@@ -2061,8 +2061,10 @@ type NodeStatus struct {
 	ClusterReports *ReportsSince `protobuf:"bytes,52,opt,name=cluster_reports,json=clusterReports,proto3" json:"cluster_reports,omitempty"`
 	// Of the shards that it leads: for each reason, up to 100 meters with the most frames.
 	TroubledMeters []*TroubledMeter `protobuf:"bytes,70,rep,name=troubled_meters,json=troubledMeters,proto3" json:"troubled_meters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From level 5 on.
+	SecondPass    *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2333,6 +2335,77 @@ func (x *NodeStatus) GetTroubledMeters() []*TroubledMeter {
 	return nil
 }
 
+func (x *NodeStatus) GetSecondPass() *SecondPassStatus {
+	if x != nil {
+		return x.SecondPass
+	}
+	return nil
+}
+
+// SecondPassStatus describes a node's part in searching reports again, after their keys or their siblings have come.
+type SecondPassStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How far back all of its replicas can read; 0 until that has been measured.
+	ReachS float64 `protobuf:"fixed64,1,opt,name=reach_s,json=reachS,proto3" json:"reach_s,omitempty"`
+	// The passes that the shards which it leads are owed.
+	Owed uint32 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`
+	// The reports that it has searched again since it started.
+	Reports       uint64 `protobuf:"varint,3,opt,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecondPassStatus) Reset() {
+	*x = SecondPassStatus{}
+	mi := &file_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecondPassStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecondPassStatus) ProtoMessage() {}
+
+func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
+func (*SecondPassStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SecondPassStatus) GetReachS() float64 {
+	if x != nil {
+		return x.ReachS
+	}
+	return 0
+}
+
+func (x *SecondPassStatus) GetOwed() uint32 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
+func (x *SecondPassStatus) GetReports() uint64 {
+	if x != nil {
+		return x.Reports
+	}
+	return 0
+}
+
 // TroubledMeter is a meter whose frames give no readings, though its network key verifies them. It is named until it has
 // a reading, its sessions at that address change, or it has sent no such frame for 72 hours. A new leader counts afresh.
 type TroubledMeter struct {
@@ -2350,7 +2423,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2435,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2448,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -2417,7 +2490,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2502,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2515,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -2478,7 +2551,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2563,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2576,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -2552,7 +2625,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2637,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2650,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -2658,7 +2731,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2743,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2756,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2832,7 +2905,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2917,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2930,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -2977,7 +3050,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3062,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3075,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -3262,7 +3335,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3347,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3360,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -3332,7 +3405,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3417,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3430,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -3431,7 +3504,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3516,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3529,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -3512,7 +3585,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3597,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3610,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -3672,7 +3745,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3757,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3770,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -3718,7 +3791,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3803,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3816,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -3769,7 +3842,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3854,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3867,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -3812,7 +3885,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3897,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3910,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type AcceptLossRequest struct {
@@ -3852,7 +3925,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +3937,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +3950,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -3904,7 +3977,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3989,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4002,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -4111,7 +4184,7 @@ const file_admin_proto_rawDesc = "" +
 	"\fwhole_roster\x18\x1f \x01(\bR\vwholeRoster\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\x95\v\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xd4\v\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -4148,8 +4221,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x16readers_missing_splits\x18\" \x03(\tR\x14readersMissingSplits\x121\n" +
 	"\x12spare_memory_bytes\x18# \x01(\x04H\x00R\x10spareMemoryBytes\x88\x01\x01\x12A\n" +
 	"\x0fcluster_reports\x184 \x01(\v2\x18.reweave.v1.ReportsSinceR\x0eclusterReports\x12B\n" +
-	"\x0ftroubled_meters\x18F \x03(\v2\x19.reweave.v1.TroubledMeterR\x0etroubledMetersB\x15\n" +
-	"\x13_spare_memory_bytes\"\x8e\x01\n" +
+	"\x0ftroubled_meters\x18F \x03(\v2\x19.reweave.v1.TroubledMeterR\x0etroubledMeters\x12=\n" +
+	"\vsecond_pass\x18K \x01(\v2\x1c.reweave.v1.SecondPassStatusR\n" +
+	"secondPassB\x15\n" +
+	"\x13_spare_memory_bytes\"Y\n" +
+	"\x10SecondPassStatus\x12\x17\n" +
+	"\areach_s\x18\x01 \x01(\x01R\x06reachS\x12\x12\n" +
+	"\x04owed\x18\x02 \x01(\rR\x04owed\x12\x18\n" +
+	"\areports\x18\x03 \x01(\x04R\areports\"\x8e\x01\n" +
 	"\rTroubledMeter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reweave.v1.ReasonR\x06reason\x12\x16\n" +
@@ -4323,7 +4402,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),              // 0: reweave.v1.SessionState
 	(*Meter)(nil),                  // 1: reweave.v1.Meter
@@ -4350,120 +4429,122 @@ var file_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),          // 22: reweave.v1.StatusRequest
 	(*ClusterStatus)(nil),          // 23: reweave.v1.ClusterStatus
 	(*NodeStatus)(nil),             // 24: reweave.v1.NodeStatus
-	(*TroubledMeter)(nil),          // 25: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),           // 26: reweave.v1.ReportsSince
-	(*Credentials)(nil),            // 27: reweave.v1.Credentials
-	(*Holder)(nil),                 // 28: reweave.v1.Holder
-	(*ReplicaStatus)(nil),          // 29: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                  // 30: reweave.v1.Trend
-	(*ShardTotals)(nil),            // 31: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),            // 32: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),          // 33: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),           // 34: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),         // 35: reweave.v1.TopologyChange
-	(*Split)(nil),                  // 36: reweave.v1.Split
-	(*Replacement)(nil),            // 37: reweave.v1.Replacement
-	(*VouchRequest)(nil),           // 38: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),          // 39: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),      // 40: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 41: reweave.v1.AcceptLossResponse
-	nil,                            // 42: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                   // 43: reweave.v1.Profile
-	(*Reading)(nil),                // 44: reweave.v1.Reading
-	(*Verdict)(nil),                // 45: reweave.v1.Verdict
-	(*Topology)(nil),               // 46: reweave.v1.Topology
-	(Reason)(0),                    // 47: reweave.v1.Reason
-	(*PayloadLooks)(nil),           // 48: reweave.v1.PayloadLooks
-	(*Position)(nil),               // 49: reweave.v1.Position
-	(*Node)(nil),                   // 50: reweave.v1.Node
-	(*Revocation)(nil),             // 51: reweave.v1.Revocation
-	(*CorrectReadingsRequest)(nil), // 52: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),        // 53: reweave.v1.AccountsRequest
-	(*Corrections)(nil),            // 54: reweave.v1.Corrections
-	(*Accounts)(nil),               // 55: reweave.v1.Accounts
+	(*SecondPassStatus)(nil),       // 25: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),          // 26: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),           // 27: reweave.v1.ReportsSince
+	(*Credentials)(nil),            // 28: reweave.v1.Credentials
+	(*Holder)(nil),                 // 29: reweave.v1.Holder
+	(*ReplicaStatus)(nil),          // 30: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                  // 31: reweave.v1.Trend
+	(*ShardTotals)(nil),            // 32: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),            // 33: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),          // 34: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),           // 35: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),         // 36: reweave.v1.TopologyChange
+	(*Split)(nil),                  // 37: reweave.v1.Split
+	(*Replacement)(nil),            // 38: reweave.v1.Replacement
+	(*VouchRequest)(nil),           // 39: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),          // 40: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),      // 41: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 42: reweave.v1.AcceptLossResponse
+	nil,                            // 43: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                   // 44: reweave.v1.Profile
+	(*Reading)(nil),                // 45: reweave.v1.Reading
+	(*Verdict)(nil),                // 46: reweave.v1.Verdict
+	(*Topology)(nil),               // 47: reweave.v1.Topology
+	(Reason)(0),                    // 48: reweave.v1.Reason
+	(*PayloadLooks)(nil),           // 49: reweave.v1.PayloadLooks
+	(*Position)(nil),               // 50: reweave.v1.Position
+	(*Node)(nil),                   // 51: reweave.v1.Node
+	(*Revocation)(nil),             // 52: reweave.v1.Revocation
+	(*CorrectReadingsRequest)(nil), // 53: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),        // 54: reweave.v1.AccountsRequest
+	(*Corrections)(nil),            // 55: reweave.v1.Corrections
+	(*Accounts)(nil),               // 56: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	43, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	44, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
 	1,  // 5: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
 	13, // 6: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	43, // 7: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	44, // 7: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 8: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 9: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	43, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	44, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	14, // 11: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
 	12, // 12: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	44, // 13: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	45, // 14: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	44, // 15: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	45, // 13: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	46, // 14: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	45, // 15: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	12, // 16: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	44, // 17: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	45, // 18: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	44, // 19: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	34, // 20: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	45, // 17: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	46, // 18: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	45, // 19: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	35, // 20: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	21, // 21: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	13, // 22: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	34, // 23: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	46, // 24: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	35, // 23: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	47, // 24: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	24, // 25: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	29, // 26: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	33, // 27: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	34, // 28: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	44, // 29: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	27, // 30: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	26, // 31: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	25, // 32: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	47, // 33: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	28, // 34: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	31, // 35: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	32, // 36: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	30, // 37: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	48, // 38: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	42, // 39: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 40: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	49, // 41: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	43, // 42: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	50, // 43: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	37, // 44: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	51, // 45: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	36, // 46: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	50, // 47: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 48: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 49: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 50: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 51: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 52: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	15, // 53: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	17, // 54: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	52, // 55: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	19, // 56: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	53, // 57: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	22, // 58: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	35, // 59: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	40, // 60: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	38, // 61: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 62: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 63: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 64: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 65: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 66: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	16, // 67: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	18, // 68: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	54, // 69: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	20, // 70: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	55, // 71: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	23, // 72: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	46, // 73: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	41, // 74: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	39, // 75: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	62, // [62:76] is the sub-list for method output_type
-	48, // [48:62] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	30, // 26: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	34, // 27: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	35, // 28: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	45, // 29: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	28, // 30: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	27, // 31: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	26, // 32: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	25, // 33: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	48, // 34: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	29, // 35: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	32, // 36: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	33, // 37: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	31, // 38: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	49, // 39: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	43, // 40: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 41: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	50, // 42: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	44, // 43: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	51, // 44: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	38, // 45: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	52, // 46: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	37, // 47: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	51, // 48: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 49: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 50: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 51: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 52: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 53: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	15, // 54: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	17, // 55: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	53, // 56: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	19, // 57: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	54, // 58: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	22, // 59: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	36, // 60: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	41, // 61: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	39, // 62: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 63: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 64: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 65: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 66: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 67: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	16, // 68: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	18, // 69: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	55, // 70: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	20, // 71: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	56, // 72: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	23, // 73: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	47, // 74: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	42, // 75: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	40, // 76: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	63, // [63:77] is the sub-list for method output_type
+	49, // [49:63] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4478,8 +4559,8 @@ func file_admin_proto_init() {
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[29].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[34].OneofWrappers = []any{
+	file_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[35].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -4494,7 +4575,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
