@@ -87,6 +87,7 @@ func inArchive(dir string) store {
 	for first := 0; first < meters; first += inBatch {
 		batch := make([]archive.Record, min(inBatch, meters-first))
 		for i := range batch {
+			batch[i] = make(archive.Record, archive.RecordBytes)
 			binary.LittleEndian.PutUint64(batch[i][:], euiOf(first+i))
 		}
 		a.Add(batch)
@@ -100,7 +101,7 @@ func inArchive(dir string) store {
 			keys[i] = uint32(euiOf(meter))
 		}
 		slices.Sort(keys)
-		check(a.Find(a.Batches(), keys, func(*archive.Record) {}))
+		check(a.Find(a.Batches(), keys, func(archive.Record) {}))
 	}}
 }
 

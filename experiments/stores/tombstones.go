@@ -20,6 +20,7 @@ func eachBatch(add func([]archive.Record)) int {
 	for range batches {
 		batch := make([]archive.Record, inBatch)
 		for i := range batch {
+			batch[i] = make(archive.Record, archive.RecordBytes)
 			_, _ = random.Read(batch[i][:])
 			binary.LittleEndian.PutUint32(batch[i][:], uint32(addrOf(int(random.Uint64()%addresses))))
 			clear(batch[i][12:14]) // counters are small
@@ -51,7 +52,7 @@ func (s ownTombstones) fill() int {
 
 func (s ownTombstones) ask() int {
 	for call := range tombstoneCalls {
-		check(s.Find(batches, askedKeys(call), func(*archive.Record) { found++ }))
+		check(s.Find(batches, askedKeys(call), func(archive.Record) { found++ }))
 	}
 	return tombstoneCalls * inCall
 }

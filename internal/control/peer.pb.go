@@ -157,8 +157,10 @@ type TombstonesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replica *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The archive must have at least so many.
-	Spills        uint64 `protobuf:"varint,2,opt,name=spills,proto3" json:"spills,omitempty"`
-	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Spills uint64 `protobuf:"varint,2,opt,name=spills,proto3" json:"spills,omitempty"`
+	After  []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// It asks for the archive of cold sessions instead.
+	Cold          bool `protobuf:"varint,4,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *TombstonesRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *TombstonesRequest) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 // Blocks holds one or more, as they are stored.
@@ -1581,11 +1590,12 @@ const file_peer_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x01(\bR\bverdicts\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04most\x18\x04 \x01(\rR\x04most\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"x\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x8c\x01\n" +
 	"\x11TombstonesRequest\x125\n" +
 	"\areplica\x18\x01 \x01(\v2\x1b.reweave.control.v1.ReplicaR\areplica\x12\x16\n" +
 	"\x06spills\x18\x02 \x01(\x04R\x06spills\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\fR\x05after\"\x1c\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\x12\x12\n" +
+	"\x04cold\x18\x04 \x01(\bR\x04cold\"\x1c\n" +
 	"\x06Blocks\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
 	"\x06Needed\x12\x1a\n" +

@@ -40,7 +40,7 @@ func (s *Shard) Capture() replica.Image { return s.imageWith(s.state.Capture()) 
 
 func (s *Shard) imageWith(state *shard.Image) *shardImage {
 	tombstones, own := s.tombstones.Capture(), s.state.Range()
-	tombstones.Wants = func(key uint32) bool { return sessions.IsTombstoneOf(own, key) }
+	tombstones.Wants = func(r archive.Record) bool { return sessions.IsTombstoneOf(own, r.Key()) }
 	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), state, s.state.Needed(), s.kept.Capture(), s.state.Kept(),
 		tombstones, s.state.HasArchived(), s.state.Children() != nil, slices.Clone(s.ages), s.state.Erased()}
 }

@@ -166,9 +166,12 @@ func (m *mender) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
 func (m *mender) mendTombstones(ctx context.Context) error {
 	s := m.shard
 	return s.tombstones.Mend(s.env.FS, func(batches uint64) archive.Fetch {
-		return func(after *archive.Record) ([]byte, error) {
+		return func(after archive.Record) ([]byte, error) {
+			if after == nil { // the release before refuses an empty one
+				after = make(archive.Record, archive.RecordBytes)
+			}
 			self, others := s.siblings()
-			request, failure := &control.TombstonesRequest{Replica: self, Spills: batches, After: after[:]}, errors.New("no other replica has given its tombstones")
+			request, failure := &control.TombstonesRequest{Replica: self, Spills: batches, After: after}, errors.New("no other replica has given its tombstones")
 			for _, id := range slices.Concat(others, m.strangers(others)) {
 				page, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetTombstones, request)
 				if err == nil {

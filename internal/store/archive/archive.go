@@ -1,5 +1,4 @@
-// Package archive keeps a set of small records that only grows, in sorted files,
-// with a thousandth of their size in memory.
+// Package archive keeps small records in sorted files, with a thousandth of their size in memory.
 //
 // Records come in numbered batches, which are the same on every replica. How they
 // lie in files is each replica's own affair. A batch stays in memory until the next
@@ -7,7 +6,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -19,21 +17,6 @@ import (
 
 var le = binary.LittleEndian
 
-// RecordBytes is the size of a Record.
-const RecordBytes = 18
-
-// Record begins with its key (4), which many may share. It is never all zeros.
-type Record [RecordBytes]byte
-
-func (r *Record) key() uint32 { return le.Uint32(r[:]) }
-
-func (r *Record) compare(other *Record) int {
-	if order := cmp.Compare(r.key(), other.key()); order != 0 {
-		return order
-	}
-	return bytes.Compare(r[4:], other[4:])
-}
-
 var (
 	// ErrCorrupt reports a file, or a stream, that is not as it was written.
 	ErrCorrupt = errors.New("the archive is corrupt")
@@ -43,6 +26,7 @@ var (
 
 // Archive is a directory of files. It is safe for concurrent use, but has one Image or Receive at a time.
 type Archive struct {
+	format    Format
 	fs        vfs.FS
 	dir       string
 	inherited vfs.Links
@@ -57,8 +41,11 @@ type Archive struct {
 	}
 }
 
-// New returns an empty archive. Load attaches files that are there already.
+// New returns an empty Set. Load attaches files that are there already.
 func New(files vfs.FS, dir string) *Archive { return &Archive{fs: files, dir: dir} }
+
+// NewMap is New for a Map, whose records must bear the numbers of their batches.
+func NewMap(files vfs.FS, dir string) *Archive { return &Archive{format: Map, fs: files, dir: dir} }
 
 func (a *Archive) current() []*run {
 	a.mu.Lock()
@@ -86,11 +73,15 @@ func (a *Archive) Bytes() (total int64) {
 
 // Add takes over the next batch.
 func (a *Archive) Add(records []Record) {
-	slices.SortFunc(records, func(x, y Record) int { return x.compare(&y) })
+	slices.SortFunc(records, Record.Compare)
+	var size int
+	for _, r := range records {
+		size += len(r)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	next := batchesOf(a.runs)
-	a.runs = append(slices.Clip(a.runs), &run{extent: extent{From: next, To: next + 1, Count: uint64(len(records))}, unsaved: records})
+	a.runs = append(slices.Clip(a.runs), &run{extent: extent{From: next, To: next + 1, Count: uint64(size / a.format.unit())}, unsaved: records})
 }
 
 // replace puts a run in the place of those that have its batches, and reports whether one was still there.
@@ -112,8 +103,8 @@ func replaced(runs, old []*run, fresh *run) []*run {
 }
 
 // Find visits each record that has one of some keys, which are in order, and may
-// do so twice. It covers at least so many batches, or fails.
-func (a *Archive) Find(batches uint64, keys []uint32, visit func(*Record)) error {
+// do so twice, and visits a Map's earlier values too. It covers at least so many batches, or fails.
+func (a *Archive) Find(batches uint64, keys []uint32, visit func(Record)) error {
 	runs := a.current()
 	if batchesOf(runs) < batches {
 		return ErrBehind
@@ -126,11 +117,11 @@ func (a *Archive) Find(batches uint64, keys []uint32, visit func(*Record)) error
 	return nil
 }
 
-func (a *Archive) findIn(r *run, keys []uint32, visit func(*Record)) error {
+func (a *Archive) findIn(r *run, keys []uint32, visit func(Record)) error {
 	c := a.newCursor(r, 1)
 	defer c.close()
 	for _, key := range keys {
-		for c.seek(key); c.at != nil && c.at.key() == key; c.next() {
+		for c.seek(key); c.at != nil && c.at.Key() == key; c.next() {
 			visit(c.at)
 		}
 	}

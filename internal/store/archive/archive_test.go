@@ -23,11 +23,14 @@ type replica struct {
 	*Archive
 	t     testing.TB
 	disk  *fake.Disk
+	open  func(vfs.FS, string) *Archive
 	files vfs.FS
 }
 
-func newReplica(t testing.TB, seed uint64) *replica {
-	r := &replica{t: t, disk: fake.New(seed)}
+func newReplica(t testing.TB, seed uint64) *replica { return replicaOf(New, t, seed) }
+
+func replicaOf(open func(vfs.FS, string) *Archive, t testing.TB, seed uint64) *replica {
+	r := &replica{t: t, disk: fake.New(seed), open: open}
 	r.restart()
 	return r
 }
@@ -42,7 +45,7 @@ func (r *replica) must(err error) {
 func (r *replica) restart() {
 	r.files = r.disk.Mount(loop.System)
 	r.must(vfs.Sync(r.files, "/"))
-	r.Archive = New(r.files, dir)
+	r.Archive = r.open(r.files, dir)
 	if checkpoint, err := vfs.ReadFile(r.files, checkpointPath); err == nil {
 		r.must(r.Load(bytes.NewReader(checkpoint)))
 	}
@@ -76,26 +79,26 @@ func (r *replica) copyFrom(other *replica) error {
 
 func (r *replica) mendFrom(other *replica) error {
 	return r.Mend(r.files, func(batches uint64) Fetch {
-		return func(after *Record) ([]byte, error) { return other.Page(batches, *after) }
+		return func(after Record) ([]byte, error) { return other.Page(batches, after) }
 	})
 }
 
 // check fails unless a search for some keys finds their records of its batches, and no record that the log lacks.
 func (r *replica) check(log [][]Record, keys []uint32) error {
 	r.t.Helper()
-	found := map[Record]bool{}
-	if err := r.Find(r.Batches(), keys, func(record *Record) { found[*record] = true }); err != nil {
+	found := map[string]bool{}
+	if err := r.Find(r.Batches(), keys, func(record Record) { found[string(record)] = true }); err != nil {
 		return err
 	}
 	for number, batch := range log {
 		for _, record := range batch {
-			if _, sought := slices.BinarySearch(keys, record.key()); !sought {
+			if _, sought := slices.BinarySearch(keys, record.Key()); !sought {
 				continue
 			}
-			if !found[record] && uint64(number) < r.Batches() {
+			if !found[string(record)] && uint64(number) < r.Batches() {
 				r.t.Fatalf("%x, of batch %d, was not found", record, number)
 			}
-			delete(found, record)
+			delete(found, string(record))
 		}
 	}
 	if len(found) > 0 {
@@ -107,7 +110,8 @@ func (r *replica) check(log [][]Record, keys []uint32) error {
 func newBatch(random *rand.Rand, size int, keys uint32) []Record {
 	batch := make([]Record, size)
 	for i := range batch {
-		le.PutUint32(batch[i][:], random.Uint32N(keys))
+		batch[i] = make(Record, RecordBytes)
+		le.PutUint32(batch[i], random.Uint32N(keys))
 		le.PutUint64(batch[i][10:], 1+random.Uint64())
 	}
 	return batch
@@ -264,7 +268,7 @@ func FuzzLoadAndReceive(f *testing.F) {
 		r := newReplica(t, 1)
 		if install, err := r.Receive(bytes.NewReader(data)); err == nil {
 			install()
-			page, err := r.Page(0, Record{})
+			page, err := r.Page(0, nil)
 			if err != nil || len(page) > len(data) {
 				t.Fatalf("it has %d bytes of records: %v", len(page), err)
 			}
@@ -274,10 +278,10 @@ func FuzzLoadAndReceive(f *testing.F) {
 
 func TestALackOfDescriptorsIsNoDamage(t *testing.T) {
 	r := newReplica(t, 1)
-	r.Add([]Record{{1}})
+	r.Add([]Record{{1, RecordBytes - 1: 0}})
 	r.must(r.checkpoint())
 	r.disk.Fault = func(fake.Op, string) error { return syscall.EMFILE }
-	if err := r.Find(1, []uint32{1}, func(*Record) {}); !errors.Is(err, syscall.EMFILE) || r.Damaged() {
+	if err := r.Find(1, []uint32{1}, func(Record) {}); !errors.Is(err, syscall.EMFILE) || r.Damaged() {
 		t.Errorf("it gave %v, and is damaged: %t", err, r.Damaged())
 	}
 }

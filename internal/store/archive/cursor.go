@@ -1,11 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"sort"
 	"syscall"
 
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -16,20 +16,22 @@ const scanBlocks = 64
 
 // cursor moves forward through a run. It marks the run as damaged if that is missing or fails its checks.
 type cursor struct {
-	at  *Record // nil before a seek, at the end, and after an error; valid until it moves
+	at  Record // nil before a seek, at the end, and after an error; valid until it moves
 	err error
 
-	archive  *Archive
-	run      *run
-	position int
-	file     vfs.File
-	buf      []byte
+	archive *Archive
+	run     *run
+	// ahead has the records after at, up to the block numbered unread.
+	ahead, parsed []Record
+	unread        int
+	file          vfs.File
+	buf           []byte
 	// buf has so many blocks, from the first on.
 	first, blocks int
 }
 
 func (a *Archive) newCursor(r *run, blocks int) *cursor {
-	return &cursor{archive: a, run: r, buf: vfs.Buffer(blocks * blockBytes)}
+	return &cursor{archive: a, run: r, ahead: r.unsaved, buf: vfs.Buffer(blocks * blockBytes)}
 }
 
 func (c *cursor) close() {
@@ -38,30 +40,33 @@ func (c *cursor) close() {
 	}
 }
 
-func (c *cursor) next() { c.moveTo(c.position + 1) }
+func (c *cursor) next() {
+	if len(c.ahead) == 0 && c.unread < len(c.run.index) {
+		c.enter(c.unread)
+	}
+	if c.at = nil; len(c.ahead) > 0 {
+		c.at, c.ahead = c.ahead[0], c.ahead[1:]
+	}
+}
 
 // seek moves to the first record with at least a key. It reads one block, unless the key's records begin the next.
 func (c *cursor) seek(key uint32) {
-	from, to := 0, int(c.run.Count)
-	if c.run.File != 0 {
-		block, _ := slices.BinarySearch(c.run.index, key)
-		from, to = max(block-1, 0)*blockRecords, min(block*blockRecords, to)
+	if c.at != nil && c.at.Key() >= key {
+		return
 	}
-	from = max(from, c.position)
-	c.moveTo(from + sort.Search(max(to-from, 0), func(i int) bool {
-		c.moveTo(from + i)
-		return c.at == nil || c.at.key() >= key
-	}))
+	if block, _ := slices.BinarySearch(c.run.index, key); max(block-1, 0) >= c.unread && len(c.run.index) > 0 {
+		c.enter(max(block-1, 0))
+	}
+	before, _ := slices.BinarySearchFunc(c.ahead, key, func(r Record, key uint32) int { return cmp.Compare(r.Key(), key) })
+	c.ahead = c.ahead[before:]
+	c.next()
 }
 
-func (c *cursor) moveTo(position int) {
-	c.position, c.at = position, nil
-	switch block := position / blockRecords; {
-	case c.err != nil || uint64(position) >= c.run.Count:
-	case c.run.File == 0:
-		c.at = &c.run.unsaved[position]
-	case block >= c.first && block < c.first+c.blocks || c.fill(block):
-		c.at = (*Record)(c.buf[(block-c.first)*blockBytes+position%blockRecords*RecordBytes:])
+func (c *cursor) enter(block int) {
+	c.ahead, c.unread = nil, block+1
+	if c.err == nil && (block >= c.first && block < c.first+c.blocks || c.fill(block)) {
+		c.parsed = slices.AppendSeq(c.parsed[:0], c.archive.format.Records(c.buf[(block-c.first)*blockBytes:][:sumAt]))
+		c.ahead = c.parsed
 	}
 }
 
@@ -98,30 +103,34 @@ func (c *cursor) read() (err error) {
 	return nil
 }
 
-// merged gives each record of some runs that comes after one, once.
+// merged gives each record of some runs that comes after one, once. It leaves out the
+// values that a Map has replaced, and its deletions too if the runs begin with the first batch.
 func (a *Archive) merged(runs []*run, after Record) source {
-	return func(put func(*Record) error) error {
+	return func(put func(Record) error) error {
 		cursors := make([]*cursor, len(runs))
 		for i, r := range runs {
 			cursors[i] = a.newCursor(r, scanBlocks)
 			defer cursors[i].close()
-			cursors[i].seek(after.key())
+			cursors[i].seek(after.Key())
 		}
-		for last := after; ; {
+		whole := len(runs) > 0 && spanOf(runs).From == 0
+		for last := slices.Clone(after); ; {
 			var least *cursor
 			for _, c := range cursors {
 				if c.err != nil {
 					return c.err
 				}
-				if c.at != nil && (least == nil || c.at.compare(least.at) < 0) {
+				if c.at != nil && (least == nil || c.at.Compare(least.at) < 0) {
 					least = c
 				}
 			}
 			if least == nil {
 				return nil
 			}
-			if least.at.compare(&last) > 0 {
-				last = *least.at
+			if least.at.Compare(last) > 0 && !a.format.hides(last, least.at) {
+				if last = append(last[:0], least.at...); whole && a.format.deletes(last) {
+					continue
+				}
 				if err := put(least.at); err != nil {
 					return err
 				}

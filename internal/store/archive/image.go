@@ -14,20 +14,23 @@ import (
 // Image is an archive at one moment. Its version is that of the state which it follows.
 //
 //	checkpoint: | count of runs (4) | and for each | its extent (4 x 8) | its index (4 each) |
-//	snapshot:   | first batch (8) | end of the batches (8) | pages, each after its count of records (4) | 0 (4) |
+//	snapshot:   | first batch (8) | end of the batches (8) | pages, each after its size, counted as in an extent (4) | 0 (4) |
 type Image struct {
-	// Wants, if it is set, says which keys will ever be asked for. The others are left out of what the image merges or sends.
-	Wants   func(key uint32) bool
-	archive *Archive
-	runs    []*run
+	// Wants, if it is set, says which records will ever be asked for. The others are left out of what the image merges or sends.
+	Wants func(Record) bool
+	// PurgeBefore is a count of batches. Save leaves in no file a value that those have replaced or deleted.
+	PurgeBefore uint64
+	archive     *Archive
+	runs        []*run
 }
 
 const (
 	// A run is merged with those after it once it has under sizeRatio times their records.
 	// A larger ratio means fewer files to search, and more writing.
 	sizeRatio = 4
-	// pageRecords are sent at once.
+	// pageRecords of a Set are sent at once.
 	pageRecords = 1 << 15
+	pageBytes   = pageRecords * RecordBytes
 )
 
 // Capture returns the present archive.
@@ -37,6 +40,9 @@ func (a *Archive) Capture() *Image { return &Image{archive: a, runs: a.current()
 func (im *Image) Save(w io.Writer) error {
 	if err := im.archive.inherited.Sync(im.archive.fs); err != nil {
 		return err
+	}
+	if len(im.runs) > 1 && im.runs[0].To < im.PurgeBefore {
+		_ = im.merge(im.runs, w) // every checkpoint tries again, and Purged tells
 	}
 	if due := im.dueForMerging(); len(due) > 0 {
 		_ = im.merge(due, w) // for want of room, or at damage: the batches then get a file each
@@ -81,8 +87,8 @@ func spanOf(runs []*run) extent {
 func (im *Image) merge(runs []*run, checkpoint io.Writer) error {
 	a, span, count := im.archive, spanOf(runs), 0
 	span.File = a.newFile()
-	fresh, err := a.write(a.fs, span, func(put func(*Record) error) error {
-		return im.wanted(runs)(func(r *Record) error {
+	fresh, err := a.write(a.fs, span, func(put func(Record) error) error {
+		return im.wanted(runs)(func(r Record) error {
 			count++
 			if count%pageRecords == 0 {
 				if _, err := checkpoint.Write(nil); err != nil {
@@ -98,6 +104,12 @@ func (im *Image) merge(runs []*run, checkpoint io.Writer) error {
 	a.replace(runs, fresh)
 	im.runs = replaced(im.runs, runs, fresh)
 	return nil
+}
+
+// Purged reports whether a Save has done what PurgeBefore asks.
+func (a *Archive) Purged(batches uint64) bool {
+	runs := a.current()
+	return len(runs) == 0 || runs[0].To >= batches
 }
 
 // Saved deletes the files that only older checkpoints need. This one must be durable.
@@ -141,7 +153,7 @@ func (a *Archive) Load(r io.Reader) error {
 	}
 	var runs []*run
 	for range count {
-		one, err := readRun(r)
+		one, err := readRun(r, a.format)
 		if err != nil {
 			return err
 		}
@@ -158,7 +170,7 @@ func (a *Archive) Load(r io.Reader) error {
 	return nil
 }
 
-func readRun(r io.Reader) (*run, error) {
+func readRun(r io.Reader, f Format) (*run, error) {
 	one := new(run)
 	if err := binary.Read(r, le, &one.extent); err != nil {
 		return nil, err
@@ -166,7 +178,8 @@ func readRun(r io.Reader) (*run, error) {
 	if one.File == 0 || one.Count > 1<<48 {
 		return nil, ErrCorrupt
 	}
-	size := int64(one.Count+blockRecords-1) / blockRecords * 4
+	inBlock := int64(sumAt / f.unit())
+	size := (int64(one.Count) + inBlock - 1) / inBlock * 4
 	index, err := io.ReadAll(io.LimitReader(r, size))
 	if err != nil || int64(len(index)) < size {
 		return nil, errors.Join(err, ErrCorrupt)
@@ -188,18 +201,18 @@ func (im *Image) Send(w io.Writer, have uint64) error {
 	}
 	page := make([]byte, 4)
 	flush := func() error {
-		le.PutUint32(page, uint32(len(page)/RecordBytes))
+		le.PutUint32(page, uint32((len(page)-4)/im.archive.format.unit()))
 		_, err := w.Write(page)
 		page = page[:4]
 		return err
 	}
-	err := im.wanted(lacked)(func(r *Record) error {
-		if len(page) > pageRecords*RecordBytes {
+	err := im.wanted(lacked)(func(r Record) error {
+		if len(page)-4+len(r) > pageBytes {
 			if err := flush(); err != nil {
 				return err
 			}
 		}
-		page = append(page, r[:]...)
+		page = append(page, r...)
 		return nil
 	})
 	if err == nil && len(page) > 4 {
@@ -222,10 +235,10 @@ func (a *Archive) Receive(r io.Reader) (install func(), err error) {
 		return nil, ErrBehind
 	}
 	if from == to {
-		_, err := readPage(r)
+		_, err := readPage(r, a.format)
 		return func() {}, err
 	}
-	fresh, err := a.write(a.fs, extent{From: from, To: to, File: a.newFile()}, paged(func(*Record) ([]byte, error) { return readPage(r) }))
+	fresh, err := a.write(a.fs, extent{From: from, To: to, File: a.newFile()}, a.paged(func(Record) ([]byte, error) { return readPage(r, a.format) }))
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -233,35 +246,36 @@ func (a *Archive) Receive(r io.Reader) (install func(), err error) {
 	}, err
 }
 
-func readPage(r io.Reader) ([]byte, error) {
+func readPage(r io.Reader, f Format) ([]byte, error) {
 	var count uint32
 	if err := binary.Read(r, le, &count); err != nil {
 		return nil, err
 	}
-	if count > pageRecords {
+	if count > uint32(pageBytes/f.unit()) {
 		return nil, ErrCorrupt
 	}
-	page := make([]byte, count*RecordBytes)
+	page := make([]byte, int(count)*f.unit())
 	_, err := io.ReadFull(r, page)
 	return page, err
 }
 
 // paged gives the records of pages, up to an empty one.
-func paged(next Fetch) source {
-	return func(put func(*Record) error) error {
-		for last := new(Record); ; {
+func (a *Archive) paged(next Fetch) source {
+	return func(put func(Record) error) error {
+		for last := Record(nil); ; {
 			page, err := next(last)
 			if err != nil || len(page) == 0 {
 				return err
 			}
-			if len(page)%RecordBytes != 0 {
-				return ErrCorrupt
-			}
-			for data := range slices.Chunk(page, RecordBytes) {
-				last = (*Record)(data)
+			left := len(page)
+			for last = range a.format.Records(page) {
+				left -= len(last)
 				if err := put(last); err != nil {
 					return err
 				}
+			}
+			if left > 0 {
+				return ErrCorrupt
 			}
 		}
 	}

@@ -38,9 +38,9 @@ func (a *Archive) link(files vfs.FS, parent *Archive, runs []*run) (failure erro
 
 // wanted gives the records of some runs that an image is to keep.
 func (im *Image) wanted(runs []*run) source {
-	return func(put func(*Record) error) error {
-		return im.archive.merged(runs, Record{})(func(r *Record) error {
-			if im.Wants != nil && !im.Wants(r.key()) {
+	return func(put func(Record) error) error {
+		return im.archive.merged(runs, nil)(func(r Record) error {
+			if im.Wants != nil && !im.Wants(r) {
 				return nil
 			}
 			return put(r)

@@ -21,7 +21,8 @@ func TestAnHeirFindsItsOwnRecordsAndShedsTheOthers(t *testing.T) {
 			batch := make([]Record, count)
 			for i := range batch {
 				key := random.Uint32() / step * step
-				le.PutUint32(batch[i][:], key)
+				batch[i] = make(Record, RecordBytes)
+				le.PutUint32(batch[i], key)
 				if batch[i][4] = 1; even(key) {
 					keys = append(keys, key)
 				}
@@ -31,7 +32,7 @@ func TestAnHeirFindsItsOwnRecordsAndShedsTheOthers(t *testing.T) {
 		save := func(a *Archive) []byte {
 			var saved bytes.Buffer
 			image := a.Capture()
-			image.Wants = even
+			image.Wants = func(r Record) bool { return even(r.Key()) }
 			parent.must(image.Save(&saved))
 			parent.must(image.Saved())
 			return saved.Bytes()
@@ -56,13 +57,13 @@ func TestAnHeirFindsItsOwnRecordsAndShedsTheOthers(t *testing.T) {
 		parent.must(heir.Load(bytes.NewReader(saved)))
 		slices.Sort(keys)
 		found := 0
-		if parent.must(heir.Find(heir.Batches(), keys, func(*Record) { found++ })); found != len(keys) {
+		if parent.must(heir.Find(heir.Batches(), keys, func(Record) { found++ })); found != len(keys) {
 			t.Fatalf("seed %d: the heir finds %d of %d", seed, found, len(keys))
 		}
 
 		add(heir, 3000, 2) // so many that all are merged
 		save(heir)
-		if page, err := heir.Page(0, Record{}); err != nil || len(page) != len(keys)*RecordBytes {
+		if page, err := heir.Page(0, nil); err != nil || len(page) != len(keys)*RecordBytes {
 			t.Fatalf("seed %d: the heir has %d records, of which %d are its own: %v", seed, len(page)/RecordBytes, len(keys), err)
 		}
 	}

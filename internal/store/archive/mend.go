@@ -8,7 +8,7 @@ import (
 )
 
 // Fetch returns another replica's Page.
-type Fetch func(after *Record) ([]byte, error)
+type Fetch func(after Record) ([]byte, error)
 
 var errPageFull = errors.New("the page is full")
 
@@ -18,11 +18,12 @@ func (a *Archive) Page(batches uint64, after Record) (page []byte, err error) {
 	if batchesOf(runs) < batches {
 		return nil, ErrBehind
 	}
-	err = a.merged(runs, after)(func(r *Record) error {
-		if len(page) == pageRecords*RecordBytes {
+	after = a.format.first(after) // it comes from another node
+	err = a.merged(runs, after)(func(r Record) error {
+		if len(page)+len(r) > pageBytes {
 			return errPageFull
 		}
-		page = append(page, r[:]...)
+		page = append(page, r...)
 		return nil
 	})
 	if len(page) > 0 { // if damage ended it, another replica may give the next
@@ -37,17 +38,28 @@ func isDamaged(r *run) bool { return r.damaged.Load() }
 func (a *Archive) Damaged() bool { return slices.ContainsFunc(a.current(), isDamaged) }
 
 // Mend replaces the damaged files by all that other replicas have, which must be at least so many
-// batches. Records of later ones do no harm. It writes through files, and one may run at a time.
+// batches. A Set's records of later ones do no harm. It writes through files, and one may run at a time.
 func (a *Archive) Mend(files vfs.FS, fetcher func(batches uint64) Fetch) error {
-	damaged := slices.DeleteFunc(slices.Clone(a.current()), func(r *run) bool { return !isDamaged(r) })
+	runs := a.current()
+	damaged := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return !isDamaged(r) })
 	if len(damaged) == 0 {
 		return nil
+	}
+	if a.format == Map { // the others may have dropped a deletion that an older file here still needs
+		damaged = runs[:slices.Index(runs, damaged[len(damaged)-1])+1]
 	}
 	span := spanOf(damaged)
 	span.File = a.newFile()
 	a.setMending(span.File)
 	defer a.setMending(0)
-	fresh, err := a.write(files, span, paged(fetcher(span.To)))
+	fresh, err := a.write(files, span, func(put func(Record) error) error {
+		return a.paged(fetcher(span.To))(func(r Record) error {
+			if a.format == Map && r.Batch() >= span.To { // after an accepted loss, another batch may get that number
+				return nil
+			}
+			return put(r)
+		})
+	})
 	if err == nil && !a.replace(damaged, fresh) {
 		return files.RemoveAll(a.path(span.File))
 	}
@@ -78,7 +90,9 @@ func (a *Archive) Scrub() {
 	}
 	c := a.newCursor(next, blocks)
 	defer c.close()
-	c.moveTo(a.scrubbed.blocks * blockRecords)
+	if a.scrubbed.blocks < len(next.index) {
+		c.fill(a.scrubbed.blocks)
+	}
 	a.scrubbed.blocks += blocks
 	if a.scrubbed.blocks >= len(next.index) {
 		a.scrubbed.file, a.scrubbed.blocks = next.File+1, 0

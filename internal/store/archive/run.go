@@ -15,13 +15,12 @@ import (
 
 // A file is named by its number, and never changes. It has its records in order, in blocks:
 //
-//	| 227 records, or the last few | zeros | CRC-32C of those, the file's number and the block's (4) |
+//	| as many whole records as fit, or the last few | zeros | CRC-32C of those, the file's number and the block's (4) |
 //
 // Its version is the checkpoint's, which also has its extent and its index.
 const (
-	blockBytes   = vfs.Align
-	sumAt        = blockBytes - 4
-	blockRecords = sumAt / RecordBytes
+	blockBytes = vfs.Align
+	sumAt      = blockBytes - 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -33,7 +32,7 @@ func sumOf(block []byte, file uint64, number int) uint32 {
 // extent says that a run has all records of the batches From and up to To. It may have others too.
 type extent struct {
 	From, To uint64
-	Count    uint64
+	Count    uint64 // of a Set's records, or of a Map's bytes with the padding between them
 	File     uint64 // 0 while it is in memory
 }
 
@@ -57,7 +56,7 @@ func (a *Archive) newFile() uint64 {
 }
 
 // source gives records, in order, until put fails.
-type source func(put func(*Record) error) error
+type source func(put func(Record) error) error
 
 // write makes a durable run, or leaves nothing.
 func (a *Archive) write(files vfs.FS, e extent, records source) (*run, error) {
@@ -68,7 +67,7 @@ func (a *Archive) write(files vfs.FS, e extent, records source) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &runWriter{run: &run{extent: e}, to: vfs.NewWriter(io.NewOffsetWriter(file, 0))}
+	w := &runWriter{unit: a.format.unit(), run: &run{extent: e}, to: vfs.NewWriter(io.NewOffsetWriter(file, 0))}
 	err = records(w.put)
 	if err == nil {
 		err = errors.Join(w.endBlock(), w.to.Flush())
@@ -91,23 +90,26 @@ type runWriter struct {
 	to    *vfs.Writer
 	block [blockBytes]byte
 	used  int
+	unit  int
 	last  Record
 }
 
-func (w *runWriter) put(r *Record) error {
-	if w.last.compare(r) >= 0 {
+func (w *runWriter) put(r Record) error {
+	if w.last.Compare(r) >= 0 {
 		return fmt.Errorf("%w: its records are out of order", ErrCorrupt)
 	}
+	if w.used+len(r) > sumAt {
+		if err := w.endBlock(); err != nil {
+			return err
+		}
+	}
 	if w.used == 0 {
-		w.index = append(w.index, r.key())
+		w.index = append(w.index, r.Key())
 	}
-	w.used += copy(w.block[w.used:], r[:])
-	w.last = *r
-	w.Count++
-	if w.used < blockRecords*RecordBytes {
-		return nil
-	}
-	return w.endBlock()
+	w.used += copy(w.block[w.used:], r)
+	w.last = append(w.last[:0], r...)
+	w.Count = uint64(len(w.index)-1)*uint64(sumAt/w.unit) + uint64(w.used/w.unit)
+	return nil
 }
 
 func (w *runWriter) endBlock() error {

@@ -23,7 +23,7 @@ func TestAFailedSyncOfAnyFileEndsTheProcess(t *testing.T) {
 		},
 		"tombstones": func(files vfs.FS) error {
 			a := archive.New(files, "/dir")
-			a.Add([]archive.Record{{1}})
+			a.Add([]archive.Record{{1, archive.RecordBytes - 1: 0}})
 			return a.Capture().Save(io.Discard)
 		},
 	} {

@@ -49,7 +49,7 @@ func (v *View) Inquire(encoded []byte, batches uint64) *Inquiry {
 
 // Finder reads an archive: see archive.Archive.Find.
 type Finder interface {
-	Find(batches uint64, keys []uint32, visit func(*archive.Record)) error
+	Find(batches uint64, keys []uint32, visit func(archive.Record)) error
 }
 
 // Answer returns the command, ready for the log. It may run on any goroutine.
@@ -60,13 +60,13 @@ func (q *Inquiry) Answer(from Finder) ([]byte, error) {
 		addrs[i] = one.addr
 	}
 	first := 0 // of those at the last Tombstone's address
-	err := from.Find(q.batches, slices.Compact(slices.Clone(addrs)), func(r *archive.Record) {
-		addr := le.Uint32(r[:])
+	err := from.Find(q.batches, slices.Compact(slices.Clone(addrs)), func(r archive.Record) {
+		addr := r.Key()
 		if addrs[first] != addr {
 			first, _ = slices.BinarySearch(addrs, addr)
 		}
 		for i := first; i < len(addrs) && addrs[i] == addr; i++ {
-			q.sought[i].consider(r[:])
+			q.sought[i].consider(Tombstone(r))
 		}
 	})
 	if err != nil {

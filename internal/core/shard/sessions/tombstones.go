@@ -139,7 +139,7 @@ func (ts *Tombstones) MoveTo(a Archive) {
 	records := make([]archive.Record, 0, ts.Count())
 	for r := range table.Row(ts.rows.Rows()) {
 		if t := ts.rows.At(r); !table.IsFree(t) {
-			records = append(records, archive.Record(t))
+			records = append(records, slices.Clone(t))
 			ts.rows.Remove(r)
 		}
 	}
