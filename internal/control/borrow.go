@@ -3,7 +3,7 @@ package control
 import "google.golang.org/protobuf/encoding/protowire"
 
 // These are fields of a Command.
-const enrolField, putField, eraseField protowire.Number = 1, 4, 70
+const enrolField, putField, eraseField, recallField protowire.Number = 1, 4, 70, 160
 
 // Borrow decodes into an empty command, as UnmarshalVT does. But the thousands of meters in an
 // import's command go into memory that is used again, so none may be kept past Return.
@@ -43,4 +43,12 @@ func ErasedBy(data []byte) []uint64 {
 		rest = rest[size:]
 	}
 	return nil
+}
+
+// CutRecall takes a Recall off the front of some encoded commands, if they begin with one.
+func CutRecall(data []byte) (recall, rest []byte) {
+	if field, _, size := protowire.ConsumeField(data); field == recallField && size > 0 {
+		return data[:size], data[size:]
+	}
+	return nil, data
 }

@@ -337,7 +337,7 @@ func (x *Command) GetRecall() *Recall {
 	return nil
 }
 
-func (x *Command) GetThaw() *Thaw {
+func (x *Command) GetThaw() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Thaw); ok {
 			return x.Thaw
@@ -670,7 +670,8 @@ type Command_Recall struct {
 }
 
 type Command_Thaw struct {
-	Thaw *Thaw `protobuf:"bytes,161,opt,name=thaw,proto3,oneof"`
+	// From a shard's own leader: gives rows to these, since frames wait at their addresses.
+	Thaw *SessionRefs `protobuf:"bytes,161,opt,name=thaw,proto3,oneof"`
 }
 
 type Command_Reprieve struct {
@@ -1093,7 +1094,7 @@ type SessionRef struct {
 	// end, with keep_settings: that of the one which the server has now, if it has this session.
 	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
-	// wake: unless it is 0, its successor has taken over its silence.
+	// wake: unless it is 0, its successor has taken over its silence. thaw: it may deliver the frames that were heard before this.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
 	// supersede and reprieve, from the fifth level on: a list has it for its meter's session, and no reading says otherwise.
 	Contested bool `protobuf:"varint,30,opt,name=contested,proto3" json:"contested,omitempty"`
@@ -2083,60 +2084,6 @@ func (x *Recall) GetRecords() []byte {
 	return nil
 }
 
-// Thaw gives rows to the cold sessions at some addresses, where frames wait.
-type Thaw struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	DevAddrs []uint32               `protobuf:"fixed32,1,rep,packed,name=dev_addrs,json=devAddrs,proto3" json:"dev_addrs,omitempty"`
-	// For each, when the first of those frames was heard.
-	HeardUnixMs   []int64 `protobuf:"varint,2,rep,packed,name=heard_unix_ms,json=heardUnixMs,proto3" json:"heard_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Thaw) Reset() {
-	*x = Thaw{}
-	mi := &file_command_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Thaw) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Thaw) ProtoMessage() {}
-
-func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
-func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Thaw) GetDevAddrs() []uint32 {
-	if x != nil {
-		return x.DevAddrs
-	}
-	return nil
-}
-
-func (x *Thaw) GetHeardUnixMs() []int64 {
-	if x != nil {
-		return x.HeardUnixMs
-	}
-	return nil
-}
-
 // ColdKeys is what the cold archive stores of a session that can thaw.
 type ColdKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,7 +2105,7 @@ type ColdKeys struct {
 
 func (x *ColdKeys) Reset() {
 	*x = ColdKeys{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2117,7 @@ func (x *ColdKeys) String() string {
 func (*ColdKeys) ProtoMessage() {}
 
 func (x *ColdKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2130,7 @@ func (x *ColdKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
 func (*ColdKeys) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ColdKeys) GetMeter() *api.Meter {
@@ -2271,7 +2218,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2230,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2243,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2336,7 +2283,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2295,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2308,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2383,7 +2330,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2342,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2355,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Position) GetName() string {
@@ -2448,7 +2395,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2407,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2420,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Claim) GetName() string {
@@ -2522,7 +2469,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2481,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2494,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Release) GetName() string {
@@ -2585,7 +2532,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2544,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2557,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Advance) GetName() string {
@@ -2658,7 +2605,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2617,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2630,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Settle) GetName() string {
@@ -2754,7 +2701,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2713,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2726,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -2969,7 +2916,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xf8\x12\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xff\x12\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2988,8 +2935,8 @@ const file_command_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
 	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x125\n" +
-	"\x06recall\x18\xa0\x01 \x01(\v2\x1a.reweave.control.v1.RecallH\x00R\x06recall\x12/\n" +
-	"\x04thaw\x18\xa1\x01 \x01(\v2\x18.reweave.control.v1.ThawH\x00R\x04thaw\x12>\n" +
+	"\x06recall\x18\xa0\x01 \x01(\v2\x1a.reweave.control.v1.RecallH\x00R\x06recall\x126\n" +
+	"\x04thaw\x18\xa1\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x04thaw\x12>\n" +
 	"\breprieve\x18\xa2\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\breprieve\x12K\n" +
 	"\x0fdescribe_former\x18\xa3\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0edescribeFormer\x12C\n" +
 	"\vnote_offers\x18\xa4\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\n" +
@@ -3117,10 +3064,7 @@ const file_command_proto_rawDesc = "" +
 	"\fcold_batches\x18\x03 \x01(\x04R\vcoldBatches\"<\n" +
 	"\x06Recall\x12\x18\n" +
 	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\"G\n" +
-	"\x04Thaw\x12\x1b\n" +
-	"\tdev_addrs\x18\x01 \x03(\aR\bdevAddrs\x12\"\n" +
-	"\rheard_unix_ms\x18\x02 \x03(\x03R\vheardUnixMs\"\xdb\x01\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\"\xdb\x01\n" +
 	"\bColdKeys\x12'\n" +
 	"\x05meter\x18\x01 \x01(\v2\x11.reweave.v1.MeterR\x05meter\x12\x19\n" +
 	"\aunix_ms\x18\x02 \x01(\x03H\x00R\x06unixMs\x12\x16\n" +
@@ -3211,7 +3155,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -3233,32 +3177,31 @@ var file_command_proto_goTypes = []any{
 	(*Rows)(nil),               // 17: reweave.control.v1.Rows
 	(*Exhumed)(nil),            // 18: reweave.control.v1.Exhumed
 	(*Recall)(nil),             // 19: reweave.control.v1.Recall
-	(*Thaw)(nil),               // 20: reweave.control.v1.Thaw
-	(*ColdKeys)(nil),           // 21: reweave.control.v1.ColdKeys
-	(*Former)(nil),             // 22: reweave.control.v1.Former
-	(*Meters)(nil),             // 23: reweave.control.v1.Meters
-	(*Position)(nil),           // 24: reweave.control.v1.Position
-	(*Claim)(nil),              // 25: reweave.control.v1.Claim
-	(*Release)(nil),            // 26: reweave.control.v1.Release
-	(*Advance)(nil),            // 27: reweave.control.v1.Advance
-	(*Settle)(nil),             // 28: reweave.control.v1.Settle
-	(*Result)(nil),             // 29: reweave.control.v1.Result
-	nil,                        // 30: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 31: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 32: reweave.v1.Node
-	(*api.HashRange)(nil),      // 33: reweave.v1.HashRange
-	(*api.Meter)(nil),          // 34: reweave.v1.Meter
-	(*api.Silence)(nil),        // 35: reweave.v1.Silence
-	(api.Profile)(0),           // 36: reweave.v1.Profile
-	(*api.Span)(nil),           // 37: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 38: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 39: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 40: reweave.v1.KeyConflict
+	(*ColdKeys)(nil),           // 20: reweave.control.v1.ColdKeys
+	(*Former)(nil),             // 21: reweave.control.v1.Former
+	(*Meters)(nil),             // 22: reweave.control.v1.Meters
+	(*Position)(nil),           // 23: reweave.control.v1.Position
+	(*Claim)(nil),              // 24: reweave.control.v1.Claim
+	(*Release)(nil),            // 25: reweave.control.v1.Release
+	(*Advance)(nil),            // 26: reweave.control.v1.Advance
+	(*Settle)(nil),             // 27: reweave.control.v1.Settle
+	(*Result)(nil),             // 28: reweave.control.v1.Result
+	nil,                        // 29: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 30: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 31: reweave.v1.Node
+	(*api.HashRange)(nil),      // 32: reweave.v1.HashRange
+	(*api.Meter)(nil),          // 33: reweave.v1.Meter
+	(*api.Silence)(nil),        // 34: reweave.v1.Silence
+	(api.Profile)(0),           // 35: reweave.v1.Profile
+	(*api.Span)(nil),           // 36: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 37: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 38: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 39: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	23, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	23, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	22, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	22, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
@@ -3274,53 +3217,53 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
 	17, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
 	19, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	20, // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.Thaw
+	7,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
 	7,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
 	7,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
 	7,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	23, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	24, // 23: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	25, // 24: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	27, // 25: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	28, // 26: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	26, // 27: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	22, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	23, // 23: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	24, // 24: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	26, // 25: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	27, // 26: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	25, // 27: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
 	15, // 28: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
 	3,  // 29: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
 	16, // 30: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	31, // 31: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	32, // 32: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	30, // 31: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	31, // 32: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	4,  // 33: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	2,  // 34: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
 	5,  // 35: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
 	18, // 36: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	33, // 37: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	30, // 38: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	32, // 37: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	29, // 38: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
 	11, // 39: reweave.control.v1.SessionRef.arrears:type_name -> reweave.control.v1.Arrears
 	6,  // 40: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	33, // 41: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	32, // 41: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
 	6,  // 42: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	34, // 43: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	35, // 44: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	33, // 43: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	34, // 44: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
 	11, // 45: reweave.control.v1.Put.arrears:type_name -> reweave.control.v1.Arrears
 	13, // 46: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
 	6,  // 47: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	34, // 48: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	33, // 48: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
 	6,  // 49: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
 	6,  // 50: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	34, // 51: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	36, // 52: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	33, // 51: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	35, // 52: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
 	6,  // 53: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	37, // 54: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	36, // 54: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
 	0,  // 55: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
 	6,  // 56: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	38, // 57: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	37, // 58: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	39, // 59: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	40, // 60: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	37, // 57: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	36, // 58: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	38, // 59: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	39, // 60: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
 	6,  // 61: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
 	6,  // 62: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
 	14, // 63: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	22, // 64: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	21, // 64: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
 	65, // [65:65] is the sub-list for method output_type
 	65, // [65:65] is the sub-list for method input_type
 	65, // [65:65] is the sub-list for extension type_name
@@ -3376,19 +3319,19 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[20].OneofWrappers = []any{
+	file_command_proto_msgTypes[19].OneofWrappers = []any{
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
+	file_command_proto_msgTypes[22].OneofWrappers = []any{}
 	file_command_proto_msgTypes[23].OneofWrappers = []any{}
-	file_command_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
