@@ -243,10 +243,3 @@ func (c *Client) Vouch(ctx context.Context, nodes ...uint32) error {
 	_, err := call[api.VouchResponse](ctx, c, api.Admin_Vouch_FullMethodName, &api.VouchRequest{Nodes: nodes})
 	return err
 }
-
-// AcceptLoss restarts waiting groups from the best log within reach, and
-// returns those it restarted. Acknowledged reports may be lost, and readings repeated.
-func (c *Client) AcceptLoss(ctx context.Context, groups ...uint32) ([]uint32, error) {
-	r, err := call[api.AcceptLossResponse](ctx, c, api.Admin_AcceptLoss_FullMethodName, &api.AcceptLossRequest{Groups: groups})
-	return r.GetForced(), err
-}

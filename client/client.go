@@ -111,7 +111,7 @@ func (c *Client) Topology(ctx context.Context) (*api.Topology, error) {
 func (c *Client) learn(t *api.Topology) *api.Topology {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t.Version >= c.topology.GetVersion() {
+	if topology.Compare(t, c.topology) >= 0 {
 		c.topology = t
 	}
 	return c.topology

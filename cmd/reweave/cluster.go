@@ -2,12 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -23,7 +19,7 @@ type clusterCmd struct {
 	Split      clusterSplitCmd   `cmd:"" help:"Divide shards in two, under load, so that more nodes can share them."`
 	Finalize   finalizeCmd       `cmd:"" help:"Make an upgrade final. No node can go back to the earlier release afterwards."`
 	Vouch      vouchCmd          `cmd:"" help:"Say that the survivors' disks were not restored, so that waiting groups go on with nothing lost."`
-	AcceptLoss acceptLossCmd     `cmd:"" help:"Restart groups that wait for disks that are gone for good, and lose what only those held."`
+	AcceptLoss acceptLossCmd     `cmd:"" help:"Give up the nodes that are down, lose what only they held, and restart the groups that wait."`
 }
 
 // moving holds what the commands that move replicas share.
@@ -143,74 +139,4 @@ func remove(ctx context.Context, o provision.Operator, id uint32) error {
 	}
 	fmt.Printf("Node %d is removed, and its credential is refused. Stop it and erase its data, which holds meters' keys.\n", id)
 	return nil
-}
-
-type acceptLossCmd struct {
-	connection
-	Groups []uint32 `arg:"" optional:"" help:"Group numbers. The default is all that wait."`
-	Yes    bool     `help:"Go ahead. Without it, the waiting groups are only listed."`
-}
-
-func (c *acceptLossCmd) Run(ctx context.Context) error {
-	servers, err := reachingAll(ctx, c.views)
-	if err != nil {
-		return err
-	}
-	c.Server = servers
-	return c.with(func(admin *client.Client) error {
-		waiting, err := provision.StuckGroups(ctx, admin)
-		if err != nil {
-			return err
-		}
-		groups := slices.Sorted(maps.Keys(waiting))
-		for _, group := range c.Groups {
-			if waiting[group] == "" {
-				return fmt.Errorf("group %d is not waiting", group)
-			}
-			groups = c.Groups
-		}
-		if len(groups) == 0 {
-			fmt.Println("No group is waiting, so there is nothing to accept.")
-			return nil
-		}
-		for _, group := range groups {
-			fmt.Printf("group %d: %s\n", group, waiting[group])
-		}
-		if !c.Yes {
-			return errors.New("nothing was done. Starting the missing nodes is safe; going on without them may lose acknowledged reports and repeat readings. To accept that, add --yes. " +
-				"Offsets will jump past those of the lost readings, so that consumers can keep their cursors")
-		}
-		forced, err := admin.AcceptLoss(ctx, groups...)
-		if err != nil {
-			return err
-		}
-		fmt.Println("Recent changes to meters may have been lost. Repeat the removals and erasures of meters that the admin log lists, and then run sync, or import your list of meters.")
-		top, err := admin.Topology(ctx)
-		if err != nil {
-			return err
-		}
-		if slices.Contains(forced, uint32(topology.MetadataGroup(top))) {
-			fmt.Println("Recent revocations and removals may have been lost. Repeat those that were made with another credential file than this one.")
-			if err := c.repeatRecorded(ctx, admin); err != nil {
-				return err
-			}
-		}
-		left, err := provision.RestartOnceReplaced(ctx, admin, slices.Clone(groups), forced)
-		if err != nil {
-			return err
-		}
-		begun := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return slices.Contains(left, group) })
-		slow, err := provision.AwaitRestart(begun, func() (*api.ClusterStatus, error) { return admin.GetStatus(ctx, &api.StatusRequest{}) })
-		if err != nil {
-			return err
-		}
-		fmt.Printf("Restarted %d of %d groups.\n", len(begun)-len(slow), len(groups))
-		if len(slow) > 0 {
-			fmt.Printf("The groups %v have no leader yet, and may be fetching entries from another survivor. If status goes on showing them as waiting, run this again.\n", slow)
-		}
-		if len(left) > 0 {
-			fmt.Printf("The groups %v need new nodes first. Replace a lost node, and run this again.\n", left)
-		}
-		return nil
-	})
 }

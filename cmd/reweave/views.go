@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +69,7 @@ func gatherViews(named []string, top *api.Topology, ask func(address string) (vi
 
 func newestTopology(views []view) *api.Topology {
 	return slices.MaxFunc(views, func(a, b view) int {
-		return cmp.Compare(a.status.Topology.GetVersion(), b.status.Topology.GetVersion())
+		return topology.Compare(a.status.Topology, b.status.Topology)
 	}).status.Topology
 }
 

@@ -57,7 +57,7 @@ func (c *cluster) goOnFromFirstNode() {
 		status, err := c.admin.GetStatus(c.t.Context(), &api.StatusRequest{})
 		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
 	})
-	check(c.nodes[1].Start())
+	check(c.nodes[1].StartEmpty())
 }
 
 func TestAHolderGoesOnThroughTheLossOfItsClaim(t *testing.T) {

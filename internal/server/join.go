@@ -90,8 +90,7 @@ func (d *doorman) hear(ctx context.Context, conn *tls.Conn, own *pki.Credential)
 }
 
 func (d *doorman) take(conn *tls.Conn, own *pki.Credential) {
-	top := &api.Topology{}
-	if data, err := io.ReadAll(io.LimitReader(conn, maxTopology)); err == nil && top.UnmarshalVT(data) == nil && admissible(top, own.Certificate()) == nil {
+	if top, err := readTopology(conn); err == nil && admissible(top, own.Certificate()) == nil {
 		d.told.Store(top)
 	}
 }
@@ -104,7 +103,16 @@ func (d *doorman) close() {
 	}
 }
 
-// tellTopology answers a peer that has chosen joinProtocol.
+func readTopology(conn *tls.Conn) (*api.Topology, error) {
+	data, err := io.ReadAll(io.LimitReader(conn, maxTopology))
+	if err != nil {
+		return nil, err
+	}
+	top := &api.Topology{}
+	return top, top.UnmarshalVT(data)
+}
+
+// tellTopology is all that is written over joinProtocol and partedProtocol.
 func tellTopology(conn *tls.Conn, top *api.Topology) error {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err

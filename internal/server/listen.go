@@ -39,7 +39,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 
 	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
-	config.GetConfigForClient = s.refuseOtherRestores(s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass))
+	config.GetConfigForClient = s.refuseOtherHistories(s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass))
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -87,6 +87,10 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 			intake.EndFramed(conn, err)
 		} else {
 			s.node.Load().Intake().ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
+		}
+	case partedProtocol: // even a node that has been removed is told, so that it stops
+		if err := tellTopology(conn, &api.Topology{Histories: s.topology().Histories}); err != nil {
+			return err
 		}
 	case joinProtocol:
 		if err := errors.Join(s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName), conn.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 
 	"fernmoor.example/reweave/api"
@@ -25,6 +26,7 @@ import (
 type peers struct {
 	cred     *pki.Credential
 	topology func() *api.Topology
+	meet     func([]*api.History)
 	dialer   net.Dialer
 
 	mu    sync.Mutex
@@ -33,13 +35,14 @@ type peers struct {
 
 type peerConn struct {
 	*grpc.ClientConn
-	epoch uint32
+	epoch   uint32
+	history uint64 // which it names whenever it connects
 }
 
 // newPeers dials from the address that the node listens on, if that is a
 // particular one, so that firewall rules need know only that address.
-func newPeers(cred *pki.Credential, topology func() *api.Topology, local net.Addr) *peers {
-	p := &peers{cred: cred, topology: topology, conns: map[uint32]*peerConn{}}
+func newPeers(cred *pki.Credential, topology func() *api.Topology, meet func([]*api.History), local net.Addr) *peers {
+	p := &peers{cred: cred, topology: topology, meet: meet, conns: map[uint32]*peerConn{}}
 	if tcp, ok := local.(*net.TCPAddr); ok && !tcp.IP.IsUnspecified() {
 		p.dialer.LocalAddr = &net.TCPAddr{IP: tcp.IP}
 	}
@@ -56,7 +59,8 @@ func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
 }
 
 func (p *peers) tlsFor(peer uint32, protocols ...string) *tls.Config {
-	return p.cred.PeerTLS(peer, append(protocols, restoreProtocol(p.topology()))...)
+	top := p.topology()
+	return p.cred.PeerTLS(peer, append(protocols, restoreProtocol(top), historyProtocol(top))...)
 }
 
 // Dial implements node.Network.
@@ -75,6 +79,8 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 		err = cmp.Or(admissible(top, state.PeerCertificates[0]), checkRelease(top, peer, state.NegotiatedProtocol))
 		if err == nil && state.NegotiatedProtocol == joinProtocol {
 			err = cmp.Or(tellTopology(conn, top), fmt.Errorf("node %d is still joining", peer))
+		} else if err == nil && state.NegotiatedProtocol == partedProtocol {
+			err = p.hearHistories(conn, peer)
 		}
 	}
 	if err != nil {
@@ -86,16 +92,18 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 
 // Peer returns a peer's control service. It starts a new connection when the
 // mesh has had to, as an old one may be waiting out a partition that is over.
+// One from the last history serves while it lasts, since the peer may be about to enter this one by it.
 func (p *peers) Peer(peer, epoch uint32) (control.PeerClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if old := p.conns[peer]; old == nil || old.epoch != epoch {
+	history := p.topology().History()
+	if old := p.conns[peer]; old == nil || old.epoch != epoch || old.history != history && old.GetState() != connectivity.Ready {
 		conn, err := dialControl("passthrough:///peer", p.tlsFor(peer),
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return p.dialTCP(ctx, peer) }))
 		if err != nil {
 			return nil, err
 		}
-		p.conns[peer] = (&peerConn{conn, epoch})
+		p.conns[peer] = &peerConn{conn, epoch, history}
 		if old != nil {
 			_ = old.Close()
 		}
@@ -143,7 +151,7 @@ const askFor, askOthersFor = 10 * time.Second, time.Second
 func newestOf(answers <-chan *api.Topology, count int, told *atomic.Pointer[api.Topology]) *api.Topology {
 	newest := &api.Topology{}
 	consider := func(top *api.Topology) {
-		if top.GetVersion() > newest.Version {
+		if topology.Compare(top, newest) > 0 {
 			newest = top
 		}
 	}

@@ -20,7 +20,7 @@ var lastMesh = levels.Level(levels.Previous).Formats().Mesh
 // offered returns the names that a node may use for one of its protocols, the best first.
 func offered(protocol string) []string {
 	if protocol == mesh.Protocol {
-		return []string{mesh.Protocol, lastMesh, joinProtocol}
+		return []string{mesh.Protocol, lastMesh, joinProtocol, partedProtocol}
 	}
 	return []string{protocol}
 }

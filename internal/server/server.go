@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	} else if err != nil {
 		return err
 	}
-	s.gate, s.peers = newGate(n.Topology, s.roster), newPeers(cfg.Credential, n.Topology, listener.Addr())
+	s.gate, s.peers = newGate(n.Topology, s.roster), newPeers(cfg.Credential, n.Topology, n.Meet, listener.Addr())
 	n.HangUp = s.hangUp
 	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
 		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)

@@ -21,3 +21,6 @@ It now asks every member as well, and then those that a newer topology adds. The
 A program that calls the API's `AcceptLoss` itself gets the view of the node that it calls.
 
 **Tests.** `TestALossIsAcceptedOnlyThroughANodeThatReachesAllSurvivors`, `TestEveryMemberIsAskedThoughOneServerIsNamed`, `TestANodeIsUpIfAnyMemberReachesIt` and `TestANodeThatReturnsWhileGroupsWaitForItIsNotSpare`.
+
+**The API.** `AcceptLoss` now makes the check itself. Every node that answers must hear all the others that do, and none that does not. A node that is cut off cannot tell that from the loss of all its peers, so the caller must also name the nodes that it gives up,
+and the Go client leaves out any that answers it. `TestNoCallAcceptsALossAcrossACut` covers the node's part.

@@ -15,3 +15,5 @@ An era from the time of day needs no record, but gives offsets over 2^53, which 
 
 **Open, as part of `second-loss-overruled`.** An era is recorded only while the metadata group can commit. If a shard loses every replica before that, the other nodes' disks are as if the era had never begun, so it can be begun again. That case has no test of its own.
 The record is a change of the topology, so after an accepted loss it too makes that [outrank a returning node's](overruled-node-brings-old-topology.md). That breaks no promise, since the operator has given that node's changes up.
+
+**Ending.** A [named history](../named-histories.md) records its era on every survivor before any group restarts, with no need of the metadata group. `TestNoEraIsBegunTwiceWhileTheMetadataGroupIsDown` covers the case.

@@ -29,3 +29,6 @@ The price is that a node which returns with the children of an overruled shard m
 Until the children are taken in, `status` calls the shard unavailable, with the problem `split_lost`. If they are lost too, its advice is to empty the shard's nodes and accept the loss again.
 
 **Tests.** `TestLostNodesReturnWithASplitThatTheSurvivorMissed`, `TestALostSplitIsRegainedOnlyUnderUnusedNumbers`, `TestNoSplitIsRegainedWhileItsShardMayHaveGoneOnElsewhere`, `TestAfterALossNoSplitTakesNumbersThatMayBeInUse` and `TestStatusTellsOfASplitThatTheTopologyLacks`.
+
+**Ending.** At level 5, `accept-loss` [gives up nodes and begins a named history](../named-histories.md), so no lost node brings back a topology, a shard or a split. That ended `second-loss-overruled`, whose test now passes unchanged but for the lost nodes being emptied when they exit.
+The regaining of splits was deleted with its three tests. `split_lost` remains for a loss below level 5.

@@ -9,3 +9,5 @@
 **Fix.** A change goes ahead with a warning, and leaves the damaged file as it is. `accept-loss` still fails on it, after it has forced the groups. Each restore has a file of its own.
 
 **Test.** `TestADamagedRecordHoldsUpNoRevocation` and `TestARehearsalLeavesTheLiveClustersRecord`.
+
+**Ending.** `accept-loss` now warns of a damaged record, says what to repeat, and goes on to the remaining groups. A second run repeats the recorded revocations even if no group waits any more, since the first may have ended just before them. `TestADamagedRecordHoldsUpNoAcceptedLoss` covers the first.

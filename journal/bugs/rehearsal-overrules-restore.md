@@ -26,3 +26,6 @@ They also do if one still runs 94be405, and the certificates do not tell them ap
 Likewise, a node whose topology file is corrupt has only its certificate to say which restore it belongs to.
 
 **Tests.** Those in `test/commands/rehearsal_test.go` and `internal/server/restore_test.go`, `TestARestoreBarsEveryEarlierNodeAndNoLaterOne` and `TestARenewedNodeStaysInItsRestore`.
+
+**Ending.** `cluster finalize` now [names](../named-histories.md) a restored cluster that has no name, and nodes of level 3 are no longer admitted. The time before that is `L12`.
+The expected failure demanded a refusal between two handshakes that are the same, byte for byte. `TestAFinalUpgradeNamesARestoreThatHadNoName` replaces it, on real nodes.

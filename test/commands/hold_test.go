@@ -23,7 +23,7 @@ func TestHeldReadingsGoWhenHistoryWould(t *testing.T) {
 		return strings.Contains(string(said), "No group is waiting")
 	})
 	for _, n := range s.Nodes()[1:] {
-		s.check(n.Start())
+		s.check(n.StartEmpty())
 	}
 	s.check(s.WaitReady(s.ctx))
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(meters)...)

@@ -18,7 +18,7 @@ import (
 )
 
 // lose makes the cluster forget what it acknowledges while meanwhile runs: node
-// 1 misses that, and then is the only survivor. The others come back overruled.
+// 1 misses that, and then is the only survivor. The others come back empty.
 func (s *site) lose(meanwhile func()) {
 	s.Helper()
 	await.Until(s, "three voters with the same log", func() bool {
@@ -46,8 +46,8 @@ func (s *site) lose(meanwhile func()) {
 		status, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
 		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
 	})
-	s.check(s.Node(2).Start())
-	s.check(s.Node(3).Start())
+	s.check(s.Node(2).StartEmpty())
+	s.check(s.Node(3).StartEmpty())
 	s.check(s.WaitReady(s.ctx))
 }
 

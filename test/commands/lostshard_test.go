@@ -67,7 +67,7 @@ func TestAShardThatLosesEveryReplicaAgainBeginsInALaterEra(t *testing.T) {
 		return lost
 	}
 	for _, id := range loseAndBeginAgain() {
-		s.check(s.Node(id).Start())
+		s.check(s.Node(id).StartEmpty())
 	}
 	holders := s.holdersOfFirstShard()
 	for _, n := range s.Nodes() {

@@ -21,7 +21,6 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -144,7 +143,7 @@ func TestAnEmptyNodeJoinsThoughItKnowsNoPeerNorItsOwnPort(t *testing.T) {
 }
 
 // The survivor's disk is from before the splits, and it has no replica of some shard.
-func TestLostNodesReturnWithASplitThatTheSurvivorMissed(t *testing.T) {
+func TestLostNodesBringBackNoSplitThatTheSurvivorMissed(t *testing.T) {
 	s := newSiteOf(t, 4)
 	rollBack := s.copyDisk(1)
 	await.Until(s, "the splits", func() bool { return s.command("cluster split").Run() == nil })
@@ -155,16 +154,17 @@ func TestLostNodesReturnWithASplitThatTheSurvivorMissed(t *testing.T) {
 	s.acceptLoss()
 	s.run("credential revoke consumer leaked")
 	for _, n := range s.Nodes()[1:] {
-		s.check(n.Start())
+		s.requireGivenUp(n)
+		s.check(n.StartEmpty())
 	}
-	await.Until(s, "the cluster to serve with the returned children", func() bool {
-		cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
-		return err == nil && len(topology.LiveShards(cluster.Topology)) > 6 &&
-			!slices.ContainsFunc(health.Assess(cluster, time.Now()).Groups, func(g health.Group) bool { return g.State != health.Healthy })
+	await.Until(s, "every node to answer", func() bool { return topology.Silent(must(s.admin.GetStatus(s.ctx, &api.StatusRequest{}))) == nil })
+	await.Until(s, "every shard to go on", func() bool {
+		_ = s.command("cluster accept-loss --yes").Run() // their replicas may still be starting
+		return s.command("status --nodes-only").Run() == nil
 	})
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(60)...)
 	s.delivered(60)
-	s.refused("cluster split", "node") // since some still have the overruled shards' children
+	await.Until(s, "new splits", func() bool { return s.command("cluster split").Run() == nil })
 	s.run("backup site.backup" + withPassphrase)
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
 }

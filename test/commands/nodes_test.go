@@ -2,13 +2,14 @@ package commands_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
@@ -91,6 +92,7 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	fleet, station := s.register(30), s.station(s.credential("station:"+gateway), client.StationOptions{})
 	s.transmit(station, 0, fleet...)
 	await.Until(s, "the first readings", func() bool { return len(s.lines("tail --no-follow")) == 30 })
+	await.Until(s, "three copies of each", func() bool { return s.storedReadings(s.admin) == 3*30 })
 	for _, n := range s.Nodes() {
 		n.Kill()
 	}
@@ -100,7 +102,8 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 		return bytes.Count(said, []byte("\ngroup ")) == 6
 	})
 	s.refused("cluster accept-loss", "add --yes")
-	s.run("cluster accept-loss --yes", "Restarted 7 of 7", "Repeat the removals and erasures of meters")
+	s.refused("cluster accept-loss --yes 0 6", "group 1 waits too")
+	s.run("cluster accept-loss --yes", "gives up the nodes [2 3]", "Restarted 7 of 7", "Repeat the removals and erasures of meters")
 	// Node 2's machine is gone for good.
 	address := must(localcluster.FreeAddress())
 	s.run("cluster replace --no-wait 2 "+address, "Node 4 ")
@@ -110,13 +113,48 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 		return len(slices.DeleteFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt != 1 })) == 30
 	})
 
-	// Node 3's turns up after all, and is overruled.
-	s.check(s.Node(3).Start())
-	aside := filepath.Join(s.Dir.NodeData(3), "replicas", "set-aside")
-	await.Until(s, "an alert about what was set aside", func() bool { return strings.Contains(s.alerts(), "overruled 7 of its replicas") })
-	s.check(s.Node(3).WaitReady(s.ctx)) // the alert counts a file that is still being written
-	s.check(os.RemoveAll(aside))
-	if alerts := s.alerts(); strings.Contains(alerts, "overruled") {
-		t.Errorf("the files are gone, and yet: %s", alerts)
+	// Both turn up after all.
+	s.requireGivenUp(s.Node(2))
+	s.requireGivenUp(s.Node(3))
+	if alerts := s.alerts(); !strings.Contains(alerts, "node:3 is refused") {
+		t.Errorf("the alerts are: %s", alerts)
 	}
+	// With the survivors gone, their disks still serve.
+	s.Node(1).Kill()
+	s.Node(4).Kill()
+	s.check(errors.Join(s.Node(2).Start(), s.Node(3).Start()))
+	old := must(client.New(s.credential("admin:salvage"), client.Options{Servers: []string{s.Node(2).Address, s.Node(3).Address}}))
+	defer old.Close()
+	await.Until(s, "the first readings on the old disks", func() bool {
+		_ = old.Vouch(s.ctx, 2, 3) // they may not have met yet
+		return s.storedReadings(old) == 2*30
+	})
+}
+
+// storedReadings adds up those of every replica that answers.
+func (s *site) storedReadings(admin *client.Client) (readings uint64) {
+	for _, n := range must(admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes {
+		for _, r := range n.Replicas {
+			readings += r.Totals.GetReadingsClean()
+		}
+	}
+	return readings
+}
+
+// requireGivenUp starts a node on its old disk, and waits for it to end with its advice.
+func (s *site) requireGivenUp(n *localcluster.Node) {
+	s.Helper()
+	s.check(n.Start())
+	await.Until(s, "the end of a node that was given up", func() bool { return n.Crash() != nil })
+	if err := n.Crash(); !strings.Contains(err.Error(), "start the node with an empty data directory") {
+		s.Fatal(err)
+	}
+}
+
+func TestADamagedRecordHoldsUpNoAcceptedLoss(t *testing.T) {
+	s := newSite(t)
+	s.check(os.WriteFile(s.Dir.Admin()+".changes", []byte("{"), 0o600))
+	s.Node(2).Kill()
+	s.Node(3).Kill()
+	s.acceptLoss("Warning: ", "with this credential file too", "Restarted ")
 }

@@ -1,6 +1,7 @@
 package commands_test
 
 import (
+	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/api"
@@ -10,18 +11,20 @@ import (
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-// The survivor has no replica of some shard, which so stays in era 0.
+// Some shard has a majority among the survivors, and so stays in era 0.
 func TestAfterALossEvenAnUnharmedShardsChildrenBeginInTheNewestEra(t *testing.T) {
-	s := newSiteOf(t, 4)
-	rollBack := s.copyDisk(1)
-	for _, n := range s.Nodes() {
-		n.Kill()
+	s := newSiteOf(t, 5)
+	top := must(s.admin.Topology(s.ctx))
+	lost := top.Metadata.Nodes[:2]
+	if !slices.ContainsFunc(top.Shards, func(p *api.Placement) bool { return !slices.Contains(p.Nodes, lost[0]) }) {
+		t.Fatal("every shard would be harmed")
 	}
-	rollBack()
+	for _, id := range lost {
+		s.Node(id).Kill()
+	}
 	s.acceptLoss()
-	s.run("credential revoke consumer leaked")
-	for _, n := range s.Nodes()[1:] {
-		s.check(n.Start())
+	for _, id := range lost {
+		s.check(s.Node(id).StartEmpty())
 	}
 	await.Until(s, "the era's record, and the splits", func() bool {
 		top, err := s.admin.Topology(s.ctx)

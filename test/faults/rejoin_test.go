@@ -241,7 +241,8 @@ func TestAcceptLoss(t *testing.T) {
 		r.wantVerdict(clean, second, s.hear(first))
 		m.wantDelivered(1, 2)
 		r.awaitReady(a, b)
-		c.start() // its disk knows nothing of the decision
+		c.wipeDisk() // since it was given up
+		c.start()
 		r.awaitReady(r.nodes...)
 		r.wantVerdict(clean, s.hear(m.send(3)))
 	})

@@ -59,7 +59,7 @@ func checkNumbersFree(cluster *api.ClusterStatus) error {
 	groups, held := topology.Groups(cluster.Topology), map[uint32]bool{}
 	for _, node := range cluster.Nodes {
 		for _, r := range node.Replicas {
-			if int(r.Group) >= len(groups) || len(r.UnknownChildren) > 0 && topology.MayRegain(cluster.Topology, r.Group) {
+			if int(r.Group) >= len(groups) || len(r.UnknownChildren) > 0 && len(groups[r.Group].GetChildren()) == 0 {
 				return fmt.Errorf("node %d has returned with shard %d, of a split that an accepted loss undid. "+
 					"If that is still so once 'reweave status' finds every shard healthy, move the node's data directory aside, and let it catch up", node.Id, r.Group)
 			}

@@ -27,9 +27,7 @@ func Next(now *api.Topology, body []byte) (*api.Topology, error) {
 	if lengths := command.GetAddLengths(); lengths != nil {
 		return AddLengths(now, lengths.ReadingBytes)
 	}
-	if sealed := command.GetSealed(); sealed != nil && MayRegain(now, sealed.Parent) {
-		return Regain(now, sealed.Parent, sealed.Children)
-	} else if sealed != nil {
+	if sealed := command.GetSealed(); sealed != nil {
 		return Seal(now, sealed.Parent, sealed.Children)
 	}
 	next, err := Apply(now, command.GetChange())

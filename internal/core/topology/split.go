@@ -57,7 +57,7 @@ func split(t *api.Topology, numbers []uint32) error {
 		case 2*of > finestRange:
 			return fmt.Errorf("shard %d has only one part in %d of all addresses, and cannot be split further", number, of)
 		}
-		addChildren(t, number, part, of, uint32(len(Groups(t))))
+		addChildren(t, number, part, of)
 	}
 	if after := len(inState(t, live, pending)); after > MaxShards {
 		return fmt.Errorf("a cluster has at most %d shards, and this would make %d", MaxShards, after)
@@ -65,8 +65,9 @@ func split(t *api.Topology, numbers []uint32) error {
 	return nil
 }
 
-// addChildren gives a live shard two pending children, whose numbers begin at first and must be unused.
-func addChildren(t *api.Topology, number uint32, part, of int, first uint32) {
+// addChildren gives a live shard two pending children, with the next numbers.
+func addChildren(t *api.Topology, number uint32, part, of int) {
+	first := uint32(len(Groups(t)))
 	t.MetadataGroup = uint32(MetadataGroup(t))
 	for len(t.Shards) < int(first)+2 {
 		t.Shards = append(t.Shards, &api.Placement{State: noShard})
@@ -80,32 +81,8 @@ func addChildren(t *api.Topology, number uint32, part, of int, first uint32) {
 	}
 }
 
-// Unused reports whether an entry of Groups is no group. Regain leaves such numbers.
+// Unused reports whether an entry of Groups is no group. At level 4, a split that lost nodes brought back could leave such numbers.
 func Unused(p *api.Placement) bool { return p.GetState() == noShard }
-
-// Regain is Seal for a split that an accepted loss took from the topology, and whose shard has returned with lost nodes.
-// The numbers that it passes over are of other such splits. The last release cannot read those entries.
-func Regain(t *api.Topology, parent uint32, children []uint32) (*api.Topology, error) {
-	shards, groups := shardmap.Of(t), Groups(t)
-	taken := func(child uint32) bool {
-		return child >= MaxGroups || int(child) < len(groups) && !Unused(groups[child])
-	}
-	switch {
-	case t.Level < Fourth:
-		return nil, errors.New("the upgrade is not final")
-	case !MayRegain(t, parent) || len(children) != 2 || children[1] != children[0]+1 || slices.ContainsFunc(children, taken):
-		return nil, fmt.Errorf("shard %d cannot have the children %v", parent, children)
-	}
-	next := proto.CloneOf(t)
-	part, of := shards.Range(int(parent))
-	addChildren(next, parent, part, of, children[0])
-	return Seal(next, parent, children)
-}
-
-// MayRegain reports whether a shard may have been split although the topology does not say so.
-func MayRegain(t *api.Topology, number uint32) bool {
-	return FollowsLoss(t) && uint64(number) < uint64(len(t.Shards)) && t.Shards[number].State == live
-}
 
 // Seal returns the topology in which a splitting shard is sealed, and its children are live and free to move.
 // If that is so already, it returns t itself.

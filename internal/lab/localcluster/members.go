@@ -19,7 +19,7 @@ func (c *Cluster) followTopology() error {
 	for _, m := range c.record.Nodes {
 		config := layout.Config{Dir: cmp.Or(m.Data, c.Dir.NodeData(m.ID)), Node: m.ID, Cluster: c.Admin.ClusterID(), FS: vfs.System, Logger: slog.Default()}
 		// A node says for itself what is wrong with its file.
-		if top, err := layout.Stored(config); err == nil && top.Version > newest.Version {
+		if top, err := layout.Stored(config); err == nil && topology.Compare(top, newest) > 0 {
 			newest = top
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 )
@@ -93,4 +94,13 @@ func (n *Node) Restart(ctx context.Context) error {
 		return err
 	}
 	return n.WaitReady(ctx)
+}
+
+// StartEmpty ends the node if it runs, and starts it with no data.
+func (n *Node) StartEmpty() error {
+	n.Kill()
+	if err := os.RemoveAll(n.Data); err != nil {
+		return err
+	}
+	return n.Start()
 }

@@ -219,7 +219,7 @@ func (c *cluster) insist(what string, call func(context.Context, channel) error)
 // topology returns the newest that a running node has.
 func (c *cluster) topology() *api.Topology {
 	for _, m := range c.machines {
-		if m.life != nil && m.life.node != nil && m.life.node.Topology().Version > c.newest.Version {
+		if m.life != nil && m.life.node != nil && topology.Compare(m.life.node.Topology(), c.newest) > 0 {
 			c.newest = m.life.node.Topology()
 		}
 	}

@@ -12,17 +12,33 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
-const groupForced = "operator: forces a group"
+const groupForced, givenUpExits = "operator: forces a group", "node: exits, since it was given up"
 
-// acceptLoss gives the command for every group. Those that have a leader ignore it.
-func (c *cluster) acceptLoss() {
+// startEmpty does what a node that was given up asks for.
+func (m *machine) startEmpty() {
+	m.restore(fake.Image{})
+	m.start()
+}
+
+// lossRequest gives up the nodes that do not run, and names every group. Those that have a leader ignore it.
+func (c *cluster) lossRequest() *api.AcceptLossRequest {
 	request := &api.AcceptLossRequest{}
 	for group := range uint32(len(topology.Groups(c.topology()))) {
 		request.Groups = append(request.Groups, group)
 	}
+	for _, m := range c.machines {
+		if m.life == nil {
+			request.LostNodes = append(request.LostNodes, m.id)
+		}
+	}
 	c.note("accept loss")
 	c.history.LossAccepted()
 	c.replicas.forked = true
+	return request
+}
+
+func (c *cluster) acceptLoss() {
+	request := c.lossRequest()
 	c.do("accept-loss", func() {
 		c.insist("AcceptLoss", func(ctx context.Context, ch channel) error {
 			response, err := api.NewAdminClient(ch).AcceptLoss(ctx, request)

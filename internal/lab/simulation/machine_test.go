@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/layout"
 	"fernmoor.example/reweave/internal/server/node"
 	"fernmoor.example/reweave/internal/store/marks"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -201,6 +202,10 @@ func (m *machine) start() {
 			l.hangUp()
 			l.After(0, stop)
 			defer m.start()
+		} else if errors.Is(err, layout.ErrGivenUp) && c.replicas.forked {
+			c.see(givenUpExits)
+			l.After(0, stop)
+			defer m.startEmpty()
 		} else if ctx.Err() == nil {
 			c.fail("node %d ended by itself: %v", m.id, err)
 		}
@@ -377,8 +382,11 @@ func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
 }
 
 func (l *life) Dial(ctx context.Context, to uint32, protocol string) (net.Conn, error) {
+	history := l.node.Topology().History()
 	e, err := l.connect(ctx, to, func(far *life, e *end) {
-		if topology.Find(far.node.Topology(), l.id).GetState() != api.NodeState_NODE_STATE_REMOVED {
+		if top := far.node.Topology(); top.History() != history {
+			l.Go(func() { l.node.Meet(top.Histories) })
+		} else if topology.Find(top, l.id).GetState() != api.NodeState_NODE_STATE_REMOVED {
 			e.send(packet{}) // the end of the handshake
 			_ = far.node.ServePeer(l.id, protocol, e)
 		}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -57,11 +55,7 @@ func TestAnOverruledNodeBringsBackNoTopology(t *testing.T) {
 
 // The first loss takes the version to the time, and the second survivor's clock is behind that.
 func TestAnOverruledNodeBringsBackNoTopologyAfterASecondLoss(t *testing.T) {
-	t.Parallel()
-	c := newCluster(1)
-	threeNodes(&c.shape)
-	var wrong error
-	if err := c.run(func() {
+	scenario(t, 100, threeNodes, func(c *cluster) {
 		revoke := func(serial string) {
 			c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Revoke{Revoke: &api.Revocation{Serial: serial}}})
 		}
@@ -88,13 +82,10 @@ func TestAnOverruledNodeBringsBackNoTopologyAfterASecondLoss(t *testing.T) {
 				c.wait(15 * time.Second)
 			}
 			if !slices.ContainsFunc(c.topology().Revoked, func(r *api.Revocation) bool { return r.Serial == "b" }) {
-				wrong = errors.New("the returning nodes undid a revocation")
+				c.fail("the returning nodes undid a revocation")
 			}
 		})
-	}); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "second-loss-overruled", func() error { return wrong })
+	})
 }
 
 func TestNoCallBarsANodeThatAGroupNeeds(t *testing.T) {

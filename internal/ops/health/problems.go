@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -110,6 +111,9 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			p.Risk, p.Data = Safe, "No data is lost: the other nodes hold it. Another failure may stop service."
 			p.Do = fmt.Sprintf("Start it, and it catches up by itself. If its machine is gone for good, run `reweave cluster replace %d`.", n.ID)
 		}
+		if survivors := topology.OwnHistory(status.Topology).GetSurvivors(); survivors != nil && !slices.Contains(survivors, n.ID) {
+			p.Details = append(p.Details, "If its data is from before the last accepted loss, it can start only with an empty data directory.")
+		}
 		problems = append(problems, p)
 	}
 	problems = append(problems, linksCut(status)...)
@@ -148,7 +152,7 @@ func splitLost(groups []Group) Problem {
 	slices.Sort(holders)
 	return Problem{Kind: "split_lost", State: Unavailable, Risk: AtRisk, Data: spooled,
 		What: "Nodes that were given up as lost had split " + nameGroups(groups) + ", and the cluster lacks the children. Those meters' reports are refused, and readers fail.",
-		Do: "Start or replace any node that is down, and make any upgrade final. The cluster then takes the children in. If it does not, accept the loss again: " +
+		Do: "The release of level 4 takes the children in, if the upgrade from it is not final yet. Otherwise accept the loss again: " +
 			"stop " + nameNumbers("node", slices.Compact(holders)) + " together, move their data directories aside and keep them, and start the nodes empty. " +
 			"Then run `reweave cluster accept-loss --yes`, and import your meter list again. " +
 			"In every shard, the cluster loses what only those nodes hold, so first let consumers read what they can."}

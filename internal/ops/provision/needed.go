@@ -35,38 +35,39 @@ func (o Operator) upOrSpare(ctx context.Context, status *api.ClusterStatus, id u
 	}
 }
 
-// RestartOnceReplaced accepts the loss of groups that had no replica to restart from. The cluster gives such a group
-// empty ones once it has marked its nodes dead. It returns those that still wait when that cannot be, or takes too long.
-// That a group has been forced counts only if it has data: empty replicas decline until all of them answer.
-func RestartOnceReplaced(ctx context.Context, admin *client.Client, groups, forced []uint32) (left []uint32, _ error) {
+// Loss is what an operator has agreed to give up.
+type Loss struct{ Nodes, Groups []uint32 }
+
+// RestartOnceReplaced accepts the loss of the groups that have not been forced, since they had no replica to restart from. The cluster
+// gives such a group empty ones once it has marked its nodes dead. It returns those that still wait when that cannot be, or takes too long.
+func (l Loss) RestartOnceReplaced(ctx context.Context, admin *client.Client, forced []uint32) (left []uint32, _ error) {
 	const patience = 90 * time.Second // longer than the default of serve --dead-after
-	for giveUp := time.Now().Add(patience); len(groups) > 0; time.Sleep(2 * time.Second) {
+	left = slices.Clone(l.Groups)
+	for giveUp := time.Now().Add(patience); ; {
+		if left = slices.DeleteFunc(left, func(group uint32) bool { return slices.Contains(forced, group) }); len(left) == 0 {
+			return nil, nil
+		}
+		time.Sleep(2 * time.Second)
 		status, err := admin.GetStatus(ctx, &api.StatusRequest{})
 		if err != nil {
 			return nil, err
 		}
-		groups = slices.DeleteFunc(groups, func(group uint32) bool {
-			return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
-				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool {
-					return r.Group == group && (r.Leader == n.Id || r.LastIndex > 0 && slices.Contains(forced, group))
-				})
-			})
-		})
-		answering := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return n.Error != "" })
+		left = slices.DeleteFunc(left, func(group uint32) bool { return hasLeader(status, group) })
+		answering := len(status.Nodes) - len(topology.Silent(status))
 		voters := slices.DeleteFunc(slices.Clone(status.Topology.Metadata.Nodes), func(id uint32) bool { return !topology.Answers(status, id) })
-		allAnswer := func(group uint32) bool {
-			placements := topology.Groups(status.Topology)
-			return slices.Contains(forced, group) && int(group) < len(placements) &&
-				!slices.ContainsFunc(placements[group].Nodes, func(id uint32) bool { return !topology.Answers(status, id) })
+		if answering < topology.Replicas || len(voters) < 2 || time.Now().After(giveUp) {
+			return left, nil
 		}
-		if len(groups) == 0 || !slices.ContainsFunc(groups, allAnswer) && (len(answering) < topology.Replicas || len(voters) < 2) || time.Now().After(giveUp) {
-			break
-		}
-		if _, err := admin.AcceptLoss(ctx, groups...); err != nil {
+		if forced, err = admin.GiveUp(ctx, l.Nodes, left...); err != nil {
 			return nil, err
 		}
 	}
-	return groups, nil
+}
+
+func hasLeader(cluster *api.ClusterStatus, group uint32) bool {
+	return slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
+		return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Group == group && r.Leader == n.Id })
+	})
 }
 
 // AwaitRestart returns those of some forced groups that still have no leader, once none has got one for a while.
@@ -80,11 +81,7 @@ func AwaitRestart(groups []uint32, status func() (*api.ClusterStatus, error)) (l
 			return nil, err
 		}
 		before := len(leaderless)
-		leaderless = slices.DeleteFunc(leaderless, func(group uint32) bool {
-			return slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
-				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Group == group && r.Leader == n.Id })
-			})
-		})
+		leaderless = slices.DeleteFunc(leaderless, func(group uint32) bool { return hasLeader(cluster, group) })
 		if len(leaderless) < before {
 			giveUp = time.Now().Add(patience)
 		}

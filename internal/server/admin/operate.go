@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,8 +11,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -30,8 +29,8 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	}
 	command := &control.Command{Op: &control.Command_Change{Change: change}}
 	if level := change.GetFinalize(); level > topology.LevelOf(s.Layout.Get()) {
-		if err := topology.CheckRaise(s.clusterStatus(ctx, &api.StatusRequest{}), level); err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		if err := s.prepareRaise(ctx, level); err != nil {
+			return nil, err
 		}
 		command.Op = &control.Command_Raise{Raise: level}
 	} else if level != 0 {
@@ -47,6 +46,18 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	}
 	s.Layout.Adopt(result.Topology)
 	return result.Topology, nil
+}
+
+// prepareRaise names a restored cluster that has no name, since every node answers now.
+func (s Service) prepareRaise(ctx context.Context, level uint32) error {
+	cluster := s.clusterStatus(ctx, &api.StatusRequest{})
+	if err := topology.CheckRaise(cluster, level); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	if topology.Has(&api.Topology{Level: level}, levels.NamedHistories) && topology.Unnamed(cluster.Topology) {
+		return s.beginHistory(ctx, cluster, nil)
+	}
+	return nil
 }
 
 // checkSpare refuses to bar a node, if one is named, whose disk some group may need. The code has clients wait out an election.
@@ -91,74 +102,6 @@ func (s Service) changeAlone(command *control.Command) (*api.Topology, error) {
 		return nil, status.Error(code, err.Error())
 	}
 	return next, nil
-}
-
-// AcceptLoss forces each named group that no reachable node knows a leader of.
-func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	for _, group := range r.Groups {
-		if groups := topology.Groups(s.Layout.Get()); uint64(group) >= uint64(len(groups)) || topology.Unused(groups[group]) {
-			return nil, status.Errorf(codes.InvalidArgument, "there is no group %d", group)
-		}
-	}
-	cluster, response := s.clusterStatus(ctx, &api.StatusRequest{}), &api.AcceptLossResponse{}
-	if metadata := topology.MetadataGroup(cluster.Topology); slices.Contains(r.Groups, uint32(metadata)) && topology.Lost(cluster, metadata) {
-		var err error
-		if cluster, err = s.regrowMetadata(ctx, cluster); err != nil {
-			return nil, err
-		}
-	}
-	for _, group := range r.Groups {
-		node := topology.BestSurvivor(cluster, group)
-		if node == 0 {
-			continue
-		}
-		peer, err := s.Peers.Client(node)
-		if err == nil {
-			_, err = peer.Force(ctx, &api.AcceptLossRequest{Groups: []uint32{group}})
-		}
-		if err != nil {
-			return nil, err
-		}
-		response.Forced = append(response.Forced, group)
-	}
-	return response, nil
-}
-
-// regrowMetadata gives a metadata group that has lost every replica new, empty ones, and returns a status that has them.
-// With no such group to do it, this node changes the topology alone. The others take it up, since its version is higher.
-func (s Service) regrowMetadata(ctx context.Context, cluster *api.ClusterStatus) (*api.ClusterStatus, error) {
-	const looks = 25
-	top, err := s.Layout.Rewrite(func(now *api.Topology) (*api.Topology, error) {
-		return topology.RegrowMetadata(now, cluster, s.Process.Wall()), nil
-	})
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	for range looks {
-		loop.Sleep(ctx, s.Process, 200*time.Millisecond)
-		cluster = s.clusterStatus(ctx, &api.StatusRequest{})
-		begun := 0
-		for _, n := range cluster.Nodes {
-			if slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return int(r.Group) == topology.MetadataGroup(top) }) {
-				begun++
-			}
-		}
-		if begun >= len(top.Metadata.Nodes) {
-			break
-		}
-	}
-	return cluster, nil
-}
-
-// Force implements control.PeerServer.
-func (p PeerService) Force(_ context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	for h := range p.Replicas.All() {
-		if slices.Contains(r.Groups, uint32(h.Number())) {
-			p.Logger.Warn("an operator accepts the loss of data", "group", h.Number())
-			h.Replica.Force()
-		}
-	}
-	return &api.AcceptLossResponse{}, nil
 }
 
 // Vouch passes the operator's word to each node that it is about, once all of them answer.

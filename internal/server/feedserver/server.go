@@ -100,7 +100,14 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 	if id, _, _ := pki.Caller(ctx); id.Role == pki.Admin {
 		return top, nil
 	}
-	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top)}, nil
+	var histories []*api.History
+	for _, h := range top.Histories {
+		histories = append(histories, &api.History{Name: h.Name, Era: h.Era})
+	}
+	return &api.Topology{
+		Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards,
+		Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top), Histories: histories,
+	}, nil
 }
 
 func (s *Server) checkShardCount(named int) error {

@@ -4,8 +4,20 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
+
+// baseOf returns the first offset of a shard's era. Survivors that elect a leader after
+// an accepted loss stay in their lineage, but may have lost records all the same.
+func (env *env) baseOf(shard int, lineage uint64) uint64 {
+	era, salt := consensus.Era(lineage)
+	if loss := topology.LastLoss(env.Layout.Get(), shard); loss.GetEra() > era {
+		era, salt = loss.Era, loss.Name%consensus.Salts
+	}
+	return numbering.Base(era, salt)
+}
 
 // withNewestEra returns a topology that records the newest era in which a shard has a leader, or the same one if it does.
 // Otherwise only a shard's own replicas would know its era.

@@ -19,10 +19,8 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/routing"
-	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // A leader declines requests while this many entries wait for the group.
@@ -242,7 +240,7 @@ func (t *term) proposeFork() {
 	if t.sealed() { // its feeds have lost nothing, and readers have been told that their ends are for good
 		return
 	}
-	if entry := t.leader.Fork(numbering.Base(consensus.Era(t.group.Status().Lineage))); entry != nil {
+	if entry := t.leader.Fork(t.env.baseOf(t.number, t.group.Status().Lineage)); entry != nil {
 		t.unsent, t.sentAt = append(t.unsent, entry), append(t.sentAt, t.env.Process.Now())
 	}
 }

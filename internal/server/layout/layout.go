@@ -34,10 +34,12 @@ type Layout struct {
 	cfg  Config
 	path string
 
-	writing  loop.Lock // the file
-	top      atomic.Pointer[api.Topology]
-	unstored atomic.Bool
-	adopted  chan struct{}
+	writing   loop.Lock // the files, and savedName
+	savedName uint64
+	givenUp   atomic.Bool
+	top       atomic.Pointer[api.Topology]
+	unstored  atomic.Bool
+	adopted   chan struct{}
 }
 
 func versionOf(top *api.Topology) byte {
@@ -49,7 +51,9 @@ func versionOf(top *api.Topology) byte {
 
 // Config says whose layout it is, and where.
 type Config struct {
-	Dir     string
+	Dir string
+	// LogDir is empty, or missing, only if the node has no replica.
+	LogDir  string
 	Node    uint32
 	Cluster []byte
 	// Ask returns the newest topology that some node gives, or an empty one.
@@ -79,7 +83,8 @@ func Open(ctx context.Context, cfg Config) (*Layout, error) {
 		return nil, err
 	}
 	top, err := l.load()
-	if err == nil && topology.Find(top, l.cfg.Node) == nil {
+	joins := err == nil && topology.Find(top, l.cfg.Node) == nil
+	if joins {
 		l.cfg.Logger.Info("no topology on disk lists this node: asking the nodes that its credential names")
 	}
 	for explained := cfg.Process.Now(); err == nil && topology.Find(top, l.cfg.Node) == nil; {
@@ -90,6 +95,9 @@ func Open(ctx context.Context, cfg Config) (*Layout, error) {
 		top = cfg.Ask(ctx)
 		loop.Sleep(ctx, l.cfg.Process, 100*time.Millisecond)
 		err = cmp.Or(ctx.Err(), topology.CheckLevel(top.Level))
+	}
+	if err == nil && joins {
+		err = l.join(top)
 	}
 	if err == nil {
 		l.Adopt(top)
@@ -146,20 +154,25 @@ func (l *Layout) save(top *api.Topology) error {
 	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, versionOf(top)}, l.cfg.Node)
 	data = slices.Concat(data, []byte{byte(len(l.cfg.Cluster))}, l.cfg.Cluster, body)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
-	return vfs.WriteFile(l.cfg.FS, l.path, data)
+	if err := vfs.WriteFile(l.cfg.FS, l.path, data); err != nil {
+		return err
+	}
+	return l.saveName(top.History())
 }
 
 // Get returns the topology, which must not be changed.
 func (l *Layout) Get() *api.Topology { return l.top.Load() }
 
-// Adopt takes a topology if it is newer, and stores it in the background.
+// Adopt takes what is newer in a topology, and stores it in the background.
+// One of an earlier history must come from this node's own log, or from a survivor.
 func (l *Layout) Adopt(top *api.Topology) {
 	for {
 		old := l.Get()
-		if top.Version <= old.GetVersion() {
+		next := l.merge(old, top)
+		if next == old {
 			return
 		}
-		if l.top.CompareAndSwap(old, top) {
+		if l.top.CompareAndSwap(old, next) {
 			break
 		}
 	}
@@ -194,7 +207,8 @@ func (l *Layout) Seek(ctx context.Context, alone func() bool) {
 		if !alone() {
 			continue
 		}
-		if top := l.cfg.Ask(ctx); topology.Find(top, l.cfg.Node) != nil && topology.RestoreName(top) == topology.RestoreName(l.Get()) {
+		top := l.cfg.Ask(ctx)
+		if own := l.Get(); topology.Find(top, l.cfg.Node) != nil && topology.RestoreName(top) == topology.RestoreName(own) && top.Descends(own.History()) {
 			l.Adopt(top)
 		}
 	}

@@ -96,6 +96,19 @@ func (m *Mesh) SetPeers(peers []uint32) {
 	}
 }
 
+// Reconnect ends the connections to and from a peer, so that it must be admitted again.
+func (m *Mesh) Reconnect(peer uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	links := maps.Clone(*m.links.Load())
+	if old := links[peer]; old != nil {
+		m.inboundFrom(peer).open()
+		links[peer] = startLink(m, peer)
+		m.links.Store(&links)
+		old.stop()
+	}
+}
+
 // Send queues a message made of the given parts. It never blocks.
 func (m *Mesh) Send(to uint32, kind Kind, parts ...[]byte) {
 	if l := m.link(to); l != nil {

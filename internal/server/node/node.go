@@ -61,7 +61,7 @@ type Node struct {
 // Join returns a node that knows its topology. If its disk has none, it waits for another node's.
 func Join(ctx context.Context, cfg Config) (*Node, error) {
 	known, err := layout.Open(ctx, layout.Config{
-		Dir: cfg.Dir, Node: cfg.ID, Cluster: cfg.Cluster, Ask: cfg.Network.AskTopology, FS: cfg.FS, Process: cfg.Process, Logger: cfg.Logger,
+		Dir: cfg.Dir, LogDir: hosted.LogDir(cfg.Dir), Node: cfg.ID, Cluster: cfg.Cluster, Ask: cfg.Network.AskTopology, FS: cfg.FS, Process: cfg.Process, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -270,7 +270,7 @@ func (n *Node) awaitFailure(ctx context.Context) error {
 			return err
 		default:
 		}
-		if err := topology.CheckLevel(n.layout.Get().Level); err != nil {
+		if err := n.layout.Failure(); err != nil {
 			return err
 		}
 	}

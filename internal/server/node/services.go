@@ -61,6 +61,9 @@ func (n *Node) Ready() bool { return n.watcher.Assessment().Ready }
 // Topology returns the newest that the node has heard of.
 func (n *Node) Topology() *api.Topology { return n.layout.Get() }
 
+// Meet takes the histories of a peer that has refused this node for being in another. If the node was given up, Run ends.
+func (n *Node) Meet(histories []*api.History) { n.layout.Meet(histories) }
+
 type stationService struct {
 	api.UnimplementedStationServer
 	intake *intake.Intake

@@ -48,6 +48,9 @@ func (p *Placer) Step(ctx context.Context) {
 	p.Replicas.StartOrphans()
 	top, alive := p.Layout.Get(), p.Router.Alive()
 	changed := top != p.top
+	if p.top != nil && top.History() != p.top.History() {
+		p.shutOutLost(top)
+	}
 	p.top = top
 	if changed {
 		p.without = map[uint32]*api.Topology{}
@@ -66,6 +69,15 @@ func (p *Placer) Step(ctx context.Context) {
 	for group, placement := range topology.Groups(top) {
 		if !topology.Unused(placement) {
 			p.placeGroup(group, placement)
+		}
+	}
+}
+
+// shutOutLost ends any connection that a node made just before it was given up.
+func (p *Placer) shutOutLost(top *api.Topology) {
+	for _, peer := range topology.Peers(top, p.ID) {
+		if !slices.Contains(topology.OwnHistory(top).Survivors, peer) {
+			p.Mesh.Reconnect(peer)
 		}
 	}
 }

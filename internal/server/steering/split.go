@@ -41,8 +41,6 @@ func (s *Splitter) Run(ctx context.Context) {
 			if len(placement.Children) > 0 {
 				s.record(ctx, top, number)
 				hindrance = errors.Join(hindrance, s.seal(ctx, top, number))
-			} else if topology.MayRegain(top, uint32(number)) {
-				hindrance = errors.Join(hindrance, s.regain(ctx, top, number))
 			}
 		}
 		s.note(hindrance)
@@ -108,43 +106,6 @@ func (s *Splitter) seal(ctx context.Context, top *api.Topology, number int) erro
 		}
 		_, err = s.Router.Execute(ctx, number, &control.Command{Op: &control.Command_Split{Split: split}})
 	}
-	return splitWaits(number, err)
-}
-
-// regain tells the metadata group of a split that an accepted loss took from it, if this node leads that shard. It returns what stands in the way.
-func (s *Splitter) regain(ctx context.Context, top *api.Topology, number int) error {
-	h := s.Replicas.Get(number)
-	if h == nil {
-		return nil
-	}
-	own, children := h.Replica.Status(), h.Shard.Children()
-	if !own.Leading || children == nil || !s.Router.AllLed(children) {
-		return nil
-	}
-	cluster, err := s.survey(ctx)
-	if err == nil {
-		err = checkNotOverruled(cluster, top.Shards[number].Nodes, number, own.Lineage)
-	}
-	if err == nil {
-		_, err = s.Router.Execute(ctx, topology.MetadataGroup(top), &control.Command{Op: &control.Command_Sealed{Sealed: &control.Sealed{Parent: uint32(number), Children: children}}})
-	}
-	return splitWaits(number, err)
-}
-
-// checkNotOverruled is for returning nodes, which may elect a leader before they hear that the shard has gone on without them.
-// Its old children would then take the place of all that it has stored since.
-func checkNotOverruled(cluster map[uint32]*api.NodeStatus, placed []uint32, number int, lineage uint64) error {
-	for _, id := range slices.Concat(placed, slices.Sorted(maps.Keys(cluster))) {
-		if cluster[id] == nil {
-			return fmt.Errorf("node %d does not answer", id)
-		} else if consensus.Lineage(replicaOf(cluster[id], number).GetTerm()) > lineage {
-			return fmt.Errorf("node %d has gone on without it", id)
-		}
-	}
-	return nil
-}
-
-func splitWaits(number int, err error) error {
 	if err == nil {
 		return nil
 	}

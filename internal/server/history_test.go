@@ -2,11 +2,10 @@ package server
 
 import (
 	"crypto/tls"
-	"errors"
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
@@ -14,7 +13,7 @@ import (
 // admits reports whether a node goes on with the handshake of a caller that offers these names.
 func admits(own *api.Topology, protocols ...string) (admitted bool) {
 	s := &server{Config: Config{Credential: &pki.Credential{}}, peers: &peers{topology: func() *api.Topology { return own }}}
-	_, err := s.refuseOtherRestores(func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	_, err := s.refuseOtherHistories(func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		admitted = true
 		return nil, nil
 	})(&tls.ClientHelloInfo{SupportedProtos: protocols})
@@ -33,12 +32,24 @@ func TestAPeerIsRefusedOnlyIfItNamesAnotherRestore(t *testing.T) {
 	}
 }
 
-// That release gave a restored cluster the time for its version, and no name.
-func TestTheNodesOfTwoRestoresByTheLastReleaseRefuseEachOther(t *testing.T) {
-	knownbug.Expect(t, "unnamed-restores-mix", func() error {
-		if admits(&api.Topology{Version: 1_800_003_600}, mesh.Protocol, restoreProtocol(&api.Topology{Version: 1_800_000_000})) {
-			return errors.New("a rehearsal's node has joined the real restore")
+func admitsPeer(own, other *api.Topology) bool {
+	return admits(own, mesh.Protocol, partedProtocol, restoreProtocol(other), historyProtocol(other))
+}
+
+func TestAPeerIsAdmittedOnlyFromTheSameHistory(t *testing.T) {
+	branch := func(from *api.Topology, name uint64) *api.Topology {
+		return topology.Branch(&api.ClusterStatus{Topology: from}, name, nil)
+	}
+	first := &api.Topology{}
+	all := []*api.Topology{first, branch(first, 1), branch(first, 2), branch(branch(first, 1), 3)}
+	for _, own := range all {
+		for _, other := range all {
+			if admitsPeer(own, other) != (own == other) {
+				t.Errorf("history %d misjudges a peer of history %d", own.History(), other.History())
+			}
 		}
-		return nil
-	})
+		if !admits(own, "h2") || admits(own, lastMesh, restoreProtocol(first)) != (own == first) {
+			t.Errorf("history %d misjudges a client, or a peer that names no history", own.History())
+		}
+	}
 }
