@@ -114,13 +114,8 @@ type doubts struct {
 	Spans []string `arg:"" optional:"" name:"span" help:"SHARD:FROM-TO, as 'consumers list' shows them."`
 }
 
-// spans returns those that were named, or else all that are in doubt.
-func (d *doubts) spans(ctx context.Context, cluster *client.Client) (spans []*api.Span, err error) {
-	if len(d.Spans) == 0 {
-		consumer, err := cluster.GetConsumer(ctx, d.Name)
-		return consumer.GetInDoubt(), err
-	}
-	for _, text := range d.Spans {
+func parseSpans(texts []string) (spans []*api.Span, err error) {
+	for _, text := range texts {
 		span, problem := tail.ParseSpan(text)
 		spans, err = append(spans, span), errors.Join(err, problem)
 	}
@@ -134,15 +129,18 @@ type consumersReplayCmd struct {
 
 func (c *consumersReplayCmd) Run(ctx context.Context) error {
 	return c.with(func(cluster *client.Client) error {
-		spans, err := c.spans(ctx, cluster)
-		if err != nil {
+		spans, err := parseSpans(c.Spans)
+		if len(c.Spans) == 0 {
+			spans, err = cluster.Doubts(ctx, c.Name, client.Share{})
+		}
+		if err != nil && !errors.Is(err, client.ErrUnlisted) {
 			return err
 		}
 		var settle func(*api.Span) error
 		if c.Settle {
 			settle = func(span *api.Span) error { return cluster.Settle(ctx, c.Name, span) }
 		}
-		return tail.Replay(ctx, cluster, os.Stdout, spans, settle)
+		return errors.Join(tail.Replay(ctx, cluster, os.Stdout, spans, settle), err)
 	})
 }
 
@@ -156,7 +154,12 @@ func (c *consumersSettleCmd) Run(ctx context.Context) error {
 		return errors.New("give either spans or --all")
 	}
 	return c.with(func(cluster *client.Client) error {
-		spans, err := c.spans(ctx, cluster)
+		spans, err := parseSpans(c.Spans)
+		if c.All {
+			var consumer *api.Consumer
+			consumer, err = cluster.GetConsumer(ctx, c.Name)
+			spans = consumer.GetInDoubt()
+		}
 		if err != nil {
 			return err
 		}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -107,27 +109,56 @@ type forwardMQTTCmd struct {
 	Application string `default:"reweave" help:"Application id in the topics."`
 	tlsFlags
 
-	Rate              uint32 `placeholder:"N" help:"The most readings to publish a second. Default: 2,000, plus 1.25 times the rate of live traffic; 2,000 for a replay."`
-	AllowUnsubscribed bool   `help:"Go on when the broker has no subscriber for a reading, and so drops it."`
+	Rate              uint32   `placeholder:"N" help:"The most readings to publish a second. Default: 2,000, plus 1.25 times the rate of live traffic; 2,000 for a replay."`
+	AllowUnsubscribed bool     `help:"Go on when the broker has no subscriber for a reading, and so drops it."`
+	LossyBroker       bool     `help:"Publish even to a broker that drops a slow subscriber's messages, or cannot show that it does not. Readings are then lost unnoticed."`
+	Spans             []string `placeholder:"SPAN" help:"With --replay, send these readings, in place of those in doubt."`
+}
+
+// brokerDropped has an exit code of its own, since each restart would lose more readings until the broker is mended.
+type brokerDropped struct{ error }
+
+func (brokerDropped) ExitCode() int { return 5 }
+
+func explainDrops(err error) error {
+	dropped, is := errors.AsType[*forward.DroppedError](err)
+	if !is {
+		return err
+	}
+	var spans []string
+	for _, span := range dropped.Spans {
+		spans = append(spans, tail.FormatSpan(span))
+	}
+	return brokerDropped{fmt.Errorf("the broker has dropped messages that it had acknowledged, and its log says for which subscriber. Lift its limit on queued messages. "+
+		"To send the readings that may be missing, run this command with --replay --spans %s", strings.Join(spans, ","))}
 }
 
 func (c *forwardMQTTCmd) Run(ctx context.Context) error {
+	spans, err := parseSpans(c.Spans)
+	if err != nil {
+		return err
+	} else if len(spans) > 0 && !c.Replay {
+		return errors.New("--spans needs --replay")
+	}
 	secure, err := c.tls()
 	if err != nil {
 		return err
 	}
 	config := mqtt.Config{URL: c.URL, Password: os.Getenv("REWEAVE_MQTT_PASSWORD"), TLS: secure,
-		Application: c.Application, AllowUnsubscribed: c.AllowUnsubscribed, Pace: forward.NewPace(int(c.Rate)), Log: slog.Default()}
+		Application: c.Application, AllowUnsubscribed: c.AllowUnsubscribed, Lossy: c.LossyBroker, Pace: forward.NewPace(int(c.Rate)), Log: slog.Default()}
 	broker, err := mqtt.New(config)
 	if err != nil {
 		return err
 	}
 	return c.run(ctx, "mqtt", func(ctx context.Context, from forward.Source) error {
 		subscriber := &forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}
-		if c.Replay {
-			return subscriber.Replay(ctx)
+		switch {
+		case len(spans) > 0:
+			return explainDrops(subscriber.ReplaySpans(ctx, spans))
+		case c.Replay:
+			return explainDrops(subscriber.Replay(ctx))
 		}
-		return subscriber.Run(ctx)
+		return explainDrops(subscriber.Run(ctx))
 	})
 }
 

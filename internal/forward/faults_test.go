@@ -154,7 +154,7 @@ func TestMQTTHasEachReadingOnceOrInDoubt(t *testing.T) {
 
 func TestMQTTReadingsOutwaitABrokerThatRefusesThem(t *testing.T) {
 	t.Parallel()
-	rules := file(t, "acl", "topic read #\n")
+	rules := file(t, "acl", "topic read application/#\ntopic readwrite reweave/probe/#\n")
 	c, broker := startCluster(t), startMosquitto(t, "acl_file "+rules)
 	received := broker.subscribe(t)
 	forwarder := c.forward("mqtt", broker.url())

@@ -4,7 +4,6 @@ package forward_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // subscribeSlowly is an application that takes messages at QoS 1, and handles so many a second.
@@ -55,9 +53,9 @@ func (c *cluster) backlog(readings int64) int {
 }
 
 func TestMQTTClearsABacklogAtAPaceThatLosesNothing(t *testing.T) {
-	c, broker := startCluster(t), startMosquitto(t)
+	c, broker := startCluster(t), startMosquitto(t, stockQueue)
 	sent, received := c.backlog(15_000), broker.subscribeSlowly(t, 8000)
-	forwarder := c.forward("mqtt", broker.url())
+	forwarder := c.forward("mqtt", broker.url(), "--lossy-broker")
 	await.Until(t, "some readings", func() bool { return received.Load() > 100 })
 	check(forwarder.Stop(t.Context()))
 	if c.unconfirmed("mqtt") == 0 || len(c.inDoubt("mqtt")) > 0 {
@@ -68,7 +66,7 @@ func TestMQTTClearsABacklogAtAPaceThatLosesNothing(t *testing.T) {
 }
 
 func TestMQTTCatchesUpWithLiveTrafficAboveItsLeastPace(t *testing.T) {
-	c, broker := startCluster(t), startMosquitto(t, "max_queued_messages 0")
+	c, broker := startCluster(t), startMosquitto(t)
 	received := broker.subscribe(t)
 	c.reweave("consumers", "register", consumerName+"/mqtt")
 	stop := c.load(10_000, 6000)
@@ -125,19 +123,4 @@ func TestAReplayKeepsToTheRate(t *testing.T) {
 		t.Errorf("%d readings took %v", sent, took)
 	}
 	await.Until(t, "each reading once", func() bool { return len(received()) == sent })
-}
-
-func TestASubscriberThatStallsMissesNothingThatIsNotInDoubt(t *testing.T) {
-	t.Parallel()
-	const queued, inFlight = 10, 20
-	c, broker := startCluster(t), startMosquitto(t, fmt.Sprint("max_queued_messages ", queued))
-	sent, received := c.backlog(1000), broker.subscribeSlowly(t, 1)
-	c.forward("mqtt", broker.url())
-	await.Until(t, "the backlog to clear", func() bool { return c.unconfirmed("mqtt") == 0 })
-	knownbug.Expect(t, "L13-mosquitto-drops", func() error {
-		if lost := sent - int(received.Load()) - queued - 2*inFlight - len(c.inDoubt("mqtt")); lost > 0 {
-			return fmt.Errorf("the broker acknowledged and dropped at least %d readings", lost)
-		}
-		return nil
-	})
 }

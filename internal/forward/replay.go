@@ -8,22 +8,27 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 )
 
 // Replay sends its share of the readings in doubt again, labelled as replays, and
 // settles them. It does not take the subscription, so a forwarder may be running.
 func (s *Subscriber) Replay(ctx context.Context) error {
-	consumer, err := s.owed(ctx, s.Client.GetConsumer)
-	if err != nil {
+	doubts, err := s.Client.Doubts(ctx, s.Name, s.Share) // parents before their children
+	if err != nil && !errors.Is(err, client.ErrUnlisted) {
 		return err
 	}
-	doubts := consumer.InDoubt // parents before their children
+	return errors.Join(s.ReplaySpans(ctx, doubts), err)
+}
+
+// ReplaySpans is Replay of any readings that the cluster still has.
+func (s *Subscriber) ReplaySpans(ctx context.Context, doubts []*api.Span) error {
 	conn, err := s.Target.Connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	var settled int64
+	var read, settled int64
 	for _, span := range doubts {
 		askedAt := time.Now() // a batch may have lain in the stream's buffers since then
 		err := s.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
@@ -33,13 +38,15 @@ func (s *Subscriber) Replay(ctx context.Context) error {
 			}
 			var err error
 			for unsent := items; len(unsent) > 0 && err == nil; {
-				unsent, err = s.sendPortion(ctx, conn, unsent)
+				if unsent, err = s.sendPortion(ctx, conn, unsent); errors.Is(err, errUnchecked) {
+					err = ctx.Err()
+				}
 			}
 			if err == nil {
-				err = awaitAnswers(ctx, items)
+				err = awaitAnswers(ctx, conn, items)
 			}
 			spans := deliveredSpans(items)
-			settled += count(spans)
+			read, settled = read+int64(len(items)), settled+count(spans)
 			return errors.Join(err, s.settle(ctx, spans))
 		})
 		if err != nil {
@@ -47,19 +54,23 @@ func (s *Subscriber) Replay(ctx context.Context) error {
 		}
 	}
 	s.Log.Info("replayed", "consumer", s.Name, "readings", settled)
-	if left := count(doubts) - settled; left > 0 {
+	if left := read - settled; left > 0 {
 		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
 	}
 	return nil
 }
 
+// busyConn is a Conn that knows when it is getting on, though no item's fate shows that.
+type busyConn interface{ Busy() bool }
+
 // awaitAnswers returns once no item is under way, or with an error if none moves.
-func awaitAnswers(ctx context.Context, items []*Item) error {
+func awaitAnswers(ctx context.Context, conn Conn, items []*Item) error {
+	slow, knows := conn.(busyConn)
 	for movedAt := time.Now(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		switch first := slices.IndexFunc(items, func(p *Item) bool { return p.Fate().underWay() }); {
 		case first < 0:
 			return nil
-		case first > 0:
+		case first > 0, knows && slow.Busy():
 			items, movedAt = items[first:], time.Now()
 		case time.Since(movedAt) > stopGrace:
 			return errors.New("the target does not answer")

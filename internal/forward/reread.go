@@ -2,6 +2,8 @@ package forward
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,10 +39,11 @@ func (feed ReadingFeed) ErasedIn(ctx context.Context, span *api.Span) (erased ma
 	return erased, ctx.Err() == nil, err
 }
 
+// errUnchecked ends a round, which gives its unsent readings back. Waiting for the one shard would hold up all the others.
+var errUnchecked = errors.New("the cluster cannot say whether some waiting readings have been erased, so they go back to it")
+
 // reread blanks the items that were erased while they waited behind the pace, or after a refusal.
-// A shard that cannot be read is not asked for a while, since all others wait with it.
-func (s *Subscriber) reread(ctx context.Context, items []*Item) {
-	const spared = time.Minute
+func (s *Subscriber) reread(ctx context.Context, items []*Item) error {
 	aged := map[uint32][]*Item{}
 	for _, p := range items {
 		if time.Since(p.readAt) >= TrustedFor {
@@ -48,14 +51,12 @@ func (s *Subscriber) reread(ctx context.Context, items []*Item) {
 		}
 	}
 	var shards errgroup.Group
+	var unanswered atomic.Bool
 	for shard, items := range aged {
-		if failedAt, failed := s.unreadable.Load(shard); failed && time.Since(failedAt.(time.Time)) < spared {
-			continue
-		}
 		shards.Go(func() error {
 			erased, answered, err := ReadingFeed(s.Client.Replay).ErasedIn(ctx, &api.Span{Shard: shard, From: items[0].Reading.Offset, To: items[len(items)-1].Reading.Offset + 1})
 			if !answered {
-				s.unreadable.Store(shard, time.Now())
+				unanswered.Store(true)
 			}
 			for _, p := range items {
 				if erased[p.Reading.Offset] {
@@ -65,7 +66,10 @@ func (s *Subscriber) reread(ctx context.Context, items []*Item) {
 			return err
 		})
 	}
-	if err := shards.Wait(); err != nil && ctx.Err() == nil {
+	if err := shards.Wait(); unanswered.Load() {
+		return errUnchecked
+	} else if err != nil { // the cluster has lost them, so these are the last copies
 		s.rereadNote.Do(func() { s.Log.Warn(CannotReread, "error", err) })
 	}
+	return nil
 }

@@ -5,9 +5,9 @@ package forward_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,7 +19,6 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -56,7 +55,7 @@ func TestAForwarderThatLosesItsBrokerGivesBackTheUnsentAndCanBeReplaced(t *testi
 
 func TestABacklogFromBeforeASplitOutlastsAStopAndATakeover(t *testing.T) {
 	t.Parallel()
-	c, broker := startCluster(t), startMosquitto(t, "max_queued_messages 0")
+	c, broker := startCluster(t), startMosquitto(t)
 	c.reweave("consumers", "register", consumerName+"/mqtt")
 	stop := c.load(200, 2000)
 	await.Until(t, "a backlog", func() bool { return c.acked.Load() > 4000 })
@@ -114,6 +113,27 @@ func TestAReadingThatIsErasedBehindThePaceIsNotPublished(t *testing.T) {
 	}
 }
 
+func TestAnAgedReadingWaitsWhileTheClusterCannotSayThatItIsNotErased(t *testing.T) {
+	t.Parallel()
+	const readings = 30
+	c, broker := startCluster(t), startMosquitto(t)
+	c.backlogOfOneMeter(readings)
+	received := broker.subscribe(t)
+	forwarder := c.forward("mqtt", broker.url(), "--rate", "4")
+	await.Until(t, "a reading", func() bool { return len(received()) > 0 })
+	for _, node := range c.nodes {
+		check(node.Pause())
+	}
+	awaitLogged(t, forwarder, "the cluster cannot say")
+	if len(received()) == readings {
+		t.Error("all were published unchecked")
+	}
+	for _, node := range c.nodes {
+		check(node.Resume())
+	}
+	await.Until(t, "each reading once", func() bool { return c.unconfirmed("mqtt") == 0 && len(received()) == readings })
+}
+
 func (c *cluster) backlogOfOneMeter(readings uint32) {
 	c.register(1)
 	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
@@ -125,7 +145,7 @@ func (c *cluster) backlogOfOneMeter(readings uint32) {
 	c.readings(int(readings))
 }
 
-// delayed is a way to the broker that holds a connection's messages, from its first on, until release is closed.
+// delayed is a way to the broker that holds a connection's messages, from its first reading on, until release is closed.
 func (m *mosquitto) delayed(t *testing.T, held *atomic.Bool, release <-chan struct{}) (url string) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
@@ -142,9 +162,12 @@ func (m *mosquitto) delayed(t *testing.T, held *atomic.Bool, release <-chan stru
 				for p, err := packets.ReadPacket(in); err == nil; p, err = packets.ReadPacket(in) {
 					if login, is := p.Content.(*packets.Connect); is {
 						login.KeepAlive = 0 // so that the broker waits, however slow the test is
-					} else if p.Type == packets.PUBLISH {
+					} else if message, is := p.Content.(*packets.Publish); is && strings.HasPrefix(message.Topic, "application/") {
 						held.Store(true)
 						<-release
+						_, _ = p.WriteTo(out) // the broker may have hung up
+						held.Store(false)
+						continue
 					}
 					_, _ = p.WriteTo(out) // the test waits for what arrives
 				}
@@ -155,24 +178,44 @@ func (m *mosquitto) delayed(t *testing.T, held *atomic.Bool, release <-chan stru
 }
 
 func TestAReplacedForwarderPublishesNothingAfterItsSuccessor(t *testing.T) {
+	for _, shares := range [][]string{{"1/1"}, {"1/2", "2/2"}} {
+		t.Run(strconv.Itoa(len(shares)), func(t *testing.T) {
+			t.Parallel()
+			c, broker := startCluster(t), startMosquitto(t)
+			c.backlogOfOneMeter(1)
+			received, held, release := broker.subscribe(t), new(atomic.Bool), make(chan struct{})
+			old := c.forward("mqtt", broker.delayed(t, held, release))
+			await.Until(t, "a message to be on its way", held.Load)
+			old.Kill()
+			for _, share := range shares {
+				c.forward("mqtt", broker.url(), "--share", share)
+			}
+			await.Until(t, "the takeover", func() bool { return len(c.inDoubt("mqtt")) == 1 })
+			c.sendRound(1, 2)
+			await.Until(t, "the newer reading", func() bool { return len(received()) == 1 })
+			close(release)
+			await.Until(t, "the older one to go on", func() bool { return !held.Load() })
+			c.sendRound(1, 3)
+			await.Until(t, "another reading", func() bool { return len(received()) > 1 })
+			if second := string(received()[1].Payload); !strings.Contains(second, `"fCnt":3`) {
+				t.Error("the older reading came after the newer:", second)
+			}
+		})
+	}
+}
+
+func TestAReplacedForwarderThatWakesDoesNotCutOffItsSuccessor(t *testing.T) {
 	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t)
-	c.backlogOfOneMeter(1)
-	received, held, release := broker.subscribe(t), new(atomic.Bool), make(chan struct{})
-	old := c.forward("mqtt", broker.delayed(t, held, release))
-	await.Until(t, "a message to be on its way", held.Load)
-	old.Kill()
-	c.forward("mqtt", broker.url())
-	await.Until(t, "the takeover", func() bool { return len(c.inDoubt("mqtt")) == 1 })
-	c.sendRound(1, 2)
-	await.Until(t, "the newer reading", func() bool { return len(received()) == 1 })
-	close(release)
-	knownbug.Expect(t, "replaced-forwarder-publishes-late", func() error {
-		for giveUp := time.Now().Add(await.Patience); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
-			if len(received()) > 1 {
-				return errors.New("the older reading came after the newer")
-			}
-		}
-		return nil
-	})
+	old := c.forward("mqtt", broker.url())
+	broker.Kill()
+	await.Until(t, "two tries", func() bool { return strings.Count(logOf(old), "has failed") >= 2 })
+	check(old.Pause())
+	check(broker.Start())
+	successor := c.forward("mqtt", broker.url())
+	check(old.Resume())
+	awaitFenced(t, old)
+	if strings.Contains(logOf(broker.Process), "already connected") {
+		t.Error(logOf(successor))
+	}
 }

@@ -44,8 +44,8 @@ func TestMQTTBacksOffAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t, "use_username_as_clientid true")
 	began := time.Now()
-	first := c.forward("mqtt", "mqtt://meters@"+broker.address)
-	c.forward("mqtt", "mqtt://meters@"+broker.address, "--name", consumerName+"/rival")
+	first := c.forward("mqtt", "mqtt://meters@"+broker.address, "--lossy-broker") // since each would end the other's probe
+	c.forward("mqtt", "mqtt://meters@"+broker.address, "--name", consumerName+"/rival", "--lossy-broker")
 	await.Until(t, "the cause, three times", func() bool { return strings.Count(logOf(first), "connection to the broker is lost: it ") >= 3 })
 	if logins := strings.Count(logOf(broker.Process), "New client connected"); float64(logins) > 20+4*time.Since(began).Seconds() {
 		t.Errorf("%d logins in %v", logins, time.Since(began))

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 const (
@@ -20,8 +21,6 @@ const (
 	// A stopping forwarder waits for the target's answers, unless it gets nowhere
 	// for stopGrace.
 	stopGrace = 5 * time.Second
-	// A forwarder hears within fencedWithin that another has taken over.
-	fencedWithin = 1500 * time.Millisecond
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
 )
@@ -84,13 +83,12 @@ type Subscriber struct {
 	Behind func(shard uint32, readings uint64)
 
 	subscription          *client.Subscription
-	waitedForPredecessor  bool
+	families              families
 	abandon               context.CancelFunc // ends the work on the readings in hand
 	conn                  Conn
 	retrier               *Retrier
 	settler               *settler
 	unlisted              map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
-	unreadable            sync.Map           // by shard, when it last failed to answer reread
 	doubtNote, rereadNote rate.Sometimes
 }
 
@@ -98,9 +96,9 @@ type Subscriber struct {
 // refuses for good. It waits for a failed target without end.
 func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
-	s.rereadNote.Interval = time.Minute
+	s.rereadNote.Interval, s.families = time.Minute, families{}
 	defer s.disconnect()
-	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
+	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); s.disconnect(); return err }); err != nil {
 		return err
 	}
 	// Now, and only once, so that a forwarder whose target comes back does not end one that began later.
@@ -127,7 +125,11 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { s.settler.run(work) })
 	background.Go(func() { s.Pace.follow(work, s.Source) })
-	for first := true; err == nil && ctx.Err() == nil && s.connect(ctx); first = false {
+	s.first = s.Share.Of(shardmap.Of(topology).First())
+	for first := true; err == nil && ctx.Err() == nil; first = false {
+		if err = s.connect(ctx, s.takeName); s.conn == nil {
+			break
+		}
 		if first {
 			s.Log.Info("forwarding", "consumer", s.Name)
 		}
@@ -139,17 +141,6 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.settler.settle(context.WithoutCancel(ctx))
 	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
 	return err
-}
-
-func (s *Subscriber) connect(ctx context.Context) bool {
-	for s.conn == nil {
-		var err error
-		s.conn, err = s.Target.Connect(ctx)
-		if err != nil && !s.retrier.Pause(ctx, err) {
-			return false
-		}
-	}
-	return true
 }
 
 func (s *Subscriber) disconnect() {
@@ -241,11 +232,11 @@ func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*
 	var unsent []*Item
 	for _, b := range group {
 		s.review(b)
-		s.waitForPredecessor(b)
-		unsent = append(unsent, book.add(b, time.Now())...)
-	}
-	for _, p := range unsent {
-		p.readAt = readAt
+		family := s.families.of(b)
+		for _, p := range book.add(b, time.Now()) {
+			p.Family, p.readAt = family, readAt
+			unsent = append(unsent, p)
+		}
 	}
 	if err := s.send(ctx, work, book, unsent); err != nil {
 		return err
@@ -256,15 +247,6 @@ func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*
 		}
 	}
 	return nil
-}
-
-// waitForPredecessor keeps a meter's readings in order at a takeover. A forwarder that keeps
-// to a Pace may be sending for some seconds yet what a shard's first batch lists as in doubt.
-func (s *Subscriber) waitForPredecessor(b *api.ReadingBatch) {
-	if last := len(b.InDoubt) - 1; s.Pace != nil && !s.waitedForPredecessor && last >= 0 && b.InDoubt[last].To == b.NextOffset {
-		s.waitedForPredecessor = true
-		time.Sleep(fencedWithin)
-	}
 }
 
 // send heeds ctx only between two portions, where none is in flight.
@@ -282,20 +264,26 @@ func (s *Subscriber) send(ctx, work context.Context, book *tracker, items []*Ite
 func (s *Subscriber) sendPortion(ctx context.Context, conn Conn, items []*Item) (rest []*Item, _ error) {
 	due := s.Pace.portion(items)
 	if s.Pace != nil { // or else readings wait in the target's care
-		s.reread(ctx, due)
+		if err := s.reread(ctx, due); err != nil {
+			return items, err
+		}
 	}
 	return items[len(due):], conn.Send(ctx, due)
 }
 
 // resend keeps trying the readings that the target refused while it took later ones, which cannot be given back. It returns the last failure.
 func (s *Subscriber) resend(ctx, work context.Context, book *tracker, unsentFrom client.Cursors, failure error) error {
-	stillHeld := func() bool {
-		ctx, cancel := context.WithTimeout(work, stopGrace)
+	stillHeld := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, stopGrace)
 		defer cancel()
-		return !errors.Is(s.subscription.Release(ctx, unsentFrom), client.ErrFenced) && work.Err() == nil
+		return s.subscription.Release(ctx, unsentFrom)
 	}
-	for failure != nil && len(book.unsent()) > 0 && stillHeld() && s.retrier.Pause(ctx, failure) && s.connect(ctx) && stillHeld() {
-		if failure = s.send(ctx, work, book, book.unsent()); failure != nil {
+	for failure != nil && len(book.unsent()) > 0 && !errors.Is(stillHeld(work), client.ErrFenced) && work.Err() == nil &&
+		s.retrier.Pause(ctx, failure) && s.connect(ctx, stillHeld) == nil && s.conn != nil {
+		if failure = stillHeld(work); failure == nil {
+			failure = s.send(ctx, work, book, book.unsent())
+		}
+		if failure != nil {
 			s.disconnect()
 		}
 	}

@@ -26,11 +26,19 @@ type Conn interface {
 	Close()
 }
 
+// DroppedError says that a target has dropped messages which it had acknowledged. It ends the forwarder, which would only lose more.
+type DroppedError struct {
+	Spans []*api.Span // of the readings that may be among them
+}
+
+func (*DroppedError) Error() string { return "it has dropped messages that it had acknowledged" }
+
 // Item is a reading on its way to a Target.
 type Item struct {
 	Reading *api.Reading
 	Shard   uint32
-	Replay  bool // it was in doubt, and the target may have it already
+	Family  uint32 // the first shard from which Shard descends, or 0 in a replay
+	Replay  bool   // it was in doubt, and the target may have it already
 	fate    atomic.Int32
 	readAt  time.Time // or earlier
 }

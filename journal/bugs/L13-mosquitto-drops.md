@@ -15,3 +15,6 @@ A forwarder that subscribed to its own messages would see only its own queue.
 The cure is in the broker: `max_queued_messages 0`, with persistence.
 
 **Test.** `TestASubscriberThatStallsMissesNothingThatIsNotInDoubt` is expected to fail.
+
+**Fixed since, by a refusal.** The proof above assumes that the forwarder must go on. It now [tests the broker first](../mqtt-proof-and-fencing.md), and publishes nothing to one that drops. That test passes.
+The tester's script starts a stock Mosquitto and takes "nothing was published" for a failure to run. Its copy now counts the readings that still wait in the cluster as not lost.

@@ -12,3 +12,5 @@
 With a shared client id, an old one that is cut off from the cluster would just connect again. The successor sees the same whether the old messages are lost or delayed, and must go on in the first case but wait in the second.
 
 **Tests.** `TestABacklogFromBeforeASplitOutlastsAStopAndATakeover`. `TestAReplacedForwarderPublishesNothingAfterItsSuccessor` is expected to fail, as `replaced-forwarder-publishes-late`.
+
+**Since then** the wait of 1.5 s is gone, and [the broker fences the earlier forwarder](../mqtt-proof-and-fencing.md#fencing). That also ends `replaced-forwarder-publishes-late`.

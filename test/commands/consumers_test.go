@@ -7,12 +7,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestTailKeepsItsPlace(t *testing.T) {
@@ -206,7 +204,7 @@ func TestClientsOutliveAPausedAndAKilledNode(t *testing.T) {
 }
 
 // A node cannot tell this holder from one that is cut off, and is still using its readings.
-func TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne(t *testing.T) {
+func TestAReplayDoesNotLeaveOutACrashedHoldersReadingsInSilence(t *testing.T) {
 	s := newSite(t)
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(10)...)
 	holder, received := s.client(s.Admin), 0
@@ -216,13 +214,10 @@ func TestACrashedHoldersReadingsAreListedBeforeThereIsANextOne(t *testing.T) {
 		}
 		return nil
 	})
-	time.Sleep(5 * time.Second)
-	knownbug.Expect(t, "crashed-holder-listed-late", func() error {
-		if listed := len(s.lines("consumers replay billing")); listed != 10 {
-			return fmt.Errorf("%d of 10 readings are listed, after the holder ended with: %w", listed, err)
-		}
-		return nil
-	})
+	if received != 10 {
+		t.Fatal("the holder ended early:", err)
+	}
+	s.refused("consumers replay billing", "start it, and then replay again")
 	if again, listed := s.lines("tail --no-follow --subscription billing"), s.lines("consumers replay billing"); len(again) > 0 || len(listed) != 10 {
 		t.Errorf("the next holder got %d readings, and %d are listed", len(again), len(listed))
 	}

@@ -3,27 +3,31 @@ package mqtt
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"fernmoor.example/reweave/internal/forward"
 )
 
-// maxInFlight bounds what a lost connection leaves in doubt. A broker may set less.
-const maxInFlight = 256
+const (
+	// maxInFlight bounds what a lost connection leaves in doubt. A broker may set less.
+	maxInFlight = 256
+	// idlePatience ends a connection whose pings go unanswered, before readings are put into it.
+	idlePatience = 20 * time.Second
+	// answerPatience is far longer, since hanging up puts all in flight in doubt, and a broker that limits its clients may pause for a minute.
+	answerPatience = 2 * time.Minute
+	partingWait    = time.Second
+)
 
-// session is one MQTT connection that only publishes. It uses paho's packets but
-// not its client, which wakes several goroutines for each acknowledged message
-// and cannot reach the rate that a fleet needs.
+// session is one MQTT connection. It uses paho's packets but not its client, which wakes
+// several goroutines for each acknowledged message and cannot reach the rate that a fleet needs.
 type session struct {
 	socket net.Conn
 	window int
@@ -31,97 +35,173 @@ type session struct {
 	maxBytes int64
 	acks     chan *packets.Puback
 	pongs    chan struct{}
+	subacks  chan *packets.Suback
 	lastID   uint16
+	watchdog watchdog
 	alive    context.Context // ends with the cause of the failure
+	lose     context.CancelCauseFunc
 }
 
-// openSession logs in over a socket.
-func openSession(socket net.Conn, login *packets.Connect) (*session, error) {
-	s := &session{socket: socket, window: maxInFlight, maxBytes: math.MaxInt64, acks: make(chan *packets.Puback, maxInFlight), pongs: make(chan struct{}, 1)}
+// watchdog measures a broker's silence from its last answer, so a slow one may take any time over a window.
+type watchdog struct {
+	mu    sync.Mutex
+	timer *time.Timer
+	owed  bool // the broker has requests to answer, and nothing else counts as a sign of life
+}
+
+func (w *watchdog) expect(answers bool) {
+	w.mu.Lock()
+	w.owed = answers
+	w.mu.Unlock()
+	w.heard(true)
+}
+
+func (w *watchdog) heard(answer bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.owed {
+		w.timer.Reset(idlePatience)
+	} else if answer {
+		w.timer.Reset(answerPatience)
+	}
+}
+
+// openSession logs in over a socket, which it closes if that fails. received is given the messages of any subscription, and must not wait.
+func openSession(ctx context.Context, socket net.Conn, login *packets.Connect, received func(*packets.Publish)) (*session, error) {
+	s := &session{socket: socket, window: maxInFlight, maxBytes: math.MaxInt64,
+		acks: make(chan *packets.Puback, maxInFlight), pongs: make(chan struct{}, 1), subacks: make(chan *packets.Suback, 1)}
+	s.alive, s.lose = context.WithCancelCause(context.Background())
+	s.watchdog.timer = time.AfterFunc(answerPatience, func() { s.fail(errors.New("it has stopped answering")) })
+	defer s.awaitAnswers(ctx)()
 	in := bufio.NewReader(socket)
-	if err := s.send(login); err != nil {
+	pingEvery, err := s.logIn(in, login)
+	if err != nil {
+		s.fail(err)
 		return nil, err
 	}
-	_ = socket.SetReadDeadline(time.Now().Add(timeout)) // fails only if closed, as the read then does
-	answer, err := packets.ReadPacket(in)
-	if err != nil {
-		return nil, fmt.Errorf("no answer in MQTT 5: %w", err)
-	}
-	ack, ok := answer.Content.(*packets.Connack)
-	switch {
-	case !ok:
-		return nil, fmt.Errorf("a %s in place of a CONNACK", answer.PacketType())
-	case ack.ReasonCode != packets.ConnackSuccess:
-		return nil, fmt.Errorf("refused: %s", ack.Reason())
-	case ack.Properties.MaximumQOS != nil && *ack.Properties.MaximumQOS == 0:
-		return nil, errors.New("the broker allows only QoS 0, which acknowledges nothing")
-	case ack.Properties.ReceiveMaximum != nil:
-		s.window = min(s.window, int(*ack.Properties.ReceiveMaximum))
-	}
-	if most := ack.Properties.MaximumPacketSize; most != nil {
-		s.maxBytes = int64(*most)
-	}
-	pingEvery := timeout / 2
-	if seconds := ack.Properties.ServerKeepAlive; seconds != nil && *seconds > 0 {
-		pingEvery = min(pingEvery, time.Duration(*seconds)*time.Second/2)
-	}
-	var lose context.CancelCauseFunc
-	s.alive, lose = context.WithCancelCause(context.Background())
 	go func() {
-		lose(fmt.Errorf("the connection to the broker is lost: %w", s.listen(in)))
+		s.fail(s.listen(in, received))
+		s.watchdog.timer.Stop()
 		close(s.acks)
-		socket.Close()
 	}()
-	go func() { // ends with the socket
-		for time.Sleep(pingEvery); s.send(&packets.Pingreq{}) == nil; {
-			time.Sleep(pingEvery)
+	go func() {
+		for ticks := time.Tick(pingEvery); ; {
+			select {
+			case <-ticks:
+				_ = s.send(&packets.Pingreq{}) // listen meets the failure too
+			case <-s.alive.Done():
+				return
+			}
 		}
 	}()
 	return s, nil
 }
 
+func (s *session) logIn(in io.Reader, login *packets.Connect) (pingEvery time.Duration, _ error) {
+	if err := s.send(login); err != nil {
+		return 0, err
+	}
+	answer, err := packets.ReadPacket(in)
+	if err != nil {
+		return 0, fmt.Errorf("no answer in MQTT 5: %w", err)
+	}
+	ack, ok := answer.Content.(*packets.Connack)
+	switch {
+	case !ok:
+		return 0, fmt.Errorf("a %s in place of a CONNACK", answer.PacketType())
+	case ack.ReasonCode != packets.ConnackSuccess:
+		return 0, fmt.Errorf("refused: %s", ack.Reason())
+	case ack.Properties.MaximumQOS != nil && *ack.Properties.MaximumQOS == 0:
+		return 0, errors.New("the broker allows only QoS 0, which acknowledges nothing")
+	case ack.Properties.ReceiveMaximum != nil:
+		s.window = min(s.window, max(1, int(*ack.Properties.ReceiveMaximum)))
+	}
+	if most := ack.Properties.MaximumPacketSize; most != nil {
+		s.maxBytes = int64(*most)
+	}
+	pingEvery = idlePatience / 4
+	if seconds := ack.Properties.ServerKeepAlive; seconds != nil && *seconds > 0 {
+		pingEvery = min(pingEvery, time.Duration(*seconds)*time.Second/2)
+	}
+	return pingEvery, nil
+}
+
+// fail ends the connection, and so any read or write that waits.
+func (s *session) fail(cause error) {
+	s.lose(fmt.Errorf("the connection to the broker is lost: %w", cause))
+	s.socket.Close()
+}
+
+// awaitAnswers marks a time in which the broker owes some. If ctx ends meanwhile, so does the connection.
+func (s *session) awaitAnswers(ctx context.Context) (done func()) {
+	s.watchdog.expect(true)
+	stop := context.AfterFunc(ctx, func() { s.fail(ctx.Err()) })
+	return func() {
+		stop()
+		s.watchdog.expect(false)
+	}
+}
+
+// send writes a whole packet in one call, so that goroutines may share the socket.
 func (s *session) send(p packets.Packet) error {
 	var b bytes.Buffer
 	if _, err := p.WriteTo(&b); err != nil {
 		return err
 	}
-	return s.write(b.Bytes())
-}
-
-// write takes whole packets, so that goroutines may share the socket.
-func (s *session) write(b []byte) error {
-	_ = s.socket.SetWriteDeadline(time.Now().Add(timeout)) // fails only if closed, as the write then does
-	_, err := s.socket.Write(b)
+	_, err := s.socket.Write(b.Bytes())
 	return err
 }
 
-func (s *session) listen(in *bufio.Reader) error {
+func (s *session) nextID() uint16 {
+	s.lastID = s.lastID%math.MaxUint16 + 1
+	return s.lastID
+}
+
+func (s *session) listen(in *bufio.Reader, received func(*packets.Publish)) error {
 	for {
-		if in.Buffered() == 0 {
-			_ = s.socket.SetReadDeadline(time.Now().Add(2 * timeout)) // as above
-		}
 		packet, err := packets.ReadPacket(in)
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			return errors.New("it hung up, as when it stops, or another client has the same id or user name")
 		} else if err != nil {
 			return err
 		}
+		s.watchdog.heard(packet.Type == packets.PUBACK)
 		switch p := packet.Content.(type) {
 		case *packets.Disconnect:
 			return fmt.Errorf("it disconnects: %s", p.Reason())
 		case *packets.Pingresp:
-			select {
-			case s.pongs <- struct{}{}:
-			default:
-			}
+			offer(s.pongs, struct{}{})
+		case *packets.Suback:
+			offer(s.subacks, p)
+		case *packets.Publish:
+			received(p)
 		case *packets.Puback:
-			select {
-			case s.acks <- p:
-			default:
+			if !offer(s.acks, p) {
 				return errors.New("the broker acknowledges more than it was sent")
 			}
 		}
 	}
+}
+
+func offer[T any](to chan<- T, value T) (taken bool) {
+	select {
+	case to <- value:
+		return true
+	default:
+		return false
+	}
+}
+
+// next returns what listen passes on next, or why the connection has ended.
+func next[T any](s *session, from <-chan T) (value T, _ error) {
+	select {
+	case value, open := <-from:
+		if open {
+			return value, nil
+		}
+	case <-s.alive.Done():
+	}
+	return value, context.Cause(s.alive)
 }
 
 // ping sees whether the broker still serves the connection.
@@ -129,96 +209,35 @@ func (s *session) ping() error {
 	if len(s.pongs) > 0 {
 		<-s.pongs
 	}
-	if s.send(&packets.Pingreq{}) != nil {
-		s.socket.Close()
-	}
-	select {
-	case <-s.pongs:
-		return nil
-	case <-s.alive.Done(): // at the latest by listen's deadline
-		return context.Cause(s.alive)
-	}
+	_ = s.send(&packets.Pingreq{}) // listen meets the failure too
+	_, err := next(s, s.pongs)
+	return err
 }
 
-// publish sends items in order, with a window of them in flight. After a
-// refusal it sends no more, but hears the answers to those in flight. A meter has
-// only one in flight, or its next reading would overtake one that is refused.
-func (s *session) publish(ctx context.Context, config *Config, items []*forward.Item) (refused error) {
-	inFlight, meters := map[uint16]*forward.Item{}, map[uint64]bool{}
-	var out bytes.Buffer
-	silence := time.NewTimer(timeout)
-	defer silence.Stop()
-	for len(items)+len(inFlight) > 0 {
-		// Answers that have come are taken first, so that one write refills the window.
-		if len(s.acks) == 0 && len(items) > 0 && len(inFlight) < s.window && !meters[items[0].Reading.DevEui] {
-			due, err := config.Pace.Take(ctx, ofOtherMeters(items[:min(len(items), s.window-len(inFlight))], meters))
-			if err != nil {
-				return err
-			}
-			for out.Reset(); due > 0; items, due = items[1:], due-1 {
-				s.lastID = s.lastID%0xffff + 1
-				topic, payload := message(config.Application, items[0].Reading, items[0].Replay)
-				size, err := (&packets.Publish{QoS: 1, PacketID: s.lastID, Topic: topic, Payload: payload}).WriteTo(&out)
-				if err != nil {
-					return err
-				}
-				if size > s.maxBytes {
-					out.Truncate(out.Len() - int(size))
-					items, refused = nil, fmt.Errorf("a message has %d bytes, and the broker takes at most %d", size, s.maxBytes)
-					break
-				}
-				inFlight[s.lastID], meters[items[0].Reading.DevEui] = items[0], true
-				items[0].SetFate(forward.Unsure)
-			}
-			if err := s.write(out.Bytes()); err != nil {
-				return cmp.Or(context.Cause(s.alive), err)
-			}
-			silence.Reset(timeout)
-			continue
-		}
-		select {
-		case ack, open := <-s.acks:
-			if !open {
-				return context.Cause(s.alive)
-			}
-			p := inFlight[ack.PacketID]
-			if p == nil {
-				return errors.New("the broker acknowledges a message that it was not sent")
-			}
-			delete(inFlight, ack.PacketID)
-			delete(meters, p.Reading.DevEui)
-			switch {
-			case ack.ReasonCode >= packets.PubackUnspecifiedError:
-				p.SetFate(forward.Unsent)
-				items, refused = nil, fmt.Errorf("the broker refuses a message: %s", ack.Reason())
-			case ack.ReasonCode == packets.PubackNoMatchingSubscribers && !config.AllowUnsubscribed:
-				p.SetFate(forward.Unsent)
-				items, refused = nil, fmt.Errorf("nobody subscribes to meter %016x, so readings wait (see --allow-unsubscribed)", p.Reading.DevEui)
-			default:
-				p.SetFate(forward.Delivered)
-			}
-		case <-silence.C:
-			return fmt.Errorf("the broker has not acknowledged in %v", timeout)
-		case <-ctx.Done():
-			return ctx.Err()
+// subscribe fails unless the broker grants every topic at that QoS.
+func (s *session) subscribe(ctx context.Context, qos byte, topics ...string) error {
+	defer s.awaitAnswers(ctx)()
+	request := &packets.Subscribe{PacketID: s.nextID()}
+	for _, topic := range topics {
+		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: topic, QoS: qos})
+	}
+	_ = s.send(request) // listen meets the failure too
+	answer, err := next(s, s.subacks)
+	if err != nil {
+		return err
+	}
+	for i, granted := range answer.Reasons {
+		if granted != qos {
+			return fmt.Errorf("it refuses a subscription: %s", answer.Reason(i))
 		}
 	}
-	return refused
+	return nil
 }
 
-// ofOtherMeters counts the first items that are each of a different meter, and of none of those that are busy.
-func ofOtherMeters(items []*forward.Item, busy map[uint64]bool) int {
-	seen := make(map[uint64]bool, len(items))
-	for n, p := range items {
-		if busy[p.Reading.DevEui] || seen[p.Reading.DevEui] {
-			return n
-		}
-		seen[p.Reading.DevEui] = true
-	}
-	return len(items)
-}
-
+// close lets the broker hang up first, so that one which limits connections has room for the next.
 func (s *session) close() {
-	_ = s.send(&packets.Disconnect{}) // a courtesy
+	_ = s.socket.SetDeadline(time.Now().Add(partingWait)) // fails only if closed
+	_ = s.send(&packets.Disconnect{})                     // listen meets the failure too
+	<-s.alive.Done()
 	s.socket.Close()
 }

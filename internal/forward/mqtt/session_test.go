@@ -7,12 +7,16 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
 )
+
+var login = &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5}
 
 func TestAMessageOverTheBrokersLimitIsNotSent(t *testing.T) {
 	const limit = 700
@@ -35,38 +39,130 @@ func TestAMessageOverTheBrokersLimitIsNotSent(t *testing.T) {
 			}
 		}
 	}()
-	s, err := openSession(near, &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5})
+	s, err := openSession(t.Context(), near, login, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	small, large := &forward.Item{Reading: &api.Reading{}}, &forward.Item{Reading: &api.Reading{Fport: new(uint32(1)), Payload: make([]byte, limit)}}
-	err = s.publish(t.Context(), &Config{Application: "a"}, []*forward.Item{small, large})
+	err = new(Broker).publish(t.Context(), s, []*forward.Item{small, large})
 	if err == nil || !strings.Contains(err.Error(), "at most 700") || small.Fate() != forward.Delivered || large.Fate() != forward.Unsent {
 		t.Errorf("fates %v and %v: %v", small.Fate(), large.Fate(), err)
 	}
 }
 
-func TestAMetersNextReadingDoesNotOvertakeARefusedOne(t *testing.T) {
+// sessionWith connects to a broker that reads nothing more until answer has returned a message's reason code.
+func sessionWith(t *testing.T, answer func(nth int) byte) *session {
 	near, far := net.Pipe()
-	defer near.Close()
 	go func() {
-		code := byte(packets.PubackQuotaExceeded)
+		defer far.Close()
+		nth := 0
 		for packet, err := packets.ReadPacket(far); err == nil; packet, err = packets.ReadPacket(far) {
 			switch p := packet.Content.(type) {
 			case *packets.Connect:
 				_, _ = (&packets.Connack{Properties: &packets.Properties{}}).WriteTo(far)
 			case *packets.Publish:
+				code := answer(nth)
+				if nth++; code == hangUp {
+					return
+				}
 				_, _ = (&packets.Puback{PacketID: p.PacketID, ReasonCode: code, Properties: &packets.Properties{}}).WriteTo(far)
-				code = packets.PubackSuccess
 			}
 		}
 	}()
-	s, err := openSession(near, &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5})
+	s, err := openSession(t.Context(), takingTurns{near, make(chan struct{}, 1)}, login, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { near.Close() })
+	return s
+}
+
+const hangUp = 0xff
+
+// takingTurns has writers wait on a channel. One that waited for the pipe's own mutex would stop the test's clock.
+type takingTurns struct {
+	net.Conn
+	turn chan struct{}
+}
+
+func (c takingTurns) Write(b []byte) (int, error) {
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	return c.Conn.Write(b)
+}
+
+func ofMeters(count uint64) (items []*forward.Item) {
+	for meter := range count {
+		items = append(items, &forward.Item{Reading: &api.Reading{DevEui: meter, Offset: meter}})
+	}
+	return items
+}
+
+func fates(items []*forward.Item) map[forward.Fate]int {
+	counts := map[forward.Fate]int{}
+	for _, p := range items {
+		counts[p.Fate()]++
+	}
+	return counts
+}
+
+func TestASlowBrokerIsNotTakenForADeadOne(t *testing.T) {
+	for _, limit := range []struct {
+		messages int
+		in       time.Duration
+	}{{1, 100 * time.Millisecond}, {1, 5 * time.Second}, {100, time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, items := sessionWith(t, func(nth int) byte {
+				if nth%limit.messages == 0 {
+					time.Sleep(limit.in)
+				}
+				return packets.PubackSuccess
+			}), ofMeters(300)
+			if err := new(Broker).publish(t.Context(), s, items); err != nil || fates(items)[forward.Delivered] != len(items) {
+				t.Errorf("at %d in %v, the fates are %v: %v", limit.messages, limit.in, fates(items), err)
+			}
+		})
+	}
+}
+
+func TestADeadBrokerIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		never := func(int) byte { <-t.Context().Done(); return hangUp }
+		busy, idle := sessionWith(t, never), sessionWith(t, never)
+		for _, err := range []error{new(Broker).publish(t.Context(), busy, ofMeters(300)), idle.ping()} {
+			if err == nil || !strings.Contains(err.Error(), "stopped answering") {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestAnswersThatCameBeforeAFailedWriteCount(t *testing.T) {
+	s, items := sessionWith(t, func(nth int) byte { return []byte{0, 0, 0, hangUp}[nth] }), ofMeters(10)
+	if err := new(Broker).publish(t.Context(), s, items); err == nil || fates(items)[forward.Delivered] != 3 {
+		t.Errorf("the fates are %v: %v", fates(items), err)
+	}
+}
+
+func TestARefusalThatMayBePartialLeavesTheReadingInDoubt(t *testing.T) {
+	for _, code := range []byte{packets.PubackUnspecifiedError, packets.PubackImplementationSpecificError} {
+		broker, refuse := new(Broker), func(int) byte { return code }
+		for _, risked := range []int{10, 1, 1} {
+			items := ofMeters(10)
+			if err := broker.publish(t.Context(), sessionWith(t, refuse), items); err == nil || fates(items)[forward.Unsure] != risked || fates(items)[forward.Unsent] != 10-risked {
+				t.Errorf("after %#x, the fates are %v: %v", code, fates(items), err)
+			}
+		}
+		if err := broker.publish(t.Context(), sessionWith(t, func(int) byte { return 0 }), ofMeters(10)); err != nil || broker.wary.Load() {
+			t.Error("it stays wary of a broker that takes messages again:", err)
+		}
+	}
+}
+
+func TestAMetersNextReadingDoesNotOvertakeARefusedOne(t *testing.T) {
+	s := sessionWith(t, func(nth int) byte { return []byte{packets.PubackQuotaExceeded, 0, 0}[nth] })
 	items := []*forward.Item{{Reading: &api.Reading{DevEui: 1}}, {Reading: &api.Reading{DevEui: 2}}, {Reading: &api.Reading{DevEui: 1}}}
-	err = s.publish(t.Context(), &Config{Application: "a"}, items)
+	err := new(Broker).publish(t.Context(), s, items)
 	if err == nil || items[0].Fate() != forward.Unsent || items[1].Fate() != forward.Delivered || items[2].Fate() != forward.Unsent {
 		t.Errorf("fates %v, %v and %v: %v", items[0].Fate(), items[1].Fate(), items[2].Fate(), err)
 	}
@@ -90,7 +186,7 @@ func TestAClosedConnectionSendsNothingLater(t *testing.T) {
 		ended <- err
 	}()
 	broker, _ := New(Config{URL: "mqtt://" + listener.Addr().String(), Application: "a"})
-	s, err := broker.open(t.Context())
+	s, err := broker.open(t.Context(), "id", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

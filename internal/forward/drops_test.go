@@ -1,0 +1,71 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"fernmoor.example/reweave/internal/lab/await"
+)
+
+const stockQueue = "max_queued_messages 1000"
+
+func TestASubscriberThatStallsMissesNothingThatIsNotInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	sent := c.backlog(1000)
+	for setting, why := range map[string]string{
+		"max_queued_messages 10":  "max_queued_messages 0",
+		stockQueue:                "max_queued_messages 0",
+		"max_queued_bytes 100000": "and then drops them",
+		"acl_file " + file(t, "acl", "topic readwrite application/#\n"): "must be allowed to publish and subscribe to reweave/probe/#",
+	} {
+		broker := startMosquitto(t, setting)
+		received := broker.subscribeSlowly(t, 1)
+		forwarder := start(t, c.forwardArgs("mqtt", broker.url())...)
+		awaitLogged(t, forwarder, why)
+		check(forwarder.Stop(t.Context()))
+		if c.unconfirmed("mqtt") != uint64(sent) || received.Load() > 0 {
+			t.Fatalf("with %s, %d of %d readings still wait", setting, c.unconfirmed("mqtt"), sent)
+		}
+	}
+}
+
+// fillAQueue has the broker drop messages, for a subscriber that acknowledges none.
+func (m *mosquitto) fillAQueue(t *testing.T, messages uint16) {
+	conn := must(net.Dial("tcp", m.address))
+	t.Cleanup(func() { conn.Close() })
+	requests := []packets.Packet{
+		&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "stalled", CleanStart: true, Properties: &packets.Properties{ReceiveMaximum: new(uint16(1))}},
+		&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "other", QoS: 1}}},
+	}
+	for id := range messages {
+		requests = append(requests, &packets.Publish{PacketID: id + 1, QoS: 1, Topic: "other"})
+	}
+	for _, request := range requests {
+		must(request.WriteTo(conn))
+		must(packets.ReadPacket(conn))
+	}
+}
+
+func TestALimitBeyondTheProbeStopsTheForwarderAndNamesTheReadings(t *testing.T) {
+	t.Parallel()
+	c, broker := startCluster(t), startMosquitto(t, "max_queued_messages 6000", "sys_interval 2")
+	received := broker.subscribe(t)
+	forwarder := c.forward("mqtt", broker.url())
+	c.fiveMeters()(0)
+	await.Until(t, "the readings", func() bool { return len(received()) == 5 })
+	broker.fillAQueue(t, 6100)
+	await.Until(t, "the forwarder to end", func() bool { return !forwarder.Running() })
+	_, advice, _ := strings.Cut(logOf(forwarder), "run this command with ")
+	if end := fmt.Sprint(forwarder.Crash()); !strings.Contains(end, "exit status 5") || advice == "" {
+		t.Fatal(end, logOf(forwarder))
+	}
+	run(t, c.forwardArgs(append([]string{"mqtt", broker.url()}, strings.Fields(advice)...)...)...)
+	await.Until(t, "the readings again", func() bool { return len(received()) == 10 })
+}
