@@ -134,6 +134,8 @@ type Options struct {
 	TakenEra func(empty bool) uint64
 	// Truncated, if set, tells a replica that is forced whether its machine's side files seem to have lost their start.
 	Truncated func() bool
+	// Explain, if set, is told why the replica asks for votes in a term, or gives one up.
+	Explain func(term uint64, cause Cause)
 }
 
 // Core is one replica. It is not safe for concurrent use.
@@ -378,7 +380,7 @@ func (c *Core) PeerGone(node NodeID) {
 		c.stir().ReportUnreachable(uint64(node))
 		c.review = true
 	} else if c.leader == node {
-		c.leaderLost()
+		c.leaderLost(leaderGone)
 	}
 	c.Flush()
 }

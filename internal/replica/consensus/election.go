@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,6 +17,7 @@ type election struct {
 	ledTerm     uint64 // the last in which a leader was known
 	quietUntil  ticks  // no Hello before this, while a chosen successor is elected
 	failures    int    // campaigns since there was a leader
+	cause       Cause  // of its next campaign, if it has had a leader
 	// grants holds the votes of the present round, which Raft sees only once they suffice.
 	grants map[NodeID]grant
 	// blanks lists the blank voters of that round. Only the first is among the grants.
@@ -46,7 +48,7 @@ type grant struct {
 
 func (c *Core) tickElection() {
 	if c.leader != 0 && c.missed(c.leader, c.leaderHeard, missedAfter) {
-		c.leaderLost()
+		c.leaderLost(leaderSilent)
 	}
 	if c.leader != 0 && (c.now+ticks(c.opts.Spread))%second == 0 {
 		c.greetFollowers()
@@ -77,7 +79,8 @@ func (c *Core) missed(node NodeID, since, timeout ticks) bool {
 }
 
 // leaderLost ends the wait for a leader, and answers a voter that gave up on it first.
-func (c *Core) leaderLost() {
+func (c *Core) leaderLost(cause Cause) {
+	c.cause = cause
 	_ = c.stir().ForgetLeader() // cannot fail
 	c.drain()
 	c.campaignAt = c.now
@@ -142,6 +145,8 @@ func (c *Core) openBallot() {
 	c.admitLives()
 	c.campaignAt = c.now + c.jitter(electionAfter)<<min(c.failures, 2)
 	c.failures++
+	c.explain(cmp.Or(c.cause, noLeader))
+	c.cause = ""
 }
 
 func (c *Core) onVoteRequest(from NodeID, m *Message) {

@@ -98,7 +98,7 @@ func (c *Core) follows(from NodeID, m *Message) bool {
 	}
 	c.assert(m.Term > c.Term || c.leader == 0 || c.leader == from, "two leaders: both claim one term")
 	c.fence(m.Term)
-	c.leaderHeard, c.campaignAt, c.outsider = c.now, c.now+electionAfter, false
+	c.leaderHeard, c.campaignAt, c.outsider, c.cause = c.now, c.now+electionAfter, false, ""
 	c.peer(from).noteService(m, c.now)
 	return true
 }
@@ -134,6 +134,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		if c.receiving || c.gap != nil {
 			return
 		}
+		c.cause = askedToLead
 	case Skip:
 		c.onSkip(from, m)
 		return
@@ -166,7 +167,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	c.review = true
 	removed := m.has(flagOutsider) && m.Config.Index >= c.members.id.Index
 	if from == c.leader && (removed || !p.led && (m.Term >= c.Term || m.Trust == Suspect)) {
-		c.leaderLost()
+		c.leaderLost(leaderLeft)
 		c.drain()
 	}
 	if m.has(flagAnswer) {

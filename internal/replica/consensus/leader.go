@@ -43,6 +43,7 @@ func (c *Core) tickLeader(heartbeat bool) {
 	}
 	c.commits[c.now%ticks(len(c.commits))], c.ends[c.now%ticks(len(c.ends))] = c.commit, c.log.lastIndex()
 	if !c.members.majority(c.answering) {
+		c.explain(majoritySilent)
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
 		return
@@ -269,12 +270,13 @@ func (c *Core) handOver() {
 	case to == c.opts.ID && (done || late || !c.members.majority(c.answering)):
 		c.noteSuccession()
 		c.restartRaft()
-		c.quietUntil = c.now + leaseFor
+		c.quietUntil, c.cause = c.now+leaseFor, memberRestarted
 		c.step(to, &Message{Kind: TimeoutNow, Term: c.Term})
 	case to != c.opts.ID && (done && c.progress(to).Match == last || late && c.shedding && c.working(to)):
 		// One that must go does not wait out a slow link: what it has sent arrives first.
 		c.stir().Tick() // the successor learns of the last commit
 		c.drain()
+		c.explain(handoverCause(c))
 		c.send(to, Message{Kind: TimeoutNow, Term: c.Term})
 		c.noteSuccession()
 		c.restartRaft()
