@@ -25,6 +25,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -59,6 +60,7 @@ type site struct {
 func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
 
 func newSiteOf(t *testing.T, nodes int, serveFlags ...string) *site {
+	long.Skip(t)
 	t.Parallel()
 	// Each step has its own limit. One for all of a test's steps together would measure the machine.
 	ctx, giveUp := context.WithCancel(t.Context())

@@ -7,9 +7,11 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/long"
 )
 
 func TestAZoneThatHoldsAMajorityIsNamed(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	s := &site{T: t, ctx: t.Context(), work: t.TempDir()}
 	s.Cluster = clustertest.Start(t, localcluster.Config{Binary: program, Shards: 6, Specs: []localcluster.NodeSpec{{Zone: "a"}, {Zone: "b"}, {Zone: "c"}, {Zone: "a"}}})

@@ -14,11 +14,13 @@ import (
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/score"
 )
 
 func smallCluster(t *testing.T) (*localcluster.Cluster, *client.Client) {
+	long.Skip(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{Shards: 6})
 	admin, err := client.New(cluster.Admin, client.Options{})
@@ -255,6 +257,7 @@ func TestLostReadingsFailTheRun(t *testing.T) {
 }
 
 func TestStationsGiveUpOnAClusterThatCannotKeepUp(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	slow := func(uint32) []string { return []string{"--station-rate", "5"} }
 	cluster := clustertest.Start(t, localcluster.Config{Shards: 6, ServeFlags: slow})

@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/long"
 )
 
 // spareLimit is the deadline for a verdict, less the margin that real machines need.
@@ -18,6 +19,7 @@ const spareLimit = timing.Deadline - 2*time.Second
 
 // timeVerdicts plays a script on three nodes, and holds every verdict to spareLimit, as a consumer sees it.
 func timeVerdicts(t *testing.T, script func(c *cluster)) {
+	long.Skip(t)
 	t.Helper()
 	var mu sync.Mutex
 	var slowest []time.Duration

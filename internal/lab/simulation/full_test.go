@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
 )
 
 func oneSmallDisk(s *shape) {
@@ -48,6 +49,7 @@ func (c *cluster) needAFullDisk() (err error) {
 }
 
 func TestAFullDiskStandsInForALostNode(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	c := newCluster(1)
 	oneSmallDisk(&c.shape)
@@ -108,6 +110,7 @@ func TestANodeExitsIfAFullDiskFailsADeleteInItsLog(t *testing.T) {
 
 // A sixteenth of the disk is its reserve, and a replica that has stopped resumes only with twice that.
 func TestAReplicaResumesWithLittleMoreThanItsReserve(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	c := newCluster(1)
 	splittable(&c.shape)

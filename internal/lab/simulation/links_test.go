@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
@@ -142,6 +143,7 @@ func TestALastingCutLinkPutsNoDataAtRisk(t *testing.T) {
 
 // The audit still holds every verdict to its deadline. Two runs in five change a leader.
 func TestLeadersOutlastLossOnLongRoundTrips(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	knownbug.Expect(t, "T9", func() error {
 		for seed := range uint64(40) {
@@ -171,6 +173,7 @@ func TestLeadersOutlastLossOnLongRoundTrips(t *testing.T) {
 
 // The simulated TCP sends fewer packets than a real one, so it takes twice the loss. Most runs show it.
 func TestVerdictsOutlastLossBesideADeadNode(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	knownbug.Expect(t, "lossy-link-beside-dead-node", func() error {
 		for seed := range uint64(20) {

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -88,6 +89,7 @@ func acceptedLoss(c *cluster) error {
 }
 
 func TestAcceptedLoss(t *testing.T) {
+	long.Skip(t)
 	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 {
 		t.Errorf("no group was forced: %+v", total)
 	}

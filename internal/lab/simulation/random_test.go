@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/hugepage"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sweep"
 )
 
@@ -98,6 +99,7 @@ func TestSingleFaults(t *testing.T) { randomRuns(t, singleFaults, replicaDropped
 func TestOverlappingFaults(t *testing.T) { randomRuns(t, overlappingFaults) }
 
 func TestLargeClusters(t *testing.T) {
+	long.Skip(t)
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		c.nodes = []int{24, 12, 8}[c.IntN(3)]
 		c.shards = c.nodes / 2
@@ -106,6 +108,7 @@ func TestLargeClusters(t *testing.T) {
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {
+	long.Skip(t)
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		seed := c.Uint64()
 		for _, play := range []func(*cluster) error{singleFaults, overlappingFaults} {
@@ -123,5 +126,6 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(300)
 	hugepage.Prefer(runtime.GOMAXPROCS(0) * 256 << 20)
+	long.Shorten(seeds, 6)
 	m.Run()
 }

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -25,6 +26,7 @@ import (
 
 // scenario runs a script for one seed in every so many.
 func scenario(t *testing.T, every int, reshape func(*shape), script func(*cluster)) {
+	long.Skip(t)
 	t.Helper()
 	forSeeds(t, *seeds/every, func(c *cluster) error {
 		reshape(&c.shape)

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
@@ -115,6 +116,7 @@ func TestTheTimeForWhichAllNodesWereDownCountsAsAWait(t *testing.T) {
 }
 
 func TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate(t *testing.T) {
+	long.Skip(t)
 	var late uint64
 	c := newCluster(1)
 	c.nodes, c.shards, c.damaged = 3, 3, 0.5

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -105,6 +106,7 @@ func (c *cluster) nextCounter(l *lodger) (next uint32) {
 }
 
 func TestArchivedCountersStayClosed(t *testing.T) {
+	long.Skip(t)
 	total := forSeeds(t, *seeds/4, func(c *cluster) error {
 		c.hastenSweeps()
 		return []func(*cluster) error{singleFaults, overlappingFaults}[c.IntN(2)](c)
@@ -116,6 +118,7 @@ func TestArchivedCountersStayClosed(t *testing.T) {
 
 // Every replica that held the shard is replaced, so all that the last ones know has come in snapshots.
 func TestArchiveMovesWithItsShard(t *testing.T) {
+	long.Skip(t)
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10
 		c.hastenSweeps()
@@ -160,6 +163,7 @@ func TestRemovedMetersAreForgotten(t *testing.T) {
 }
 
 func TestLeadersArchiveRots(t *testing.T) {
+	long.Skip(t)
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10
 		c.hastenSweeps()

@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/score"
@@ -78,6 +79,7 @@ func (tr trial) log(profile frame.Profile) (sim.Fleet, []sim.Transmission) {
 
 // play has the fleet send plain frames to a new cluster, and returns the time that they took.
 func (tr trial) play(t *testing.T) (*client.Client, pilot.Options) {
+	long.Skip(t)
 	cluster := clustertest.Start(t, localcluster.Config{Shards: 6})
 	admin := must(client.New(cluster.Admin, client.Options{}))
 	t.Cleanup(admin.Close)

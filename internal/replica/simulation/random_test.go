@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sweep"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -174,5 +175,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // TestMain spends memory to save time: a run makes much garbage and keeps little.
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800)
+	long.Shorten(seeds, 15)
 	m.Run()
 }
