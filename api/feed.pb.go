@@ -1888,10 +1888,13 @@ func (x *ReplayRequest) GetSpan() *Span {
 }
 
 type SettleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Spans  []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Ticket []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// If set, the call fails with INVALID_ARGUMENT unless this is one of Topology.histories.
+	// So do Confirm and Subscribe, for a cursor's.
+	History       uint64 `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1945,6 +1948,13 @@ func (x *SettleRequest) GetTicket() []byte {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type SettleResponse struct {
@@ -2233,11 +2243,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\x12\x14\n" +
 	"\x05keeps\x18\a \x01(\bR\x05keeps\"5\n" +
 	"\rReplayRequest\x12$\n" +
-	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\"c\n" +
+	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\"}\n" +
 	"\rSettleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x10\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12\x18\n" +
+	"\ahistory\x18< \x01(\x06R\ahistory\"\x10\n" +
 	"\x0eSettleResponse\"j\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
