@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -17,14 +18,15 @@ const correctAdvice = "If the old key was wrong, 'reweave meters correct' decryp
 
 type metersCorrectCmd struct {
 	connection
-	DevEUIs  []frame.EUI64 `arg:"" optional:"" name:"dev-eui" help:"The meters whose AppSKeys were wrong. Without any, every meter is checked."`
-	Since    time.Duration `placeholder:"DURATION" help:"Check only the readings of this last stretch of time, such as 6h."`
-	Readings *os.File      `placeholder:"FILE" help:"Check the readings in this file, in the form that tail prints, and not those that the cluster still holds. Use - for standard input."`
+	DevEUIs  []frame.EUI64  `arg:"" optional:"" name:"dev-eui" help:"The meters whose AppSKeys were wrong. Without any, every meter is checked."`
+	WrongKey []tail.KeyName `placeholder:"FINGERPRINT" help:"The fingerprints of the AppSKeys that were wrong, or all if no earlier key of these meters was right. Without it, the command lists the earlier keys."`
+	Since    time.Duration  `placeholder:"DURATION" help:"Check only the readings of this last stretch of time, such as 6h."`
+	Readings *os.File       `placeholder:"FILE" help:"Check the readings in this file, in the form that tail prints, and not those that the cluster still holds. Use - for standard input."`
 }
 
 func (c *metersCorrectCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) (err error) {
-		corrector := &tail.Corrector{Cluster: admin, Printer: tail.Printer{Out: os.Stdout}, Meters: map[frame.EUI64]bool{}}
+		corrector := &tail.Corrector{Cluster: admin, Printer: tail.Printer{Out: os.Stdout}, Meters: map[frame.EUI64]bool{}, Wrong: tail.NewWrongKeys(c.WrongKey)}
 		for _, eui := range c.DevEUIs {
 			corrector.Meters[eui] = true
 		}
@@ -40,11 +42,12 @@ func (c *metersCorrectCmd) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Fprintf(os.Stderr, "Corrected %d of %s.\n", corrector.Corrected, english.Plural(corrector.Checked, "reading", ""))
-		if corrector.Spared > 0 {
-			fmt.Fprintf(os.Stderr, "Left %d as delivered, since an earlier key was right for them. Use no correction from before a meter's key really changed.\n", corrector.Spared)
-		}
+		fmt.Fprint(os.Stderr, corrector.Spared.String())
 		if corrector.Keyless > 0 {
 			fmt.Fprintf(os.Stderr, "%d could not be checked, because their sessions have ended and the cluster no longer has their keys.\n", corrector.Keyless)
+		}
+		if len(c.WrongKey) == 0 && corrector.Spared.Readings > 0 {
+			return errors.New("only you can know which of those keys were wrong: give their fingerprints with --wrong-key")
 		}
 		return nil
 	})

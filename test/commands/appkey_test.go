@@ -77,8 +77,15 @@ func TestAWrongAppSKeyIsNoticedAndItsReadingsAreCorrected(t *testing.T) {
 		}
 	}
 
+	wrongKey := mistyped.AppSKey.Fingerprint().String()
+	if said := s.refused("meters correct "+eui, "--wrong-key"); !strings.Contains(said, wrongKey) || strings.Contains(said, `"correction"`) {
+		t.Errorf("with no key named, it said: %s", said)
+	}
+	if said := s.run("meters correct --wrong-key 0a0b0c"); said != "" {
+		t.Errorf("another key's readings got the corrections %s", said)
+	}
 	for _, command := range []string{"meters correct " + eui, "meters correct", "meters correct --since 1h", "meters correct --readings printed.jsonl"} {
-		corrections := s.keyedLines(command)
+		corrections := s.keyedLines(command + " --wrong-key " + wrongKey)
 		if len(corrections) != 5 {
 			t.Fatalf("%s gave %+v", command, corrections)
 		}

@@ -170,7 +170,7 @@ func TestWhatOperatorsAskReachesBackPastSplits(t *testing.T) {
 	s.write("printed.jsonl", s.run("tail --no-follow"))
 	s.run("meters add "+m.arguments(), "changed the AppSKey")
 	for _, command := range []string{"meters correct " + eui, "meters correct", "meters correct --readings printed.jsonl"} {
-		corrections := s.keyedLines(command)
+		corrections := s.keyedLines(command + " --wrong-key all")
 		if len(corrections) != 5 || slices.ContainsFunc(corrections, func(c keyedLine) bool {
 			return c.Payload != hex.EncodeToString(m.payload(c.FCnt)) || !slices.ContainsFunc(delivered, func(l line) bool {
 				return l.Shard == c.Shard && l.Offset == c.Offset && l.DevEUI == eui && l.FCnt == c.FCnt

@@ -21,22 +21,25 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
-// A Corrector prints the readings that their meters' present AppSKeys decrypt otherwise than they
-// were delivered. Corrections go to its output alone, so the feeds still have each counter once.
+// A Corrector decrypts again, with their meters' present AppSKeys, the readings that wrong ones decrypted.
+// Corrections go to its output alone, so the feeds still have each counter once.
 type Corrector struct {
 	Cluster *client.Client
 	Printer Printer
 	// Meters, if there are any, are the only ones to check.
 	Meters map[frame.EUI64]bool
 	Since  time.Time
+	// Wrong must come from the operator: nothing else tells a wrong key from one that was right until its meter got another.
+	Wrong WrongKeys
 
 	mu sync.Mutex
-	// Of the readings that were checked, some were corrected, some were spared since they were right under an earlier key, and some are of sessions whose keys are erased.
-	Checked, Corrected, Spared, Keyless int
+	// Of the readings that were checked, some were corrected, and some are of sessions whose keys are erased.
+	Checked, Corrected, Keyless int
+	// Spared has the readings that were decrypted with other earlier keys.
+	Spared EarlierKeys
 }
 
 // fewMeters are looked up one by one, in the feeds' index. For more, one pass over the feeds is quicker.
@@ -115,8 +118,9 @@ func parseReading(text []byte) (*api.Reading, error) {
 	r := &api.Reading{
 		Offset: line.Offset, TimeUnixMs: line.Time.UnixMilli(), DevEui: uint64(line.DevEUI), DevAddr: uint32(line.DevAddr), Session: uint64(line.Session),
 		Fcnt: line.FCnt, Fport: line.FPort, Confirmed: line.Confirmed, Payload: line.Payload, Recovered: line.Outcome == "recovered", TimeUncertain: line.TimeUncertain,
-		PhyPayload: slices.Concat(make([]byte, header), line.Ciphertext, make([]byte, mic)),
-		Profile:    api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(line.Profile)]),
+		AppSKeyFingerprint: line.Fingerprint,
+		PhyPayload:         slices.Concat(make([]byte, header), line.Ciphertext, make([]byte, mic)),
+		Profile:            api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(line.Profile)]),
 	}
 	if fields["shard"] != nil {
 		r.Shard = &line.Shard
@@ -154,18 +158,20 @@ func (c *Corrector) check(ctx context.Context, number uint32, readings []*api.Re
 	readings = slices.DeleteFunc(readings, func(r *api.Reading) bool {
 		return r.Erased || len(c.Meters) > 0 && !c.Meters[frame.EUI64(r.DevEui)] || r.TimeUnixMs < c.Since.UnixMilli()
 	})
-	delivered := payloadsOf(readings)
+	// The answer has the present keys' fingerprints.
+	decryptedBy := make(map[readingID]KeyName, len(readings))
+	for _, r := range readings {
+		decryptedBy[readingID{r.Session, r.Fcnt}] = keyNameOf(r)
+	}
 	found, err := c.Cluster.CorrectReadings(ctx, number, readings)
 	if err != nil {
 		return err
 	}
-	differing := len(found.Readings)
-	found.Readings = delivered.spare(found.Readings)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.Spared += differing - len(found.Readings)
-	c.Checked, c.Corrected, c.Keyless = c.Checked+len(readings), c.Corrected+len(found.Readings), c.Keyless+int(found.Keyless)
-	return c.Printer.Readings(&api.ReadingBatch{Shard: number, Readings: found.Readings})
+	due := c.spare(found.Readings, decryptedBy)
+	c.Checked, c.Corrected, c.Keyless = c.Checked+len(readings), c.Corrected+len(due), c.Keyless+int(found.Keyless)
+	return c.Printer.Readings(&api.ReadingBatch{Shard: number, Readings: due})
 }
 
 type readingID struct {
@@ -173,18 +179,14 @@ type readingID struct {
 	fcnt    uint32
 }
 
-// payloads are those with which some readings were delivered.
-type payloads map[readingID][]byte
-
-func payloadsOf(readings []*api.Reading) payloads {
-	p := make(payloads, len(readings))
-	for _, r := range readings {
-		p[readingID{r.Session, r.Fcnt}] = r.Payload
-	}
-	return p
-}
-
-// spare drops the corrections that would spoil them, as after a meter's key has really changed.
-func (p payloads) spare(corrections []*api.Reading) []*api.Reading {
-	return slices.DeleteFunc(corrections, func(r *api.Reading) bool { return garble.Spoils(p[readingID{r.Session, r.Fcnt}], r.Payload) })
+// spare drops the corrections of the readings whose keys are not known to have been wrong.
+func (c *Corrector) spare(corrections []*api.Reading, decryptedBy map[readingID]KeyName) []*api.Reading {
+	return slices.DeleteFunc(corrections, func(r *api.Reading) bool {
+		key := decryptedBy[readingID{r.Session, r.Fcnt}]
+		if c.Wrong.has(key) {
+			return false
+		}
+		c.Spared.add(r, key)
+		return true
+	})
 }

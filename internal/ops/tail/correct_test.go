@@ -1,42 +1,38 @@
 package tail
 
 import (
-	"errors"
-	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestNoRightReadingIsCorrected(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{})
-	garbage := func(size int) []byte {
-		payload := make([]byte, size)
-		_, _ = random.Read(payload)
-		return payload
+	decryptedBy := map[readingID]KeyName{}
+	for fcnt, fingerprint := range [][]byte{{0xaa, 0, 1}, {0xbb, 0, 2}, nil} {
+		decryptedBy[readingID{1, uint32(fcnt)}] = keyNameOf(&api.Reading{AppSKeyFingerprint: fingerprint})
 	}
-	corrects := func(delivered, again []byte) bool {
-		readings := []*api.Reading{{Session: 1, Fcnt: 1, Payload: delivered}, {Session: 1, Fcnt: 2}, {Session: 2, Fcnt: 1}}
-		return len(payloadsOf(readings).spare([]*api.Reading{{Session: 1, Fcnt: 1, Payload: again}})) == 1
-	}
-	for _, right := range []string{
-		"litres 5                                ",
-		"volume=12345.678;flow=0.25;temp=11.5;ok1",
-		"\x01\x00\x05\xac\x17\x00\x03\x00\x00\x00\x0c\x00\x07\x00\x00\x00\x01\x00\x21\x00\x02\x00\x00\x5f",
-	} {
-		if wrong := garbage(len(right)); corrects([]byte(right), wrong) || !corrects(wrong, []byte(right)) || !corrects(nil, []byte(right)) {
-			t.Errorf("%q is spoilt, or not restored", right)
+	for flags, want := range map[string][]uint32{"": nil, "BB0002": {1}, "aa0001 unknown": {0, 2}, "all": {0, 1, 2}} {
+		names := make([]KeyName, len(strings.Fields(flags)))
+		for i, text := range strings.Fields(flags) {
+			if err := names[i].UnmarshalText([]byte(text)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c := &Corrector{Wrong: NewWrongKeys(names)}
+		var corrected []uint32
+		for _, r := range c.spare([]*api.Reading{{Session: 1}, {Session: 1, Fcnt: 1}, {Session: 1, Fcnt: 2}}, decryptedBy) {
+			corrected = append(corrected, r.Fcnt)
+		}
+		if !slices.Equal(corrected, want) || c.Spared.Readings != 3-len(want) || strings.Contains(c.Spared.String(), "bb0002") == slices.Contains(want, 1) {
+			t.Errorf("with %q, it corrects %v, and says %q", flags, corrected, c.Spared.String())
 		}
 	}
-	wrong, encryptedTwice := garbage(40), garbage(40)
-	if !corrects(wrong, encryptedTwice) {
-		t.Error("a payload that looks random is not restored")
+}
+
+func TestAKeyIsNoFingerprint(t *testing.T) {
+	if err := new(KeyName).UnmarshalText([]byte("2B7E151628AED2A6ABF7158809CF4F3C")); err == nil || strings.Contains(err.Error(), "2B7E") {
+		t.Errorf("it gave %v", err)
 	}
-	knownbug.Expect(t, "correct-spoils-right-readings", func() error {
-		if corrects(encryptedTwice, wrong) {
-			return errors.New("a right payload that looks random is replaced")
-		}
-		return nil
-	})
 }
