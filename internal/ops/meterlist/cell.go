@@ -106,6 +106,14 @@ func parseCount(text string, limit uint32) (uint32, error) {
 	return uint32(n), nil
 }
 
+func parseVersion(text string) (uint32, error) {
+	version, err := parseCount(text, frame.Version)
+	if err != nil || version == 0 {
+		return 0, errors.New("is not 1 or 2")
+	}
+	return version, nil
+}
+
 func parseYesNo(text string) (bool, error) {
 	switch strings.ToLower(text) {
 	case "true", "t", "yes", "y", "1":

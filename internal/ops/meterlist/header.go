@@ -40,6 +40,7 @@ const (
 	adr
 	readingBytes
 	interval
+	frameVersion
 	otherFormats // last, since it builds on the usual format
 	columns
 )
@@ -58,7 +59,7 @@ var meanings = map[string]column{
 	"isdisabled": disabled, "resetsfcnt": restartsCounter, "skipfcntcheck": restartsCounter,
 	"brandid": brand, "modelid": model, "deviceprofilename": model, "type": deviceType, "reweavetype": deviceType,
 	"profile": profile, "fport": fPort, "confirmed": confirmed, "adr": adr,
-	"readingbytes": readingBytes, "otherformats": otherFormats, "interval": interval,
+	"readingbytes": readingBytes, "otherformats": otherFormats, "interval": interval, "frameversion": frameVersion,
 }
 
 func (c column) isNamed(name string) bool {
@@ -126,7 +127,7 @@ var fields = func() *header {
 		pendingAddr: "the pending dev_addr", pendingAppSKey: "the pending app_s_key", pendingNwkSKey: "the pending network key",
 		macVersion: "lorawan_version", longCounter: "supports_32_bit_f_cnt", multicast: "multicast", brand: "brand_id", model: "the model", deviceType: "type",
 		disabled: "is_disabled", restartsCounter: "resets_f_cnt or skip_fcnt_check",
-		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats", interval: "interval",
+		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats", interval: "interval", frameVersion: "frame_version",
 	}}
 	for c := range h.at {
 		h.at[c] = c

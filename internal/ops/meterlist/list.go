@@ -71,8 +71,8 @@ type row struct {
 	*device // reused
 	// line is a JSON device's place in the file, since a whole list may be on one line.
 	line int
-	// typed is the EUI's text, if it may have been through a spreadsheet.
-	typed string
+	// typed is empty unless it may have been through a spreadsheet.
+	typed typed
 	err   error
 }
 
@@ -90,7 +90,7 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 			if err == nil {
 				err = fields.parse(cells, &l.defaults, dev)
 			}
-			return visit(row{dev, number, "", err})
+			return visit(row{dev, number, typed{}, err})
 		})
 	}
 	l.unit = "line"
@@ -104,8 +104,9 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 		return fmt.Errorf("line %d: %w", t.line, err)
 	}
 	l.Kerlink = t.kerlink
+	typedIn := t.typedCells()
 	return t.rows(func(line int, cells []string) bool {
-		return visit(row{dev, line, t.cell(cells, devEUI), t.parse(cells, &l.defaults, dev)})
+		return visit(row{dev, line, typedIn(cells), t.parse(cells, &l.defaults, dev)})
 	})
 }
 
@@ -169,10 +170,12 @@ func fingerprint(m *api.Meter) uint64 {
 		profile    api.Profile
 		deviceType string
 		intervalS  uint32
+		version    uint32
 		formats    [1 + maxOtherFormats]format
 		kept       [4]bool
 	}
-	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetIntervalS(), [1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}},
+	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetIntervalS(), m.FrameVersion,
+		[1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}},
 		[4]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats}}
 	for i, f := range m.OtherFormats {
 		c.formats[1+i] = format{f.ReadingBytes, f.Fport, f.Confirmed, f.Adr}
@@ -186,12 +189,12 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	l := &List{defaults: d, skip: map[int]bool{}}
 	var (
 		// Many short lists grow with less slack than one, and sort in the cache.
-		seen     [1 << 10][]sighting
-		decimals decimalEUIs
-		pending  = map[uint32]uint64{} // the senders of those sessions, by line
+		seen    [1 << 10][]sighting
+		sheet   = newSheetCheck()
+		pending = map[uint32]uint64{} // the senders of those sessions, by line
 	)
 	err := l.scan(r, func(r row) bool {
-		decimals.note(r.line, r.typed)
+		sheet.note(r)
 		if r.err != nil {
 			l.leaveOut(r.line, r.err)
 			return true
@@ -210,10 +213,10 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		return nil, err
 	}
 	slices.Sort(l.Lengths)
-	maybeRounded := decimals.doubtful()
+	doubtful := sheet.doubtful()
 	var good bySender
 	for i := range seen {
-		l.tally(seen[i], maybeRounded, &good)
+		l.tally(seen[i], doubtful, &good)
 		seen[i] = nil
 	}
 	l.countAllButTwins(&good, pending)
@@ -233,7 +236,7 @@ func (l *List) leaveOut(line int, cause error) {
 }
 
 // tally adds each meter to good once. Where its rows disagree, none can be believed.
-func (l *List) tally(seen []sighting, maybeRounded map[int]bool, good *bySender) {
+func (l *List) tally(seen []sighting, doubtful map[int]error, good *bySender) {
 	slices.SortFunc(seen, func(a, b sighting) int {
 		if a.eui != b.eui {
 			return cmp.Compare(a.eui, b.eui)
@@ -250,8 +253,8 @@ func (l *List) tally(seen []sighting, maybeRounded map[int]bool, good *bySender)
 		for i, s := range seen[:n] {
 			line := int(s.line)
 			switch {
-			case maybeRounded[line]:
-				l.reject(line, errMaybeRounded)
+			case doubtful[line] != nil:
+				l.reject(line, doubtful[line])
 			case rival != 0:
 				other := first.line
 				if s.content == first.content {

@@ -33,8 +33,8 @@ type decimalEUIs struct {
 }
 
 type suspect struct {
-	line int
-	eui  uint64
+	line  int
+	value uint64
 }
 
 func (d *decimalEUIs) note(line int, text string) {
@@ -50,16 +50,15 @@ func (d *decimalEUIs) note(line int, text string) {
 	}
 }
 
-// doubtful returns the lines that are not believed.
-func (d *decimalEUIs) doubtful() map[int]bool {
+// doubt adds the lines that are not believed.
+func (d *decimalEUIs) doubt(lines map[int]error) {
 	const below, above = 5, 9 // the last digit may have been rounded up, or cut off
 	slices.Sort(d.whole)
-	whole, lines := slices.Compact(d.whole), map[int]bool{}
+	whole := slices.Compact(d.whole)
 	for _, s := range d.suspect {
-		first, _ := slices.BinarySearch(whole, s.eui-below)
-		if end, _ := slices.BinarySearch(whole, s.eui+above+1); end-first < below+above {
-			lines[s.line] = true
+		first, _ := slices.BinarySearch(whole, s.value-below)
+		if end, _ := slices.BinarySearch(whole, s.value+above+1); end-first < below+above {
+			lines[s.line] = errMaybeRounded
 		}
 	}
-	return lines
 }

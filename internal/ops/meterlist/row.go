@@ -14,7 +14,7 @@ import (
 
 // Defaults stands in for absent columns and empty cells. With no profile, a
 // known meter keeps its own, with its usual header, and a new one is plain.
-// Likewise it keeps its type, its length, its other formats and its interval.
+// Likewise it keeps its type, its length, its other formats, its interval and its frame version.
 type Defaults struct {
 	Profile        api.Profile
 	FPort          uint8
@@ -25,6 +25,7 @@ type Defaults struct {
 	ReadingBytes                      uint32
 	OtherFormats                      string // as in a cell
 	IntervalS                         *uint32
+	FrameVersion                      uint32
 	// NewMeters says that a meter with no counter has sent nothing yet. Otherwise its counter is unknown.
 	NewMeters bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
@@ -197,7 +198,7 @@ func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err err
 	m.Profile, m.Fport, m.Confirmed, m.Adr = d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
 	m.KeepFport, m.KeepConfirmed, m.KeepAdr = d.KeepFPort, d.KeepConfirmed, d.KeepADR
 	m.KeepOtherFormats = d.OtherFormats == "" && h.cell(row, otherFormats) == ""
-	m.ReadingBytes, m.OtherFormats, m.IntervalS = d.ReadingBytes, nil, d.IntervalS
+	m.ReadingBytes, m.OtherFormats, m.IntervalS, m.FrameVersion = d.ReadingBytes, nil, d.IntervalS, d.FrameVersion
 	for c := profile; c < columns; c++ {
 		if text := h.cell(row, c); text != "" {
 			if err := h.parseSetting(c, text, m); err != nil {
@@ -236,6 +237,8 @@ func (h *header) parseSetting(c column, text string, m *api.Meter) (err error) {
 		m.ReadingBytes, err = parseLength(text)
 	case interval:
 		m.IntervalS, err = ParseInterval(text)
+	case frameVersion:
+		m.FrameVersion, err = parseVersion(text)
 	case otherFormats:
 		m.OtherFormats, err = parseOtherFormats(text, m)
 	}

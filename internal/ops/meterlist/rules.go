@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// Rules give meters their profile, length, header and interval by their types, in any letter case.
+// Rules give meters their settings by their types, in any letter case.
 type Rules map[string]*Defaults
 
 func (r Rules) of(deviceType string) *Defaults {
@@ -35,7 +35,7 @@ func ReadRules(r io.Reader, d Defaults) (Rules, error) {
 	}
 	for _, name := range t.names { // one that is misspelt would leave a whole type with a wrong setting
 		if meanings[bare(name)] < deviceType && !slices.Contains([]string{"", "note", "notes", "comment", "comments", "remarks", "description"}, bare(name)) {
-			return nil, fmt.Errorf("line %d: column %q is not type, profile, fport, confirmed, adr, reading_bytes, other_formats, interval or note", t.line, name)
+			return nil, fmt.Errorf("line %d: column %q is not type, profile, fport, confirmed, adr, reading_bytes, other_formats, interval, frame_version or note", t.line, name)
 		}
 	}
 	d.Type, d.Rules = nil, nil
@@ -52,7 +52,7 @@ func ReadRules(r io.Reader, d Defaults) (Rules, error) {
 		}
 		rules[strings.ToLower(m.GetType())] = &Defaults{Profile: m.Profile, FPort: uint8(m.Fport), Confirmed: m.Confirmed, ADR: m.Adr,
 			KeepFPort: m.KeepFport, KeepConfirmed: m.KeepConfirmed, KeepADR: m.KeepAdr,
-			ReadingBytes: m.ReadingBytes, IntervalS: m.IntervalS, OtherFormats: cmp.Or(t.cell(cells, otherFormats), d.OtherFormats)}
+			ReadingBytes: m.ReadingBytes, IntervalS: m.IntervalS, FrameVersion: m.FrameVersion, OtherFormats: cmp.Or(t.cell(cells, otherFormats), d.OtherFormats)}
 		return true
 	})
 	return rules, cmp.Or(fault, err)
