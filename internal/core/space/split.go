@@ -94,10 +94,23 @@ func checkSplitOn(node *api.NodeStatus, shards []*api.Placement, numbers []uint3
 		return fmt.Errorf("node %d needs %d MB of memory for a second copy of a shard, and has %d MB to spare: give it more, or add a node first",
 			node.Id, second>>20+1, *node.SpareMemoryBytes>>20)
 	}
-	if disk := 2*second + 2*LeastDiskPerShard*uint64(len(numbers)); node.DiskFull || node.DiskTotalBytes > 0 && node.DiskFreeBytes < disk {
-		return fmt.Errorf("node %d needs %d MB of disk for the new shards, and has %d MB free: make room, or split fewer", node.Id, disk>>20+1, node.DiskFreeBytes>>20)
+	kept := keptCopies(node, numbers)
+	if disk := 2*second + 2*LeastDiskPerShard*uint64(len(numbers)) + kept; node.DiskFull || node.DiskTotalBytes > 0 && node.DiskFreeBytes < disk {
+		return fmt.Errorf("node %d needs %d MB of disk for the new shards, %d MB of it for copies of kept frames, and has %d MB free: make room, or split fewer",
+			node.Id, disk>>20+1, kept>>20, node.DiskFreeBytes>>20)
 	}
 	return nil
+}
+
+// keptCopies returns what a node's kept frames can come to after some splits. Each child inherits its parent's whole feed. Their
+// files are links at first, but a replica that is rebuilt gets its own, so the children of earlier splits may yet need theirs too.
+func keptCopies(node *api.NodeStatus, splitting []uint32) (bytes uint64) {
+	for _, r := range node.Replicas {
+		if bytes += r.Totals.GetKeptFeedBytes(); slices.Contains(splitting, r.Group) {
+			bytes += r.Totals.GetKeptFeedBytes()
+		}
+	}
+	return bytes
 }
 
 func isSoundVoter(r *api.ReplicaStatus, placement *api.Placement) bool {

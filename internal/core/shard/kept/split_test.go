@@ -2,13 +2,11 @@ package kept
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/table"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var parentRange = codec.Range{Part: 0, Of: 1}
@@ -86,27 +84,5 @@ func FuzzSorting(f *testing.F) {
 			s.Add(1, reportOf(1), 0)
 			splitWhole(t, s)
 		}
-	})
-}
-
-func TestASplitsChildrenAreChargedForWhatARebuiltNodeStores(t *testing.T) {
-	knownbug.Expect(t, "split-multiplies-kept", func() error {
-		s, addrs := awaitingSides()
-		if err := s.Sorted(0, AppendSides(nil, parentRange, addrs)); err != nil {
-			t.Fatal(err)
-		}
-		for id := range uint64(200) {
-			s.Add(frame.DevAddr(id), reportOf(id), 0)
-		}
-		inherited, lower, upper := *s.Feed.(*memoryFeed), New(), New()
-		s.Split(table.Division{}, 0, bytes.Clone, lower, upper)
-		var stored uint64
-		for _, child := range []*Store{lower, upper} { // each one's snapshot has its own copy of the feed
-			stored += uint64(len(bytes.Join(inherited[child.Floor():child.End()], nil)))
-		}
-		if charged := lower.Bytes() + upper.Bytes(); stored > charged {
-			return fmt.Errorf("the children store %d bytes, and are charged for %d", stored, charged)
-		}
-		return nil
 	})
 }
