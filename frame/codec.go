@@ -81,41 +81,55 @@ func (l *Layout) AddrAndCounter(frame []byte) (DevAddr, uint32) {
 // Among Lean, Spread and Full the session's profile decides, here and in Decrypt
 // and AppendPHYPayload, so any of their layouts of one size gives the same answer.
 func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
+	return l.Match(frame, s, fcnt) == WholeTag
+}
+
+// TagMatch says how much of a tag is right.
+type TagMatch uint8
+
+const (
+	// NoMatch is for a frame whose MIC is wrong.
+	NoMatch TagMatch = iota
+	// OnlyMIC suggests another AppSKey or version. A wrong frame gets it once in
+	// 2^32 trials, so it may explain why a frame failed, and must never deliver one.
+	OnlyMIC
+	// WholeTag is what Verify demands.
+	WholeTag
+)
+
+// Match is Verify, and tells two kinds of failure apart.
+func (l *Layout) Match(frame []byte, s *Session, fcnt uint32) TagMatch {
 	if l.profile == Plain {
-		if !isDataUplink(frame) || l.Addr(frame) != s.Addr || l.Counter(frame) != fcnt&0xffff {
-			return false
+		if l.verifyPlain(frame, s, fcnt) {
+			return WholeTag
 		}
-		msg, mic := frame[:len(frame)-micLen], frame[len(frame)-micLen:]
-		mac := messageMAC(s, fcnt, msg)
-		return subtle.ConstantTimeCompare(mac[:micLen], mic) == 1
+		return NoMatch
 	}
-	rest, ok := l.checkMIC(frame, s, fcnt)
-	return ok && rest == s.tagMask()
-}
-
-// BearsMIC is Verify for the part of the tag that depends on the network key alone, which is the same in every
-// version. A wrong frame passes it once in 2^32 times, so it may explain why a frame failed, and must never deliver one.
-func (l *Layout) BearsMIC(frame []byte, s *Session, fcnt uint32) bool {
-	if l.profile == Plain {
-		return l.Verify(frame, s, fcnt)
-	}
-	_, ok := l.checkMIC(frame, s, fcnt)
-	return ok
-}
-
-// checkMIC reports whether a tag begins with the MIC, and returns by what all of it differs from the CMAC.
-func (l *Layout) checkMIC(frame []byte, s *Session, fcnt uint32) (difference uint64, ok bool) {
 	if len(frame) != l.size || l.NwkAddr(frame) != s.Addr.NwkAddr() {
-		return 0, false
+		return NoMatch
 	}
 	l = l.SentBy(s)
 	var buf [MaxSize]byte
 	msg, ok := l.appendMessage(buf[:0], frame, s, fcnt)
 	if !ok {
-		return 0, false
+		return NoMatch
 	}
-	difference = l.tagBits.number(frame) ^ l.tag(messageMAC(s, fcnt, msg))
-	return difference, uint32(difference) == 0
+	switch difference := l.tagBits.number(frame) ^ l.tag(messageMAC(s, fcnt, msg)); {
+	case uint32(difference) != 0:
+		return NoMatch
+	case difference != s.tagMask():
+		return OnlyMIC
+	}
+	return WholeTag
+}
+
+func (l *Layout) verifyPlain(frame []byte, s *Session, fcnt uint32) bool {
+	if !isDataUplink(frame) || l.Addr(frame) != s.Addr || l.Counter(frame) != fcnt&0xffff {
+		return false
+	}
+	msg, mic := frame[:len(frame)-micLen], frame[len(frame)-micLen:]
+	mac := messageMAC(s, fcnt, msg)
+	return subtle.ConstantTimeCompare(mac[:micLen], mic) == 1
 }
 
 // HasForm reports whether an intact frame can be read as session s sends its frames.

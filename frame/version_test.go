@@ -26,11 +26,11 @@ func checkThatTheTagProvesTheAppSKey(t *rapid.T, s *frame.Session) {
 		wrong.AppSKey[0]++
 	}
 	for _, wrong.Version = range []uint8{1, 2} {
-		if l.Verify(data, &wrong, u.FCnt) || !l.BearsMIC(data, &wrong, u.FCnt) {
+		if l.Match(data, &wrong, u.FCnt) != frame.OnlyMIC {
 			t.Fatalf("as version %d, a wrong AppSKey passes the tag, or fails the MIC", wrong.Version)
 		}
 	}
-	if wrong.NwkSKey[0]++; l.BearsMIC(data, &wrong, u.FCnt) {
+	if wrong.NwkSKey[0]++; l.Match(data, &wrong, u.FCnt) != frame.NoMatch {
 		t.Fatal("a wrong network key passes the MIC")
 	}
 }

@@ -43,6 +43,7 @@ type profileFlags struct {
 	OtherFormats string   `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed', or none. Without it a known meter keeps its own."`
 	Type         *string  `placeholder:"NAME" help:"A name shared by meters whose readings have one layout. Without it a known meter keeps its own."`
 	Interval     interval `placeholder:"TIME" help:"How often it sends, such as 15m, or none. Reports count the readings that are missing by this. Without it a known meter keeps its own."`
+	FrameVersion *uint32  `placeholder:"N" help:"The version of the frame to expect until the meter is heard: 1 or 2. Without it a known meter keeps its own, and a new one has 1."`
 }
 
 // interval is nil unless the flag is given.
@@ -59,6 +60,9 @@ func (f *profileFlags) Validate() error {
 	if n := f.ReadingBytes; n != nil && (*n < 1 || *n > frame.MaxReadingLen) {
 		return fmt.Errorf("--reading-bytes must be 1 to %d", frame.MaxReadingLen)
 	}
+	if v := f.FrameVersion; v != nil && (*v < 1 || *v > frame.Version) {
+		return errors.New("--frame-version must be 1 or 2")
+	}
 	return nil
 }
 
@@ -66,12 +70,9 @@ func (f *profileFlags) defaults() meterlist.Defaults {
 	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed != nil && *f.Confirmed, ADR: f.ADR != nil && *f.ADR, Type: f.Type, OtherFormats: f.OtherFormats, IntervalS: f.Interval.seconds}
 	d.KeepFPort, d.KeepConfirmed, d.KeepADR = f.Fport == nil, f.Confirmed == nil, f.ADR == nil
 	d.Profile, _ = meterlist.ParseProfile(f.Profile) // none gives "unspecified"
-	if f.Fport != nil {
-		d.FPort = *f.Fport
-	}
-	if f.ReadingBytes != nil {
-		d.ReadingBytes = *f.ReadingBytes
-	}
+	override(&d.FPort, f.Fport)
+	override(&d.ReadingBytes, f.ReadingBytes)
+	override(&d.FrameVersion, f.FrameVersion)
 	return d
 }
 

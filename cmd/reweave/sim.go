@@ -22,12 +22,13 @@ type simCmd struct {
 type fleetFlags struct {
 	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
+	FrameVersion uint8         `default:"2" enum:"1,2" help:"Version of the frame that the meters send."`
 	Seed         uint64        `default:"1" help:"Seed of everything random."`
 }
 
 func (f fleetFlags) fleet() (sim.Fleet, error) {
 	format, err := frame.NewFormat(f.ReadingBytes)
-	return sim.Fleet{Seed: f.Seed, Format: format, Profile: f.Profile}, err
+	return sim.Fleet{Seed: f.Seed, Format: format, Profile: f.Profile, Version: f.FrameVersion}, err
 }
 
 // scenarioFlags change a named scenario. What is not given stays as the scenario has it.

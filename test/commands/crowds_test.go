@@ -7,7 +7,7 @@ import (
 )
 
 func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
-	const most = 1024
+	const most = 128
 	s := newSite(t)
 	crowd := make([]meter, most+1)
 	for i := range crowd {

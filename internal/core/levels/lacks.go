@@ -22,6 +22,8 @@ var lackedBelow = [Newest + 1][]string{
 		"A kept frame can expire before it is tried although its keys came in time, and one that is moved to free room waits its 72 hours anew.",
 	},
 	Fifth: {
+		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
+		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",
 		"A reading that was spooled across a gateway's reboot does not say that its time is only a guess.",
 	},
 }

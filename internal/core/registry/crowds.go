@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // fewOfOneMeter is how many sessions a call may have of a meter however many it has had, so one that joins again and again is never shut out.
@@ -46,8 +47,15 @@ func (g Registry) checkRolls(ctx context.Context, meters []*api.Meter) error {
 	return nil
 }
 
-func crowdedError(refused []*control.SessionRef, response *api.PutMetersResponse) error {
-	message := fmt.Sprintf("meter %s was refused: at most %d meters may share its address, %s", frame.EUI64(refused[0].DevEui), mostAtOneAddress, frame.DevAddr(refused[0].DevAddr))
+// oneIn returns the part of the cluster's meters that an address's shard has, as one in so many.
+func (g Registry) oneIn(addr uint32) int {
+	_, of := g.Shards.Map.Range(g.shardOf(addr))
+	return of
+}
+
+func (g Registry) crowdedError(refused []*control.SessionRef, response *api.PutMetersResponse) error {
+	message := fmt.Sprintf("meter %s was refused: at most %d meters may share its address, %s",
+		frame.EUI64(refused[0].DevEui), verify.MostAtOneAddress(g.oneIn(refused[0].DevAddr)), frame.DevAddr(refused[0].DevAddr))
 	if more := len(euisOf(refused)) - 1; more > 0 {
 		message += fmt.Sprintf(" (and %d more)", more)
 	}

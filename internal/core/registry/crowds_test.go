@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -37,6 +38,20 @@ func TestAnAddressIsNotCrowdedOverManyCalls(t *testing.T) {
 	mustPut(t, g, there(1, 1))
 	mustRemove(t, g, false, 2)
 	mustPut(t, g, there(late, 0))
+}
+
+func TestFewerMetersShareAnAddressAsShardsGetSmaller(t *testing.T) {
+	for shards, most := range map[int]uint64{3: 128, 384: 42} {
+		_, g := newCluster(shards)
+		var crowd []*api.Meter
+		for eui := range most + 1 {
+			crowd = append(crowd, with(joined(1+eui, 0), &api.Meter{DevAddr: 7, NwkSKey: fmt.Appendf(nil, "%16d", eui)}))
+		}
+		mustPut(t, g, crowd[:most]...)
+		if _, err := put(t, g, crowd[most]); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), fmt.Sprintf("at most %d meters", most)) {
+			t.Errorf("with %d shards, one too many gave %v", shards, err)
+		}
+	}
 }
 
 func TestAnEUIIsNotCrowdedOverManyCalls(t *testing.T) {

@@ -30,7 +30,7 @@ func nameOfSession(eui uint64, s *api.SessionInfo) name {
 
 // A shard looks at all of a meter's sessions, and all at an address, for each one that it stores. A call
 // past these limits is a mistake, such as a column that was filled down, and would hold every replica up for seconds.
-const mostOfOneMeter, mostAtOneAddress = 1024, sessions.MostAtOneAddress
+const mostOfOneMeter, mostAtOneAddress = 1024, sessions.LargestCrowd
 
 // check says what is wrong with a call's meters, whatever is stored.
 func (g Registry) check(meters []*api.Meter) error {
@@ -134,7 +134,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending, AppKeysChanged: response.AppKeysChanged})
 	}
 	if len(stored.crowdedOut) > 0 {
-		return nil, crowdedError(stored.crowdedOut, response)
+		return nil, g.crowdedError(stored.crowdedOut, response)
 	}
 	if len(response.Conflicts) > 0 {
 		return nil, conflictError(response)

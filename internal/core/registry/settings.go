@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -30,6 +31,8 @@ func checkMeter(m *api.Meter) error {
 		return err
 	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_FULL:
 		return errors.New("unknown profile")
+	case m.FrameVersion > frame.Version:
+		return errors.New("frame_version must be 1 or 2")
 	case m.Fport > math.MaxUint8:
 		return errors.New("fport is over 255")
 	case !utf8.ValidString(m.GetType()): // consumers' libraries and databases would refuse every message with it
@@ -95,13 +98,14 @@ func complete(m *api.Meter, was *api.SessionInfo) completed {
 	if c.noLength {
 		m.ReadingBytes = was.GetReadingBytes()
 	}
+	m.FrameVersion = cmp.Or(m.FrameVersion, was.GetFrameVersion())
 	return c
 }
 
 func settingsOf(m *api.Meter) *api.SessionInfo {
 	return &api.SessionInfo{
 		Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr,
-		Type: m.GetType(), ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats, IntervalS: m.GetIntervalS(),
+		Type: m.GetType(), ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats, IntervalS: m.GetIntervalS(), FrameVersion: m.FrameVersion,
 	}
 }
 
@@ -137,8 +141,8 @@ func changeToFollow(pending, was *api.SessionInfo, m *api.Meter) *control.Settin
 	return c
 }
 
-func putCommand(meters []completed) *control.Command {
-	put := &control.Put{}
+func (g Registry) putCommand(meters []completed) *control.Command {
+	put := &control.Put{OneIn: uint32(g.oneIn(meters[0].DevAddr))}
 	for _, m := range meters {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)

@@ -144,7 +144,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		return storing{}, err
 	}
 	for _, some := range k.firstImportsAhead(sessions) {
-		results, err := control.Scatter(ctx, g.Shards, some, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
+		results, err := control.Scatter(ctx, g.Shards, some, func(m completed) int { return g.shardOf(m.DevAddr) }, g.putCommand)
 		for _, result := range results {
 			s.note(result)
 		}

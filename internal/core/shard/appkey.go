@@ -12,9 +12,15 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// No frame can prove an AppSKey right, since tags depend on the network key alone. So a shard makes
-// a wrong one visible and repairable: each reading names the key that decrypted it and keeps its
+// Only the tag of version 2 proves an AppSKey right. For other frames a shard makes a wrong one
+// visible and repairable: each reading names the key that decrypted it and keeps its
 // ciphertext, a change of key is reported, and payloads that look random are noticed.
+
+// provesOtherAppSKey reports whether the leader has checked a tag of version 2 with a key that the session no longer has.
+func (o *offer) provesOtherAppSKey(m record.Session) bool {
+	keys := m.Keys(o.Usual)
+	return keys.Version > 1 && !o.layout.Verify(o.data, &keys, o.Frame.FCnt)
+}
 
 // decrypt returns the uplink in d.phy, with its payload in d.payload. From the third
 // level on, it also returns the fingerprint that the reading's record must have.

@@ -55,14 +55,14 @@ func (d *delivery) newOffer(p entry.Proof, layout *frame.Layout, data, reports [
 
 // clean delivers an intact frame, and gives its report a verdict. h is its held copy, if it has one.
 //
-// If the session has ended or been suspended since the leader checked the tag, the frame is kept in the
-// same step, as it would have been a moment later.
+// If the session has ended, been suspended or got another AppSKey since the leader checked
+// the tag, the frame is kept in the same step, as it would have been a moment later.
 func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	o, err := d.newOffer(p, r.Layout(d.format), r.Frame(), r)
 	if err != nil {
 		return err
 	}
-	if d.level.Has(levels.KeptUntilDelivered) && !d.sessions.At(o.Session).Usable() {
+	if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {
 		addr := o.layout.Addr(o.data)
 		if d.kept.Add(addr, r, d.clock); h != nil {
 			d.backdateKept(func() time.Duration { return h.Since })
@@ -103,7 +103,7 @@ var ofErasedMeter = record.Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
 // being one step of the log is what makes it happen at most once. The finding is valid until the next call.
 func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	m := d.sessions.At(o.Session)
-	if reason := d.whyUnusable(m); reason != api.Reason_REASON_UNSPECIFIED {
+	if reason := d.whyUnusable(o); reason != api.Reason_REASON_UNSPECIFIED {
 		return record.Finding{Reason: reason}, counters.Receipt{}
 	}
 	fcnt, keys := o.Frame.FCnt, m.Keys(o.Usual)
@@ -134,13 +134,13 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	return f, receipt
 }
 
-func (d *delivery) whyUnusable(m record.Session) api.Reason {
-	switch {
+func (d *delivery) whyUnusable(o *offer) api.Reason {
+	switch m := d.sessions.At(o.Session); {
 	case m.Is(record.Ended):
 		return api.Reason_REASON_UNKNOWN_METER
 	case m.Is(record.KeyConflict) && d.level > levels.First:
 		return api.Reason_REASON_SHARED_KEYS
-	case m.Suspended():
+	case m.Suspended(), m.Rekeyed() && o.provesOtherAppSKey(m):
 		return api.Reason_REASON_KEY_IN_DOUBT
 	}
 	return api.Reason_REASON_UNSPECIFIED
@@ -176,9 +176,9 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
 	if d.level.Has(levels.FullProfile) && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
-		was := m.Sending()
-		// Kept frames in the new profile have had only the few guesses of an unlikely one.
-		if d.sessions.NoteProfile(o.Session, profile); profile != was && d.sessions.At(o.Session).Sending() != was {
+		newVersion := profile != frame.Plain && d.level.Has(levels.FrameVersions) && sessions.NoteVersion(d.sessions, o.Session, keys.Version)
+		// Kept frames of the new firmware have had only the few guesses of an unlikely one.
+		if d.sessions.NoteProfile(o.Session, profile) || newVersion {
 			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
 		}
 	}

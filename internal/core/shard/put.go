@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 func flagged(flags []bool, i int) bool { return i < len(flags) && flags[i] }
@@ -83,7 +84,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			if !p.live {
 				result.Refs = append(result.Refs, record.RefOf(m))
 			}
-		case l.level.Has(levels.AddressLimit) && p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin):
+		case l.level.Has(levels.AddressLimit) && p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin, l.mostAtOneAddress(put)):
 			result.Refs = append(result.Refs, record.RefOf(m))
 		case flagged(put.Replaces, i) && (p.recent.IsOf(p.Session) || p.archived.IsOf(p.Session) && !p.stored):
 			result.Outdated = append(result.Outdated, record.RefOf(m))
@@ -113,6 +114,13 @@ func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
 	} else if l.level.Has(levels.Ledgers) && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > reach {
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-reach, first)
 	}
+}
+
+func (l *lifecycle) mostAtOneAddress(put *control.Put) int {
+	if l.level.Has(levels.SmallCrowds) {
+		return verify.MostAtOneAddress(int(put.OneIn))
+	}
+	return sessions.LargestCrowd
 }
 
 // putOne reports false if there is no room for the meter's settings.
@@ -214,6 +222,10 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	}
 	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)
+	if l.level.Has(levels.FrameVersions) {
+		sessions.ExpectVersion(l.sessions, r, m)
+		sessions.NoteRekeying(l.sessions, r, was[:])
+	}
 	if m.Pending && l.level.Has(levels.PendingSettings) {
 		proved.AwaitRest(l.sessions, r)
 	}

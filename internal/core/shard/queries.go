@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -101,6 +102,12 @@ func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
 }
 
 func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, rows []table.Row) {
+	if request.MostCrowded {
+		if addr, meters := sessions.MostCrowded(p.sessions, rows); meters > int(page.Count) {
+			page.CrowdedDevAddr, page.Count = uint32(addr), uint32(meters)
+		}
+		return
+	}
 	one := new(api.MeterTrouble)
 	for _, r := range rows {
 		m := p.sessions.At(r)

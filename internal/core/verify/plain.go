@@ -274,3 +274,7 @@ func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested g
 	b.totals.PlainRisk += float64(paid) * micRisk
 	return paid
 }
+
+// MostAtOneAddress is how many meters may share an address, in a shard that has one in so many of the cluster's. A plain frame
+// stakes a trial on each that expects its counter. That must stay near half of a bucket, or a stranger's frame would leave too little to believe any.
+func MostAtOneAddress(oneIn int) int { return max(1, 16384/max(128, oneIn)) }

@@ -1,7 +1,6 @@
 package verify_test
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var plain = format.Layout(frame.Plain)
@@ -347,9 +345,19 @@ func TestACrowdsFrameIsBelievedJustWhenItsFailureWouldBeCharged(t *testing.T) {
 	}
 }
 
+// forLargestCrowds fails unless something holds at a full address, however small its shard is.
+func forLargestCrowds(t *testing.T, holds func(shards, crowd int) bool) {
+	t.Helper()
+	for _, shards := range []int{3, 48, 128, 192, 384, 768, 1024, 2048, 4096} {
+		if crowd := verify.MostAtOneAddress(shards); !holds(shards, crowd) {
+			t.Errorf("it fails with %d meters at an address, and %d shards", crowd, shards)
+		}
+	}
+}
+
 func TestACrowdsPairsAreBelievedAfterAStrangersFrame(t *testing.T) {
-	believed := func(crowd int) bool {
-		b, meters := smallShard(3), plainCrowd(crowd)
+	forLargestCrowds(t, func(shards, crowd int) bool {
+		b, meters := smallShard(shards), plainCrowd(crowd)
 		if r := b.Clean(0, 2, plain, forgedAt(meters[0], 1002), meters); r.Failed != crowd {
 			t.Fatalf("the stranger's frame gave %+v", r)
 		}
@@ -360,21 +368,12 @@ func TestACrowdsPairsAreBelievedAfterAStrangersFrame(t *testing.T) {
 		frames = append(frames, verify.Frame{Layout: plain, Data: bare(meters[0], 1001), Station: 1, Meters: meters})
 		result, _ := b.NewResolver(frames, nil).Step(0, math.MaxInt)
 		return len(result.Proven) == 2
-	}
-	if !believed(960) {
-		t.Fatal("it does not even believe a pair that it can pay for")
-	}
-	knownbug.Expect(t, "crowded-address-stops-plain", func() error {
-		if !believed(961) {
-			return errors.New("one failure leaves no credit for a pair among 961 meters")
-		}
-		return nil
 	})
 }
 
 func TestACrowdsDebtStopsNoMeterAtAnotherAddress(t *testing.T) {
-	believed := func(crowd int) bool {
-		b, meters, alone := smallShard(3), plainCrowd(crowd), []verify.Meter{meter(frame.Plain, 2000, 1000)}
+	forLargestCrowds(t, func(shards, crowd int) bool {
+		b, meters, alone := smallShard(shards), plainCrowd(crowd), []verify.Meter{meter(frame.Plain, 2000, 1000)}
 		stranger := verify.Frame{Layout: plain, Data: forgedAt(meters[0], 1000), Station: 2, Meters: meters}
 		b.Clean(0, stranger.Station, plain, stranger.Data, meters)
 		stranger.Data = forgedAt(meters[0], 1001)
@@ -387,30 +386,13 @@ func TestACrowdsDebtStopsNoMeterAtAnotherAddress(t *testing.T) {
 			{Layout: plain, Data: bare(alone[0], 1000), Station: 1, Meters: alone}, {Layout: plain, Data: bare(alone[0], 1001), Station: 1, Meters: alone},
 		}, nil).Step(0, math.MaxInt)
 		return len(result.Proven) == 2
-	}
-	if !believed(40) {
-		t.Fatal("even a small crowd stops it")
-	}
-	knownbug.Expect(t, "crowded-address-stops-plain", func() error {
-		if !believed(800) {
-			return errors.New("a stranger among 800 meters stops a meter that has its address to itself")
-		}
-		return nil
 	})
 }
 
 func TestASmallShardBelievesPlainFramesAtACrowdedAddress(t *testing.T) {
-	const shards, year = 384, 365 * 24 * time.Hour
-	believed := func(meters []verify.Meter) bool {
-		return smallShard(shards).Clean(year, 1, plain, bare(meters[0], 1000), meters).OK
-	}
-	if !believed(plainCrowd(41)) || !believed(plainCrowd(160)) {
-		t.Fatal("it does not even believe those that it can pay for")
-	}
-	knownbug.Expect(t, "crowded-address-stops-plain", func() error {
-		if !believed(plainCrowd(161)) {
-			return errors.New("a year's savings do not pay for 161 meters")
-		}
-		return nil
+	const year = 365 * 24 * time.Hour
+	forLargestCrowds(t, func(shards, crowd int) bool {
+		meters := plainCrowd(crowd)
+		return smallShard(shards).Clean(0, 1, plain, bare(meters[0], 1000), meters).OK && smallShard(shards).Clean(year, 1, plain, bare(meters[0], 1000), meters).OK
 	})
 }

@@ -100,6 +100,8 @@ type Result struct {
 	Unconfirmed bool
 	// Behind says that some guesses at unused counters went unpaid, and that a Resolver should make them.
 	Behind bool
+	// OnlyMIC says that a failed trial matched so far, and has set Meter and FCnt. It must choose no further work.
+	OnlyMIC bool
 }
 
 // Try looks for the sender of an intact frame among the meters at its address,
@@ -135,10 +137,14 @@ func (t *trials) try(meter int, fcnt int64) bool {
 	case fcnt < 0 || fcnt > math.MaxUint32:
 	case t.Failed >= t.allowance:
 		t.Starved = true
-	case t.layout.Verify(t.data, t.meters[meter].Session, uint32(fcnt)):
-		t.OK, t.Meter, t.FCnt = true, meter, uint32(fcnt)
 	default:
-		t.Failed++
+		match := t.layout.Match(t.data, t.meters[meter].Session, uint32(fcnt))
+		if t.OK = match == frame.WholeTag; !t.OK {
+			t.Failed++
+		}
+		if match != frame.NoMatch {
+			t.OnlyMIC, t.Meter, t.FCnt = !t.OK, meter, uint32(fcnt)
+		}
 	}
 	return t.OK || t.Starved
 }

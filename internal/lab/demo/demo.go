@@ -38,7 +38,7 @@ type Demo struct {
 
 // New checks the options. The story goes to out.
 func New(options Options, out io.Writer) (*Demo, error) {
-	fleet := sim.Fleet{Seed: options.Seed, Format: frame.Default(), Profile: options.Profile}
+	fleet := sim.Fleet{Seed: options.Seed, Format: frame.Default(), Profile: options.Profile, Version: frame.Version}
 	s, err := sim.NewScenario("regional-storm", fleet.Layout().OnAirSize())
 	if err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ type Fleet struct {
 	Seed    uint64
 	Format  *frame.Format
 	Profile frame.Profile
+	// Version is as in a frame.Session.
+	Version uint8
 }
 
 // euiBase is locally administered, so no real device has one of the fleet's EUIs.
@@ -89,6 +91,7 @@ func (f Fleet) Session(meter uint32) frame.Session {
 		NwkSKey: frame.Key(keys[:]),
 		AppSKey: frame.Key(keys[len(keys)/2:]),
 		Profile: f.Profile,
+		Version: f.Version,
 		Usual:   frame.Header{Confirmed: h%4 == 0, ADR: h>>2%8 != 0, Port: 1 + uint8(h>>5%4)},
 	}
 }
@@ -99,6 +102,7 @@ func (f Fleet) Register(row *api.Meter, meter uint32, sender Sender, next uint32
 	row.DevEui, row.DevAddr, row.Profile = uint64(f.EUI(meter)), uint32(s.Addr), api.Profile_PROFILE_PLAIN+api.Profile(s.Profile)
 	row.NwkSKey, row.AppSKey = append(row.NwkSKey[:0], s.NwkSKey[:]...), append(row.AppSKey[:0], s.AppSKey[:]...)
 	row.Fport, row.Confirmed, row.Adr, row.NextFcnt = uint32(s.Usual.Port), s.Usual.Confirmed, s.Usual.ADR, next
+	row.FrameVersion = uint32(s.Version)
 	if row.Type == nil {
 		row.Type = new(string)
 	}

@@ -299,11 +299,12 @@ func (k *cohort) mixKeys(some []*resident) {
 	}
 }
 
-// changeProfile needs no import, from level 3 on.
+// changeProfile needs no import, from level 3 on. The version may change with it.
 func (k *cohort) changeProfile(some []*resident) {
 	for _, r := range some {
 		if k.third && r.Profile != frame.Plain {
 			r.Profile, r.reflashed = k.anyProfile(1), true
+			r.Version = 1 + (r.Version+uint8(r.Profile))%2
 			k.postpone(r.session)
 		}
 	}

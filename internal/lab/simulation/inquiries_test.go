@@ -152,6 +152,7 @@ func TestNoFormerLeaderCorrectsWithAnOldKey(t *testing.T) {
 	scenario(t, 25, func(s *shape) { s.nodes, s.shards, s.usualSync = 3, 1, ms }, func(c *cluster) {
 		k := c.newCohort(6)
 		r := k.residents[0]
+		r.Version = 1
 		c.do("a garbled reading", func() {
 			k.put(k.residents, func(row *api.Meter) { row.AppSKey = k.randomBytes(16) })
 			k.damaged = 0

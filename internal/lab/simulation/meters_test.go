@@ -87,17 +87,22 @@ func (c *cluster) newAddr() frame.DevAddr {
 	return frame.DevAddr(sim.AddrPrefix | c.Uint32()&^sim.AddrPrefixMask)
 }
 
+// newSession gives version 2 to half of them, in a cluster that stores versions from its start.
 func (c *cluster) newSession() frame.Session {
-	return frame.Session{
+	s := frame.Session{
 		Addr: c.newAddr(), Profile: c.anyProfile(0), Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
-		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)),
+		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)), Version: 1,
 	}
+	if c.level == 0 {
+		s.Version += s.NwkSKey[0] % 2
+	}
+	return s
 }
 
 func listing(eui uint64, s frame.Session) *api.Meter {
 	row := &api.Meter{
 		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:],
-		Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR,
+		Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR, FrameVersion: uint32(s.Version),
 	}
 	for _, p := range profiles {
 		if p.frame == s.Profile {

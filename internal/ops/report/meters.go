@@ -102,7 +102,7 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 	_ = out.Write([]string{ // Error gives any
 		"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
 		"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading", "sends",
-		"interval", "last_reading_time", "last_station", "overdue",
+		"interval", "last_reading_time", "last_station", "overdue", "frame_version",
 	})
 	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, listed := range page.Sessions {
@@ -110,11 +110,11 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 			if listed.LastDay > 0 {
 				lastDay = dayName(listed.LastDay)
 			}
-			_ = out.Write(append([]string{
+			_ = out.Write(slices.Concat([]string{
 				frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, fmt.Sprint(info.State == api.SessionState_SESSION_STATE_SUPERSEDED),
 				inert(s.Type), s.Profile, fmt.Sprint(info.Fport), fmt.Sprint(info.Confirmed), fmt.Sprint(info.Adr),
 				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset), lastDay, Sends(info),
-			}, scheduleCells(listed)...))
+			}, scheduleCells(listed), []string{fmt.Sprint(max(1, info.FrameVersion))}))
 		}
 		sessions += len(page.Sessions)
 		out.Flush()

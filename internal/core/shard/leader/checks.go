@@ -254,7 +254,7 @@ func expectExplicit(meters []verify.Meter, layout *frame.Layout, data []byte) {
 		if m.Session.Profile != frame.Full {
 			continue
 		}
-		if i == 0 || meters[i-1].ID != m.ID || meters[i-1].Session.Profile != frame.Full {
+		if i == 0 || meters[i-1].ID != m.ID || meters[i-1].Session.Profile != frame.Full || meters[i-1].Session.Version != m.Session.Version {
 			unmet = m
 		}
 		if unmet != nil && m.Session.Form == frame.Explicit {

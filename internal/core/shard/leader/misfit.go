@@ -16,6 +16,9 @@ func (c *checks) isSparse() bool { return c.shard.Sessions.Live() < c.SparseBelo
 // whyUnverified returns the reason for an intact frame that no session verified.
 // Its tag trials only choose that word, so they carry no risk. The order of the sessions, which differs between replicas, does not.
 func (c *checks) whyUnverified(u *unknown) api.Reason {
+	if c.doubtsKey(u) {
+		return api.Reason_REASON_KEY_IN_DOUBT
+	}
 	var live, ofLength, ofProfile, shared, suspended bool
 	for r := range c.shard.Sessions.Find(u.addr) {
 		m := c.shard.Sessions.At(r)
@@ -101,7 +104,7 @@ func (c *checks) whyNoLayout(r record.Report) api.Reason {
 
 // signed reports whether a frame bears a session's tag, under the given header.
 func signed(m record.Session, header record.Usual, u *unknown) bool {
-	keys := m.Keys(header)
+	keys := m.Keys(header.InVersion(m.Version()))
 	return verify.Try(u.layout, u.report.Frame(), []verify.Meter{{Session: &keys, Next: m.Next()}}, verify.Window, 1).OK
 }
 

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // mostTroubled meters are remembered for each reason, so that one kind of trouble cannot hide another.
@@ -19,6 +20,7 @@ type troubled struct {
 	clock      func() time.Duration
 	standingOf func(addr frame.NwkAddr, eui uint64, since time.Duration) standing
 	meters     map[api.Reason]map[uint64]*trouble
+	farMatches verify.Seen // see NoteMIC
 }
 
 type trouble struct {
@@ -55,7 +57,7 @@ func (v View) standingOf(addr frame.NwkAddr, eui uint64, since time.Duration) st
 }
 
 func newTroubled(clock func() time.Duration, standingOf func(frame.NwkAddr, uint64, time.Duration) standing) troubled {
-	return troubled{clock, standingOf, map[api.Reason]map[uint64]*trouble{}}
+	return troubled{clock: clock, standingOf: standingOf, meters: map[api.Reason]map[uint64]*trouble{}}
 }
 
 // note counts a frame that was heard at some time, and gave no reading. Its finding has the meter, the counter and the reason.

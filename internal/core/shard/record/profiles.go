@@ -10,12 +10,13 @@ import (
 // a frame is. Firmware reaches meters over weeks, and may be taken back, so at the
 // third level a meter may send any profile at any time. Its row remembers the one that
 // it was last heard in, which is tried first. So a change costs a trial or two, once.
+// The same goes for the frame's version.
 
 // Usual is a header that frames leave out, and how they are read: flags, then port.
 // It goes into a proof, so that a frame is read as it was verified, even if the
 // meter's settings change on the way.
 //
-//	flags: | confirmed | ADR | frame.Form (3 bits) | unused | full | spread |
+//	flags: | confirmed | ADR | frame.Form (3 bits) | version 2 | full | spread |
 type Usual [2]byte
 
 // The flags of a Usual.
@@ -23,6 +24,7 @@ const (
 	UsualConfirmed         = 1
 	UsualADR               = 2
 	usualFull, usualSpread = 0x40, 0x80
+	usualVersion2          = 0x20
 	usualFormShift         = 2
 )
 
@@ -55,6 +57,14 @@ func (u Usual) In(p frame.Profile, form frame.Form) Usual {
 	return u
 }
 
+// InVersion returns it for frames of a version.
+func (u Usual) InVersion(version uint8) Usual {
+	if u[0] &^= usualVersion2; version == 2 {
+		u[0] |= usualVersion2
+	}
+	return u
+}
+
 // Keys returns the session as package frame wants it, for frames that are read as u says.
 func (s Session) Keys(u Usual) frame.Session {
 	profile := s.Sending()
@@ -68,7 +78,7 @@ func (s Session) Keys(u Usual) frame.Session {
 	}
 	return frame.Session{
 		Addr: s.Addr(), NwkSKey: frame.Key(s[NwkSKeyAt:]), AppSKey: s.AppSKey(), Profile: profile, Form: frame.Form(u[0] >> usualFormShift & 7),
-		Usual: u.Header(),
+		Usual: u.Header(), Version: 1 + u[0]&usualVersion2/usualVersion2,
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 //	56 app key (16)       78 MIC ends of counters 0, 1 (2)
 //	72 profile (1)        82 accounted (2)
 //	74 usual header (2)   86 when last heard (1)
-//	80 kind (2)
+//	80 kind, version (2)
 //
 // They also share the flags, at 73. The first level stores only the first 80 bytes.
 type Session []byte
@@ -84,7 +84,33 @@ func (s Session) EUI() uint64 { return le.Uint64(s[EUIAt:]) }
 func (s Session) ID() uint64 { return le.Uint64(s[SessionIDAt:]) }
 
 // Kind returns the number of the settings that it shares with others.
-func (s Session) Kind() uint16 { return le.Uint16(s[KindAt:]) }
+func (s Session) Kind() uint16 { return s.kindBits(kindMask) }
+
+// SetKind changes that.
+func (s Session) SetKind(kind uint16) { s.setKindBits(kindMask, kind) }
+
+// From the fifth level on, the kind's number shares its bytes:
+//
+//	| kind (14 bits) | rekeyed | version 2 |
+const kindMask, rekeyedBit, version2Bit = 1<<14 - 1, 1 << 14, 1 << 15
+
+func (s Session) kindBits(mask uint16) uint16 { return le.Uint16(s[KindAt:]) & mask }
+
+func (s Session) setKindBits(mask, value uint16) {
+	le.PutUint16(s[KindAt:], s.kindBits(^mask)|value&mask)
+}
+
+// Version returns the version to expect of its frames.
+func (s Session) Version() uint8 { return 1 + uint8(s.kindBits(version2Bit)/version2Bit) }
+
+// SetVersion changes that.
+func (s Session) SetVersion(version uint8) { s.setKindBits(version2Bit, uint16(version-1)*version2Bit) }
+
+// Rekeyed reports whether its row may have had another AppSKey.
+func (s Session) Rekeyed() bool { return s.kindBits(rekeyedBit) != 0 }
+
+// SetRekeyed says so.
+func (s Session) SetRekeyed() { s.setKindBits(rekeyedBit, rekeyedBit) }
 
 // NwkSKey returns the network key of one that has not ended.
 func (s Session) NwkSKey() []byte { return s[NwkSKeyAt:AppSKeyAt] }

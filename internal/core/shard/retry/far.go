@@ -42,7 +42,7 @@ type farFrame struct {
 // basisOf sums up what a search's guesses start from: the ways of reading a frame, their odds, and roughly their counters. It is never 0.
 func basisOf(meters []verify.Meter) (sum uint64) {
 	for _, m := range meters {
-		sum += codec.Mix(uint64(m.Next/verify.Behind)<<16 | uint64(m.Session.Profile)<<8 | uint64(m.Odds))
+		sum += codec.Mix(uint64(m.Next/verify.Behind)<<16 | uint64(m.Session.Profile)<<8 | uint64(m.Session.Version)<<4 | uint64(m.Odds))
 	}
 	return sum | 1
 }
@@ -300,6 +300,11 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 			meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
 			s.savings.add(pressingQueue, j.addr, 0) // for the other frames, whose paid searches end here
 		}
+	}
+	if result.OnlyMIC {
+		p := proofs[result.Meter]
+		p.FCnt = result.FCnt
+		s.leader.NoteMIC(p, f.report)
 	}
 	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
 		return result.Failed + 1

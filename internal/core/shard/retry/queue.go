@@ -52,6 +52,8 @@ type Leader interface {
 	// MetersAt returns each way in which a session may have sent a kept frame, and its proof
 	// with no counter. They are valid until the leader next looks at any address.
 	MetersAt(*frame.Layout, frame.DevAddr) ([]verify.Meter, []entry.Proof)
+	// NoteMIC says that a frame has borne no more than a session's MIC, as it would under another AppSKey.
+	NoteMIC(entry.Proof, record.Report)
 	// Sources returns those of the searched reports that are copies of a rebuilt frame whose tag has held.
 	Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte
 }

@@ -1,12 +1,18 @@
 package sessions
 
-import "fernmoor.example/reweave/internal/core/shard/record"
+import (
+	"slices"
 
-// MostAtOneAddress is how many meters may share an address, from the fourth level on. Each put and each frame there looks at them all.
-const MostAtOneAddress = 1024
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// LargestCrowd is how many meters the fourth level lets share an address. Each put and each frame there looks at them all.
+const LargestCrowd = 1024
 
 // CrowdedOut reports whether a new session's address has no room for its meter. One that has a row there can always get new keys.
-func CrowdedOut(s *Store, o record.Origin) bool {
+func CrowdedOut(s *Store, o record.Origin, most int) bool {
 	others := map[uint64]bool{}
 	for r := range s.Find(o.Addr) {
 		switch m := s.At(r); {
@@ -16,5 +22,18 @@ func CrowdedOut(s *Store, o record.Origin) bool {
 			others[m.EUI()] = true
 		}
 	}
-	return len(others) >= MostAtOneAddress
+	return len(others) >= most
+}
+
+// MostCrowded returns the address that the most meters share, of some rows that include all at theirs.
+func MostCrowded(s *Store, rows []table.Row) (addr frame.DevAddr, meters int) {
+	euis := map[frame.DevAddr][]uint64{}
+	for _, r := range rows {
+		if m := s.At(r); m.Live() && !slices.Contains(euis[m.Addr()], m.EUI()) {
+			if euis[m.Addr()] = append(euis[m.Addr()], m.EUI()); len(euis[m.Addr()]) > meters {
+				addr, meters = m.Addr(), meters+1
+			}
+		}
+	}
+	return addr, meters
 }

@@ -193,7 +193,7 @@ func (s *Store) freeUnusedKinds() {
 	used := map[uint16]bool{0: true}
 	for r := range table.Row(s.rows.Rows()) {
 		if m := s.At(r); m.Kind() != 0 && m.Is(record.Ended) {
-			le.PutUint16(s.edit(r)[record.KindAt:], 0)
+			s.edit(r).SetKind(0)
 		} else if m.Kind() != 0 {
 			used[m.Kind()] = true
 		}

@@ -87,7 +87,7 @@ func (s *Store) Configure(r table.Row, meter *api.Meter, kind uint16, keepHeader
 }
 
 func configure(m record.Session, meter *api.Meter, kind uint16, keepHeader bool) {
-	le.PutUint16(m[record.KindAt:], kind)
+	m.SetKind(kind)
 	if !keepHeader {
 		setHeader(m, meter)
 	}
@@ -120,9 +120,12 @@ func (s *Store) listPrefixes() {
 	}
 }
 
-// NoteProfile takes that of a session's newest reading.
-func (s *Store) NoteProfile(r table.Row, p frame.Profile) {
-	record.Session(s.rows.EditVolatile(r)).NoteProfile(p)
+// NoteProfile takes that of a session's newest reading, and reports whether it is now expected in another.
+func (s *Store) NoteProfile(r table.Row, p frame.Profile) (changed bool) {
+	m := record.Session(s.rows.EditVolatile(r))
+	was := m.Sending()
+	m.NoteProfile(p)
+	return p != was && m.Sending() != was
 }
 
 // Supersede has a session end after Grace, unless it is to end sooner. A suspended one stays so.

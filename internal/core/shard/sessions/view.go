@@ -139,6 +139,9 @@ func (v *View) Info(m record.Session) *api.SessionInfo {
 		Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
 	}
 	v.kindOf(m).describe(info)
+	if m.Version() > 1 {
+		info.FrameVersion = uint32(m.Version())
+	}
 	if heard, known := m.HeardIn(); known {
 		info.Sends = record.APIProfile(heard)
 	}

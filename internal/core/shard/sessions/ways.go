@@ -22,8 +22,8 @@ type Way struct {
 	Odds  verify.Odds
 }
 
-// MostWays is one each for lean and spread, and for full an explicit one and one for each format.
-const MostWays = 3 + 1 + MaxOtherFormats
+// MostWays is one each for lean and spread, and for full an explicit one and one for each format, in each version.
+const MostWays = frame.Version * (3 + 1 + MaxOtherFormats)
 
 // formatsOf appends a session's usual format and its others.
 func (s Ways) formatsOf(all []otherFormat, m record.Session) []otherFormat {
@@ -47,11 +47,20 @@ func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
 
 // Append appends the ways in which a session may have sent a frame of some layout, likeliest first.
 func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
-	sending, registered := m.Sending(), m.Profile()
-	switch {
-	case layout.Profile() == frame.Plain:
+	if layout.Profile() == frame.Plain {
 		return append(ways, Way{Usual: m.Usual()})
-	case layout.Profile() == frame.Strong || !s.v.anyProfile && !record.HasLeanCode(registered):
+	}
+	first, otherVersion := len(ways), 3-m.Version()
+	ways = s.appendInOwnVersion(ways, m, layout)
+	for _, w := range ways[first:] {
+		ways = append(ways, Way{w.Usual.InVersion(otherVersion), verify.Remote})
+	}
+	return ways
+}
+
+func (s Ways) appendInOwnVersion(ways []Way, m record.Session, layout *frame.Layout) []Way {
+	sending, registered := m.Sending(), m.Profile()
+	if layout.Profile() == frame.Strong || !s.v.anyProfile && !record.HasLeanCode(registered) {
 		return s.AppendIn(ways, m, layout, frame.Lean, verify.Expected)
 	}
 	others := verify.Possible
@@ -69,11 +78,11 @@ func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
 	return ways
 }
 
-// AppendIn appends those in one profile.
+// AppendIn appends those in one profile, and in the session's own version.
 func (s Ways) AppendIn(ways []Way, m record.Session, layout *frame.Layout, p frame.Profile, odds verify.Odds) []Way {
 	if p != frame.Full {
 		if header, ok := s.HeaderFor(m, layout.ReadingLen()); ok {
-			ways = append(ways, Way{header.In(p, 0), odds})
+			ways = append(ways, Way{header.In(p, 0).InVersion(m.Version()), odds})
 		}
 		return ways
 	}
@@ -83,17 +92,17 @@ func (s Ways) AppendIn(ways []Way, m record.Session, layout *frame.Layout, p fra
 	slices.SortFunc(formats, func(a, b otherFormat) int { return cmp.Compare(a.readingLen, b.readingLen) })
 	for _, f := range formats {
 		if form, ok := frame.FormOf(layout.Size(), int(f.readingLen)); ok {
-			ways, explicit = append(ways, Way{f.usual.In(p, form), odds}), max(odds, verify.Possible)
+			ways, explicit = append(ways, Way{f.usual.In(p, form).InVersion(m.Version()), odds}), max(odds, verify.Possible)
 		}
 	}
-	return append(ways, Way{record.Usual{}.In(p, frame.Explicit), explicit})
+	return append(ways, Way{record.Usual{}.In(p, frame.Explicit).InVersion(m.Version()), explicit})
 }
 
 // Expected returns the first of a session's ways, if such a frame is expected of it.
 func (s Ways) Expected(m record.Session, layout *frame.Layout) (record.Usual, bool) {
 	if p := m.Sending(); layout.Profile() == frame.Lean && (p == frame.Lean || p == frame.Spread) { // as most are, which spares listing the others
 		if header, ok := s.HeaderFor(m, layout.ReadingLen()); ok {
-			return header.In(p, 0), true
+			return header.In(p, 0).InVersion(m.Version()), true
 		}
 	}
 	var space [MostWays]Way
@@ -112,7 +121,7 @@ func (s Ways) MayUse(m record.Session, layout *frame.Layout) bool {
 	var space [MostWays]Way
 	explicit := record.Usual{}.In(frame.Full, frame.Explicit)
 	return !m.Is(record.Ended) && (m.Uses(frame.Full) && layout.Profile() == frame.Lean ||
-		slices.ContainsFunc(s.Append(space[:0], m, layout), func(w Way) bool { return w.Usual != explicit }))
+		slices.ContainsFunc(s.Append(space[:0], m, layout), func(w Way) bool { return w.Usual.InVersion(1) != explicit }))
 }
 
 // Sends reports whether a live session uses a profile that has frames of a layout's code and size.

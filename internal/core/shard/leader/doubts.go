@@ -1,0 +1,43 @@
+package leader
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// doubtsKey reports whether an intact frame that delivered nothing is of a session whose AppSKey is wrong, or
+// which is suspended, and then has the status name its meter. That chooses no trial and no refusal, so it carries no risk.
+func (c *checks) doubtsKey(u *unknown) bool {
+	for r := range c.shard.Sessions.Find(u.addr) {
+		m := c.shard.Sessions.At(r)
+		if m.Is(record.Ended|record.KeyConflict) || u.layout.Profile() == frame.Plain && !m.Suspended() {
+			continue
+		}
+		var space [sessions.MostWays]sessions.Way
+		for _, w := range c.shard.Sessions.Ways().Append(space[:0], m, u.layout) {
+			keys := m.Keys(w.Usual)
+			fcnt, sent := verify.FindMIC(u.layout, u.report.Frame(), verify.Meter{Session: &keys, Next: m.Next(), Odds: w.Odds})
+			if sent && (m.Suspended() || verify.NeedsOtherAppSKey(u.layout, u.report.Frame(), keys, fcnt)) {
+				c.nameDoubted(m, fcnt, u.report)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// NoteMIC is doubtsKey for a search of far counters. Those make so many trials that a MIC matches by chance, so it takes two frames.
+func (f forRetries) NoteMIC(p entry.Proof, r record.Report) {
+	m, seen := f.t.shard.Sessions.At(p.Session), &f.t.troubled.farMatches
+	if verify.NeedsOtherAppSKey(f.t.layoutOf(r), r.Frame(), m.Keys(p.Usual), p.FCnt) && seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), 0) {
+		f.t.nameDoubted(m, p.FCnt, r)
+	}
+}
+
+func (t *term) nameDoubted(m record.Session, fcnt uint32, r record.Report) {
+	t.troubled.note(m.Addr().NwkAddr(), &record.Finding{Reason: api.Reason_REASON_KEY_IN_DOUBT, EUI: m.EUI(), FCnt: fcnt}, r.UnixMs())
+}

@@ -1,0 +1,32 @@
+package sessions
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// A session's version only says which of the two its frames are tried in first. So a wrong one costs trials, and loses no clean frame.
+
+// NoteVersion takes that of a session's newest frame with a tag, and reports whether another was expected.
+func NoteVersion(s *Store, r table.Row, version uint8) (changed bool) {
+	if changed = s.At(r).Version() != version; changed {
+		s.edit(r).SetVersion(version)
+	}
+	return changed
+}
+
+// ExpectVersion takes the one that a put gives, if any. What the session's frames have shown outranks it.
+func ExpectVersion(s *Store, r table.Row, meter *api.Meter) {
+	if heard, _ := s.At(r).HeardIn(); meter.FrameVersion != 0 && heard == frame.Plain {
+		NoteVersion(s, r, uint8(meter.FrameVersion))
+	}
+}
+
+// NoteRekeying takes a row as it was before a Start. Only a new one has zeros in place of its network key.
+func NoteRekeying(s *Store, r table.Row, was record.Session) {
+	if frame.Key(was.NwkSKey()) != (frame.Key{}) && was.AppSKey() != s.At(r).AppSKey() {
+		s.edit(r).SetRekeyed()
+	}
+}
