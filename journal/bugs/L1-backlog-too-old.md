@@ -33,3 +33,5 @@ At 2% loss level 3 took only 6 bytes, so there the ring costs 2.5 GB more on eac
 **What remains.** The table is still bounded. A whole large fleet that sends more often than every 10 minutes gets less than a week. Until an upgrade is final, the old rule holds.
 
 **The test.** `counters.TestALostCounterStaysOpenForAWeekInALargeFleet`, `counters.TestASetIsAMapOfItsCounters`, which now crosses the upgrade, and `shard.TestARemovedMetersUnusedCountersStayOpenForAWeekUnlessItIsErased`. The simulation no longer excuses a counter within 704 of its meter's latest in a new cluster.
+
+**At level 5** the table [grows with the traffic](../gaps-that-follow-the-traffic.md), so a fleet that sends often has its week too.

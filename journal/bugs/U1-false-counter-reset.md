@@ -15,3 +15,5 @@ A station that gives an old frame the present time can still cause it. Counters 
 
 No rule can give both the right verdict. Take a meter that was imported at 600 and has been heard at 600, and an intact frame with counter 10 that is dated now. Either the meter has restarted, or it sent that frame before the import, and a station has held it and misdated it.
 A frame has no time of its own, and depends only on the keys, counter, header and payload. The cluster never saw an earlier counter 10 to compare it with. So both histories give the same state and the same report, and the verdict is due before a further frame could tell them apart. Neither verdict delivers or loses a reading, since the counter is closed.
+
+**Ended at level 5.** The guess is gone, and `counter_too_old` allows both a backlog and a restart. See [the decision](../proved-verdicts.md).

@@ -1,6 +1,6 @@
 # A counter that is used again within a second gets the other reading's verdict
 
-**Open.** **Found by** a model that ran an outside checker against three nodes, with no fault, while 1% of readings used their meter's last counter again. It shows on 94be405 and on ce6d441f.
+**Found by** a model that ran an outside checker against three nodes, with no fault, while 1% of readings used their meter's last counter again. It shows on 94be405 and on ce6d441f.
 
 **How it shows.** A damaged copy of the second frame is called `recovered`, and names the first. Of about 403,000 reports, that was so for 2 on 94be405, and for 8 and 11 in two runs since [U2](U2-old-readings-verdict.md) was fixed.
 No reading is wrong. The second reading could not have been delivered, since its counter is used, but this verdict hides its loss. Its clean copies still get `counter_reset`.
@@ -27,3 +27,5 @@ The last passes the checker, but takes the verdict from about 180 true copies fo
 250 ms does not end the bug. It looks cheap only because 95% of the checker's copies come within 100 ms, and a station on a slower link would pay the last row's price. Neither was taken.
 
 **Test.** The expected failure `TestACounterThatIsUsedAgainWithinASecondSharesNoVerdict`, in `internal/core/shard`.
+
+**Ended at level 5.** Such a verdict is now marked `presumed`. See [the decision](../proved-verdicts.md).

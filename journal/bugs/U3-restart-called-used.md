@@ -1,4 +1,4 @@
-# A restarted meter's new readings get `counter_used` (U3, open)
+# A restarted meter's new readings get `counter_used` (U3)
 
 **Found** by a model that listed the known bugs of 94be405 from the journal and the code.
 
@@ -22,3 +22,5 @@ The time of hearing cannot stand in for those. A retransmission, or a station's 
 A node for that fleet has 12 GB, so an upgrade to the last row would stop it. The middle one takes over a quarter of that memory, and still misses a meter that goes back 17 counters.
 
 **Test.** `TestARestartIsNamedInALargeFleet` is expected to fail.
+
+**Ended at level 5.** `counter_used` allows both, and `status` names a meter whose live frames keep getting it. See [the decision](../proved-verdicts.md).

@@ -1,6 +1,6 @@
 # A true copy of a delivered reading is called too damaged
 
-**Open.** **Found by** the project's own measurement in [grouping.md](../grouping.md), and listed for 94be405 by a model that reviewed it.
+**Found by** the project's own measurement in [grouping.md](../grouping.md), and listed for 94be405 by a model that reviewed it.
 
 **How it shows.** A damaged copy gets `too_damaged`, although its reading was delivered. No reading is lost.
 
@@ -34,3 +34,5 @@ The report is the same whichever it heard. One needs `recovered`, and for the ot
 Only the last ends the doubts, and it brings U2 back whole. 20 bits would end a third at best, and make a wrong name 256 times likelier. A doubt costs only a word in a verdict, so none was taken.
 
 **Tests.** `TestNearlyEveryCopyThatWasOnTheAirWithAReadingIsKnown`, and the expected failure `TestALateCopyThatHasLostItsTagIsKnown`, in `internal/core/repair`.
+
+**Ended at level 5.** `too_damaged` is defined as a statement about one copy, and names no transmission. The verdict itself is unchanged. See [the decision](../proved-verdicts.md).

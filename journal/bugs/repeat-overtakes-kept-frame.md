@@ -11,3 +11,5 @@
 To hold the repeat's verdict instead could take over 10 s in a large import, and was not tried.
 
 **The test.** `shard.TestARepeatThatOvertakesItsKeptFrameIsClean` is expected to fail, as `repeat-overtakes-kept-frame`.
+
+**Ended at level 5.** The repeat gets `only_if_kept`. See [the decision](../proved-verdicts.md).

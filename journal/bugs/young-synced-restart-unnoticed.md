@@ -16,3 +16,5 @@ At first a restart closed those counters in every such session. The simulation's
 A true backlog from a station that gives it too late a time makes the very same reports. That must be delivered, since no promise depends on the time of day. So the time is believed only where the backlog would have to reach from a session's first days to over a week later.
 
 **The test.** `TestAYoungSyncedMetersRestartIsNoticed` and the three after it. `TestARestartWithinABacklogsReachIsNoticed` is an expected failure.
+
+**Ended at level 5.** No time of day closes a counter, and none from before the meter was registered counts as lost. See [the decision](../proved-verdicts.md).

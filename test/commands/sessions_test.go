@@ -10,9 +10,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/health"
 )
 
 const strongHeader = " --profile strong --fport 2 --confirmed"
@@ -114,6 +116,10 @@ func TestAMeterThatRestartsFromASavedCounterIsNotCalledClean(t *testing.T) {
 	}
 	s.delivered(5)
 	s.run(fmt.Sprintf("meters show %016x", m.eui), "counter was reset")
+	await.Until(s, "a status that names the meter", func() bool {
+		named := health.Assess(must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})), time.Now()).TroubledMeters
+		return len(named) == 1 && named[0].Reason == "counter_reset"
+	})
 }
 
 func TestExplainKeepsToOneSession(t *testing.T) {

@@ -24,6 +24,7 @@ var lackedBelow = [Newest + 1][]string{
 	Fifth: {
 		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
 		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",
+		"A backlog with a wrong time can be taken for a meter's restart and lose readings, and a fleet that sends often loses open counters within the week.",
 		"A reading that was spooled across a gateway's reboot does not say that its time is only a guess.",
 	},
 }

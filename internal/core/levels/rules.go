@@ -45,7 +45,9 @@ const (
 	UncertainTimes   Rule = Fifth // a report says when its time is a guess
 	ProvedVerdicts   Rule = Fifth // a verdict claims only what is proved
 	OpenFirstImports Rule = Fifth // a first import leaves open the counters that stations may still hold
-	RisingAccounts   Rule = Fifth // the accounts count events, and take none back
+	PacedGaps        Rule = Fifth // the table of open counters grows with a fleet that sends often
+	Arrears          Rule = Fifth // unheard readings are taken back across a change of interval, and from a pending session's
+	UncheckedCopies  Rule = Fifth // a clean copy that is too late to take a rescue back is counted
 	NamedHistories   Rule = Fifth // an accepted loss gives up nodes, and begins a history with a name
 	ShutRecoveries   Rule = Fifth // a recovered cluster takes no report until it has been told what it forgot
 )

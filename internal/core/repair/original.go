@@ -44,18 +44,41 @@ type Circumstances struct {
 	Searched bool
 }
 
-// HasCopy reports whether heard is a copy of o, so that it may share its verdict. Nothing else decides that.
+// Kinship says whether a frame is a copy of an original.
+type Kinship uint8
+
+const (
+	// Unknown means that nothing shows it to be. It may be one all the same.
+	Unknown Kinship = iota
+	// Presumed means that it is, unless its meter sent two readings under one counter at once.
+	Presumed
+	// Proved means that its bytes show it.
+	Proved
+)
+
+// HasCopy reports whether heard may share o's verdict.
 func (o Original) HasCopy(heard []byte, c Circumstances) bool {
-	if bytes.Equal(heard, o.Frame) || len(heard) != len(o.Frame) {
-		return len(heard) == len(o.Frame)
+	return o.KinshipOf(heard, c) != Unknown
+}
+
+// KinshipOf says whether heard is a copy of o. Nothing else decides that.
+func (o Original) KinshipOf(heard []byte, c Circumstances) Kinship {
+	if bytes.Equal(heard, o.Frame) {
+		return Proved
 	}
-	tag := o.TagEvidence(heard)
-	if tag >= certain {
-		return true
+	switch tag := o.TagEvidence(heard); {
+	case tag >= certain:
+		return Proved
+	case len(heard) != len(o.Frame) || c.OwnKeyStream == nil || tag < ownTag && !c.Together || !o.sharesCipher(heard, tag, c):
+		return Unknown
+	case tag < ownTag:
+		return Presumed
 	}
-	if c.OwnKeyStream == nil || tag < ownTag && !c.Together {
-		return false
-	}
+	return Proved
+}
+
+// sharesCipher takes the evidence of the tag alone.
+func (o Original) sharesCipher(heard []byte, tag float32, c Circumstances) bool {
 	var cipher, both bitMask
 	o.markCipher(&cipher)
 	o.markTag(&both)

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/subtle"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
@@ -116,14 +114,13 @@ func TestNearlyEveryCopyThatWasOnTheAirWithAReadingIsKnown(t *testing.T) {
 }
 
 // Its bytes are just those that a restarted meter's next reading would leave.
-func TestALateCopyThatHasLostItsTagIsKnown(t *testing.T) {
-	knownbug.Expect(t, "true-copy-called-too-damaged", func() error {
-		o := originalOf(&frame.Session{Addr: 0x26000001, Profile: frame.Lean}, frame.Uplink{Payload: make([]byte, 40)})
-		heard := slices.Clone(o.Frame)
-		clear(heard[42:])
-		if !o.HasCopy(heard, Circumstances{OwnKeyStream: always}) {
-			return errors.New("it does not share the reading's verdict")
+func TestACopyThatHasLostItsTagIsNeverProved(t *testing.T) {
+	o := originalOf(&frame.Session{Addr: 0x26000001, Profile: frame.Lean}, frame.Uplink{Payload: make([]byte, 40)})
+	heard := slices.Clone(o.Frame)
+	clear(heard[42:])
+	for together, want := range map[bool]Kinship{false: Unknown, true: Presumed} {
+		if got := o.KinshipOf(heard, Circumstances{OwnKeyStream: always, Together: together}); got != want {
+			t.Errorf("together %t: got %v, want %v", together, got, want)
 		}
-		return nil
-	})
+	}
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,10 +8,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // neighbour returns another meter at m's address.
@@ -89,7 +88,7 @@ func TestACopyWithNoTagSharesAVerdictOnlyIfNoOtherFrameCanHaveItsCiphertext(t *t
 }
 
 // The report is just the one that a true copy would give, which must share the reading's verdict.
-func TestACounterThatIsUsedAgainWithinASecondSharesNoVerdict(t *testing.T) {
+func TestACounterThatIsUsedAgainWithinASecondIsOnlyPresumedACopy(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.offerAt(1, 0, r.heard(m, 0, 0))
@@ -101,12 +100,62 @@ func TestACounterThatIsUsedAgainWithinASecondSharesNoVerdict(t *testing.T) {
 	}
 	r.offerAt(2, 300*time.Millisecond, ofNew)
 	r.wait(timing.HoldAtMost)
-	knownbug.Expect(t, "U2-counter-reused-within-a-second", func() error {
-		if r.verdictOf(ofNew).GetOutcome() == api.Outcome_OUTCOME_RECOVERED {
-			return errors.New("a copy of the new reading has the old one's verdict")
+	if v := r.verdictOf(ofNew); v.GetOutcome() == api.Outcome_OUTCOME_RECOVERED && !v.Presumed {
+		t.Error("a copy of the new reading is claimed to be the old one's")
+	}
+}
+
+func TestACopyIsPresumedJustIfItLacksItsTag(t *testing.T) {
+	for _, level := range []levels.Level{levels.Fourth, levels.Fifth} {
+		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		withTag := func() *api.Report {
+			report := r.heard(m, 0, 0)
+			clear(report.Frame[10:30])
+			return report
 		}
-		return nil
-	})
+		misaddressed := func(report *api.Report) *api.Report {
+			report.Frame[0] ^= 0x55
+			return report
+		}
+		presumed := map[*api.Report]bool{r.offerAt(2, 0, tagless(r.heard(m, 0, 0))): true, r.offerAt(3, 0, withTag()): false}
+		presumed[r.offerAt(1, 0, r.heard(m, 0, 0))] = false
+		presumed[r.offerAt(4, 0, tagless(r.heard(m, 0, 0)))] = true
+		presumed[r.offerAt(5, 0, withTag())] = false
+
+		// The meter's leader vouches for one stray, and the search passes that finding on to another.
+		presumed[r.offerAt(6, 0, misaddressed(tagless(r.heard(m, 0, 0))))] = true
+		presumed[r.offerAt(7, 0, misaddressed(r.heard(m, 0, 0)))] = false
+		strays := r.searches[len(r.searches)-2:]
+		f, _ := r.leader.Consider(m.session.Addr.NwkAddr(), strays[0].Report)
+		r.leader.Resolve(strays[0].Number, f, strays[0].Report.Frame())
+		r.leader.Resolve(strays[1].Number, f, nil)
+		r.wait(timing.HoldAtMost)
+		for report, want := range presumed {
+			if v := r.verdictOf(report); v.GetDevEui() != m.DevEui || v.Reason != api.Reason_REASON_UNSPECIFIED || v.Presumed != (want && level == levels.Fifth) {
+				t.Errorf("at level %d: %v", level, v)
+			}
+		}
+		if totals := r.state.Totals(); slices.Max(totals.Unrecoverable) > 0 {
+			t.Errorf("at level %d: %v", level, totals)
+		}
+		r.checkFollower()
+	}
+}
+
+// Its bytes are just those that a restarted meter's next reading would leave. So its verdict is of that copy alone.
+func TestALateCopyThatHasLostItsTagCallsNoReadingLost(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.offerAt(1, 0, r.heard(m, 0, 0))
+	late := r.offerAt(2, 3*time.Second, tagless(r.heard(m, 0, 0)))
+	r.wait(timing.HoldAtMost)
+	if v := r.verdictOf(late); v.GetReason() != api.Reason_REASON_TOO_DAMAGED || v.DevEui != 0 || v.Session != 0 || len(v.RebuiltFrame) > 0 {
+		t.Errorf("its verdict names a transmission: %v", v)
+	}
+	if got := tallyOf(r); got.Delivered != 1 || got.Missing() > 0 {
+		t.Errorf("the figures are %v", got)
+	}
 }
 
 func TestAReadingNamesOnlyItsOwnCopiesAsReceptions(t *testing.T) {

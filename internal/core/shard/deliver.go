@@ -151,9 +151,9 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 	if d.level == levels.First {
 		return legacy{d.parts}.take(o)
 	}
-	if o.Frame.FCnt < m.Next()-min(m.Next(), counters.BacklogReach) && d.level.Has(levels.Ledgers) {
-		o.Day = stats.DayOf(o.reports)
-		d.counters.CloseAfterRestart(o.Session, &o.Frame, d.accounts.Ledgers.PassedBefore(o.Session, o.reports), d.clock)
+	proved := d.level.Has(levels.ProvedVerdicts)
+	if !proved {
+		legacy{d.parts}.closeAfterRestart(o, m)
 	}
 	if d.counters.State(o.Session, o.Frame.FCnt) == counters.Open {
 		if o.Frame.FCnt > m.Next() { // a kept frame may have a counter that this one passes
@@ -165,10 +165,9 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 	switch {
 	case receipt.First():
 		return receipt, api.Reason_REASON_UNSPECIFIED
-	case !d.level.Has(levels.KeptUntilDelivered):
-		return receipt, legacy{d.parts}.whyNot(o)
+	case !proved:
+		return receipt, legacy{d.parts}.guess(o)
 	}
-	o.Day = stats.DayOf(o.reports)
 	return receipt, d.counters.WhyNot(o.Session, &o.Frame)
 }
 

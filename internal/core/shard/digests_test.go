@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // newForgetfulRig knows only its very last delivery beyond each session's digests, as other meters' readings would see to.
@@ -156,16 +154,33 @@ func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
 	}
 }
 
+// With no digest left, a new reading cannot be told from a late copy. Its verdict allows both, and the meter is named if it goes on so.
 func TestARestartIsNamedInALargeFleet(t *testing.T) {
 	r, m := (&rig{t: t, limits: Limits{Digests: 1, LatestDigests: 1}}).start(), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	for fcnt := range uint32(100) {
-		r.offer(r.heard(m, fcnt, 0))
+		r.wait(time.Minute)
+		r.offerAt(1, r.now, r.heard(m, fcnt, 0))
 	}
-	knownbug.Expect(t, "U3", func() error {
-		if v := r.offer(r.heard(m, 90, 1)); v.GetReason() != api.Reason_REASON_COUNTER_RESET {
-			return fmt.Errorf("a new reading under a used counter has the reason %v", v.GetReason())
+	wantUsed := func(report *api.Report) {
+		if v := r.verdictOf(report); v.GetReason() != api.Reason_REASON_COUNTER_USED {
+			t.Errorf("a frame under a used counter got %v", v)
 		}
-		return nil
-	})
+	}
+	for fcnt := uint32(10); fcnt < 15; fcnt++ {
+		wantUsed(r.offerAt(2, time.Duration(fcnt+1)*time.Minute, r.heard(m, fcnt, 0)))
+	}
+	if named := r.leader.Troubled(); len(named) > 0 {
+		t.Errorf("a backlog of copies names %v", named)
+	}
+	for fcnt := uint32(90); fcnt < 95; fcnt++ {
+		r.wait(time.Minute)
+		wantUsed(r.offerAt(1, r.now, r.heard(m, fcnt, 1)))
+	}
+	if named := r.leader.Troubled(); len(named) != 1 || named[0].DevEui != m.DevEui || named[0].Reason != api.Reason_REASON_COUNTER_USED || named[0].Frames != 5 {
+		t.Errorf("after five new readings under used counters, the leader names %v", named)
+	}
+	if r.offerAt(1, r.now, r.heard(m, 100, 1)); len(r.leader.Troubled()) > 0 {
+		t.Error("it is still named after it has passed its old counter")
+	}
 }

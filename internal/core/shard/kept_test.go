@@ -312,7 +312,7 @@ func TestKeptFramesKeepTheirCountersUntilTheyAreDelivered(t *testing.T) {
 	}
 	r.put(m)
 	r.run(time.Second)
-	if v := r.offer(r.heard(m, 399, 0)); v.Reason != api.Reason_REASON_COUNTER_TOO_OLD {
+	if v := r.offer(r.heard(m, 399, 0)); v.Reason != api.Reason_REASON_ONLY_IF_KEPT {
 		t.Errorf("a frame from before the handover, which came after it, got %v", v)
 	}
 	r.wantCounters(m, 100)

@@ -1,19 +1,18 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
-func TestARepeatThatOvertakesItsKeptFrameIsClean(t *testing.T) {
+func TestARepeatThatOvertakesItsKeptFrameIsNotCalledTooOld(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 12)
 	r.offerFrom(1, r.heard(m, 11, 0))
 	r.run(timing.HoldAtMost)
+	m.Handover = true
 	r.put(m)
 	early, late := r.heard(m, 11, 0), r.heard(m, 11, 0)
 	for _, repeat := range []*api.Report{early, late} {
@@ -24,10 +23,7 @@ func TestARepeatThatOvertakesItsKeptFrameIsClean(t *testing.T) {
 	if v := r.verdictOf(late); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN {
 		t.Errorf("a repeat after the reading got %v", v)
 	}
-	knownbug.Expect(t, "repeat-overtakes-kept-frame", func() error {
-		if v := r.verdictOf(early); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN {
-			return fmt.Errorf("the repeat got %v", v.GetReason())
-		}
-		return nil
-	})
+	if v := r.verdictOf(early); v.GetReason() != api.Reason_REASON_ONLY_IF_KEPT || v.DevEui != m.DevEui || v.Fcnt != 11 {
+		t.Errorf("a repeat before the reading got %v", v)
+	}
 }

@@ -264,12 +264,12 @@ func TestARepeatOfAnEarlyReadingIsNoResetThoughTheFirstTwoWereLost(t *testing.T)
 	}
 }
 
-// A frame from before a meter's import, whose station gives it a late time, looks like a restart. That guess must not mislabel the repeats of its readings.
-func TestARepeatOfAReadingIsNoResetThoughOneWasGuessed(t *testing.T) {
+// A frame from before a meter's import, whose station gives it a late time, looks like a restart.
+func TestNeitherAFrameFromBeforeAHandoverNorARepeatIsAReset(t *testing.T) {
 	r, m := newForgetfulRig(t), newMeter(1, frame.Lean, 3)
 	r.put(m)
 	r.send(m, 5, 200, 400, 9000)
-	for i, want := range []api.Reason{api.Reason_REASON_COUNTER_RESET, api.Reason_REASON_COUNTER_USED} {
+	for i, want := range []api.Reason{api.Reason_REASON_COUNTER_TOO_OLD, api.Reason_REASON_COUNTER_USED} {
 		late := r.heard(m, []uint32{1, 5}[i], 0)
 		r.offer(late)
 		r.run(timing.HoldAtMost)

@@ -10,7 +10,9 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -147,3 +149,28 @@ func (l legacy) moveKept(s *entry.Step, addr frame.DevAddr) {
 }
 
 func (l legacy) expireKept() { l.kept.LegacyExpire(l.clock) }
+
+// Up to the fourth level a restart was told from a backlog by the time of day.
+
+// backlogReach is a week's counters, at one reading every 15 minutes.
+const backlogReach = 704
+
+func (l legacy) closeAfterRestart(o *offer, m record.Session) {
+	if o.Frame.FCnt < m.Next()-min(m.Next(), backlogReach) && l.level.Has(levels.Ledgers) {
+		l.counters.Legacy().CloseAfterRestart(o.Session, &o.Frame, stats.DayOf(o.reports), l.accounts.Ledgers.LegacyPassedBefore(o.Session, o.reports), l.clock)
+	}
+}
+
+func (l legacy) guess(o *offer) api.Reason {
+	if !l.level.Has(levels.KeptUntilDelivered) {
+		return l.whyNot(o)
+	}
+	return l.counters.Legacy().Guess(o.Session, &o.Frame, stats.DayOf(o.reports))
+}
+
+// noteAge is for a meter's first session from a network server. A restart closed the counters below its horizon.
+func (l legacy) noteAge(r table.Row, next uint32) {
+	if next > backlogReach {
+		l.accounts.Ledgers.LegacySetTimedHorizon(r, next-backlogReach)
+	}
+}

@@ -101,18 +101,19 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	return result
 }
 
-// noteAge gives a horizon to a session that was put from 0 just now, for its backlog, and proves to be old.
-// A restart is told from a backlog by the time of day, which may be wrong. So it closes counters
-// only for a meter's first session from a network server, which a first import would have closed anyway.
+// noteAge gives a horizon to a session that was put from 0 just now, for its backlog, and proves to be old. A new meter's
+// readings were not expected until now. A known meter's were, but its new session may be one whose keys had been mistyped.
 func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
-	first, reach := m.InUse && !replaces, uint32(counters.FurthestBacklog)
-	if first {
-		reach = counters.BacklogReach
-	}
-	if p.isNew() {
+	switch first := m.InUse && !replaces; {
+	case p.isNew():
 		l.lastNew = p.Session
-	} else if l.level.Has(levels.Ledgers) && p.live && l.lastNew == p.Session && l.sessions.At(p.row).Next() == 0 && m.NextFcnt > reach {
-		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-reach, first)
+	case !l.level.Has(levels.Ledgers) || !p.live || l.lastNew != p.Session || l.sessions.At(p.row).Next() > 0:
+	case first && !l.level.Has(levels.ProvedVerdicts):
+		legacy{l.parts}.noteAge(p.row, m.NextFcnt)
+	case first && !p.succeeds:
+		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt)
+	default:
+		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-min(m.NextFcnt, counters.FurthestBacklog))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 func (p *parts) raiseTo(level levels.Level) {
 	for p.level < level {
 		p.level++
+		p.counters.Level, p.accounts.Level = p.level, p.level
 		p.migrate()
 	}
 }

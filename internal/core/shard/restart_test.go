@@ -1,38 +1,50 @@
 package shard
 
 import (
-	"fmt"
+	"math"
+	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
-// Sync puts a session from 0 and then with its counter, which leaves the lower ones open.
-func TestASyncedMetersRestartIsToldFromItsBacklog(t *testing.T) {
-	const today, next = 20_000 * api.DayMs, 371_735
-	for heard, want := range map[int64]api.Reason{today + 1: api.Reason_REASON_COUNTER_RESET, today - api.DayMs: api.Reason_REASON_UNSPECIFIED} {
-		r, m := synced(t, next)
-		r.refusals(record.AppendReport(nil, r.heard(m, next, 0), 1, today))
-		for fcnt := range uint32(20) {
-			report := r.heard(m, fcnt, 0)
-			report.Id = uint64(fcnt + 1)
-			if r.refusals(record.AppendReport(nil, report, 1, heard)); r.verdictOf(report) == nil || r.verdictOf(report).Reason != want {
-				t.Fatalf("counter %d got %v, want %v", fcnt, r.verdictOf(report), want)
+// Sync puts a session from 0 and then with its counter, which leaves the lower ones open. A restart, and a
+// backlog from a station with a wrong clock, then make the same reports.
+func TestNoTimeOfDayClosesASyncedMetersCounters(t *testing.T) {
+	for _, next := range []uint32{30, 600, 800, 8000, 371_735} {
+		for _, heard := range []int64{noon - api.DayMs, noon + 1, noon + api.DayMs} {
+			r, m := synced(t, next)
+			r.reasonAt(m, next, noon)
+			r.elect()
+			want := []uint32{next}
+			for fcnt := range uint32(20) {
+				if got := r.reasonAt(m, fcnt, heard); got != api.Reason_REASON_UNSPECIFIED {
+					t.Fatalf("after %d, counter %d got %v", next, fcnt, got)
+				}
+				want = append(want, fcnt)
 			}
+			r.wantCounters(m, want...)
+			if totals, worst := r.state.Totals(), r.leader.Worst(); totals.Losses > 0 || len(worst) > 0 || r.describe(m).CounterReset {
+				t.Errorf("after %d, nothing shows a loss or a restart: %v, %v, %v", next, totals, worst, r.describe(m))
+			}
+			if v := r.offer(r.heard(m, 0, 1)); v.GetReason() != api.Reason_REASON_COUNTER_RESET {
+				t.Errorf("after %d, a second reading with counter 0 got %v", next, v)
+			}
+			r.checkFollower()
 		}
-		r.checkFollower()
 	}
 }
 
 const noon = 20_000*api.DayMs + api.DayMs/2
 
 // synced returns a rig with a meter that sync has loaded at some counter.
-func synced(t *testing.T, next uint32) (*rig, meter) {
+func synced(t rapid.TB, next uint32) (*rig, meter) {
 	r, m := newRig(t), newMeter(1, frame.Lean, next)
 	m.InUse = true
 	r.putFromZero(m, false)
@@ -50,21 +62,6 @@ func (r *rig) reasonAt(m meter, fcnt uint32, unixMs int64) api.Reason {
 	r.refusals(record.AppendReport(nil, report, 1, unixMs))
 	r.run(timing.HoldAtMost)
 	return r.verdictOf(report).Reason
-}
-
-func TestAYoungSyncedMetersRestartIsNoticed(t *testing.T) {
-	for next, firstHeard := range map[uint32]uint32{800: 0, 8000: 0, 8001: 40} {
-		r, m := synced(t, next)
-		r.reasonAt(m, next, noon)
-		r.elect()
-		for fcnt := firstHeard; fcnt < firstHeard+20; fcnt++ {
-			if got := r.reasonAt(m, fcnt, noon+1); got != api.Reason_REASON_COUNTER_RESET {
-				t.Fatalf("after %d, counter %d got %v", next, fcnt, got)
-			}
-		}
-		r.wantCounters(m, next)
-		r.checkFollower()
-	}
 }
 
 func TestABacklogOfTheSameDayIsNoRestart(t *testing.T) {
@@ -90,25 +87,42 @@ func TestNoClockClosesTheCountersOfAKnownMeter(t *testing.T) {
 	}
 }
 
-func TestCountersFromLongBeforeSyncAreNotLost(t *testing.T) {
-	r, m := synced(t, 8000)
-	for _, fcnt := range []uint32{0, 1, 8000, 3, 7998} {
-		r.reasonAt(m, fcnt, noon+1000*int64(fcnt))
-	}
-	if totals := r.state.Totals(); len(r.readings) != 5 || totals.Losses != 1 || totals.LossesTakenBack != 0 {
-		t.Errorf("of %d readings, only 7999 is lost: %v", len(r.readings), totals)
-	}
+func TestOnlyCountersFromAMetersRegistrationOnAreLost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		next := rapid.SampledFrom([]uint32{5, 200, 8000}).Draw(t, "next")
+		r, m := synced(t, next)
+		near := rapid.OneOf(rapid.Uint32Range(next-5, next+5), rapid.Uint32Range(next-min(next, 200), next+100), rapid.Uint32Range(0, 3))
+		came := rapid.SliceOfNDistinct(near, 1, 12, rapid.ID).Draw(t, "counters")
+		first, top := uint32(math.MaxUint32), next
+		for _, fcnt := range came {
+			r.reasonAt(m, fcnt, noon+1000*int64(fcnt))
+			if fcnt >= next || top-fcnt <= record.WindowBits { // one from long before is not the session's first reading
+				first, top = min(first, fcnt), max(top, fcnt+1)
+			}
+		}
+		r.wantCounters(m, came...)
+		var lost uint64
+		for fcnt := max(next, first); fcnt < top; fcnt++ {
+			if !slices.Contains(came, fcnt) {
+				lost++
+			}
+		}
+		if got := tallyOf(r).Lost; got != lost {
+			t.Errorf("%d are lost, want %d", got, lost)
+		}
+	})
 }
 
-func TestARestartWithinABacklogsReachIsNoticed(t *testing.T) {
-	r, m := synced(t, 600)
-	r.reasonAt(m, 600, noon)
-	knownbug.Expect(t, "restart-taken-for-backlog", func() error {
-		if got := r.reasonAt(m, 0, noon+api.DayMs); got != api.Reason_REASON_COUNTER_RESET {
-			return fmt.Errorf("counter 0 got %v", got)
-		}
-		return nil
-	})
+func TestARestartLosesNothingFromBeforeAnImportWithNoCounter(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	m.CounterUnknown = true
+	r.put(m)
+	for _, fcnt := range []uint32{3000, 3002, 0, 2} {
+		r.reasonAt(m, fcnt, noon)
+	}
+	if got := tallyOf(r); got.Delivered != 4 || got.Lost != 1 {
+		t.Errorf("only 3001 is lost: %v", got)
+	}
 }
 
 func TestTheBacklogOfALateRejoinIsAccountedFor(t *testing.T) {
@@ -122,26 +136,17 @@ func TestTheBacklogOfALateRejoinIsAccountedFor(t *testing.T) {
 	}
 }
 
-func TestARestartBelowAnImportedCounterIsNoticedOnTheSameDay(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 600)
-	r.put(m)
-	r.reasonAt(m, 600, noon)
-	knownbug.Expect(t, "U1-restart-or-backlog", func() error {
-		if got := r.reasonAt(m, 0, noon+60_000); got != api.Reason_REASON_COUNTER_RESET {
-			return fmt.Errorf("counter 0 got %v", got)
+// The shard has never seen these counters' frames, so it has nothing to compare them with.
+func TestBelowAHandoverNoTimeOfDayShowsARestart(t *testing.T) {
+	for _, heard := range []int64{noon - api.DayMs, noon + 60_000, noon + api.DayMs} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 600)
+		m.Handover = true
+		r.put(m)
+		r.reasonAt(m, 600, noon)
+		for _, fcnt := range []uint32{0, 1, 10} {
+			if got := r.reasonAt(m, fcnt, heard); got != api.Reason_REASON_COUNTER_TOO_OLD || r.describe(m).CounterReset {
+				t.Errorf("counter %d got %v", fcnt, got)
+			}
 		}
-		return nil
-	})
-}
-
-func TestABacklogThatItsStationDatesNowIsNoRestart(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 600)
-	r.put(m)
-	r.reasonAt(m, 600, noon)
-	knownbug.Expect(t, "U1-restart-or-backlog", func() error {
-		if got := r.reasonAt(m, 10, noon+api.DayMs); got != api.Reason_REASON_COUNTER_TOO_OLD {
-			return fmt.Errorf("counter 10 got %v", got)
-		}
-		return nil
-	})
+	}
 }

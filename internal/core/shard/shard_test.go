@@ -82,6 +82,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 func TestVerdictsNameTheCause(t *testing.T) {
 	r := newRig(t)
 	old, young, unrelated := newMeter(1, frame.Lean, 5000), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)
+	old.Handover = true
 	r.put(old)
 	r.put(young)
 	r.offer(r.heard(young, 0, 0))
@@ -94,7 +95,7 @@ func TestVerdictsNameTheCause(t *testing.T) {
 	}{
 		{"before the registered counter", r.heard(old, 4990, 0), api.Reason_REASON_COUNTER_TOO_OLD},
 		{"far ahead", r.heard(old, 90_000, 0), api.Reason_REASON_UNSPECIFIED},
-		{"reboot", r.heard(old, 0, 0), api.Reason_REASON_COUNTER_RESET},
+		{"reboot, or a backlog", r.heard(old, 0, 0), api.Reason_REASON_COUNTER_TOO_OLD},
 		{"repeat of counter 0", r.heard(young, 0, 0), api.Reason_REASON_UNSPECIFIED},
 		{"reboot inside the window", r.heard(young, 0, 9), api.Reason_REASON_COUNTER_RESET},
 		{"unknown address", r.heard(unrelated, 1, 0), api.Reason_REASON_UNKNOWN_METER},

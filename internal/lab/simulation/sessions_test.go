@@ -422,9 +422,9 @@ func (c *cluster) reviewReason(v *api.Verdict) {
 		c.see(unrecoverable(v.Reason))
 	}
 	// A frame with one of the first counters, of which the shard knows no reading, may be old or from a meter that has restarted.
-	// The shard takes it for a restart, and says so of that meter's old frames until its next reading. At level 2 it guesses more often.
+	// Below level 5 the shard takes it for a restart, and says so of that meter's old frames until its next reading. At level 2 it guesses more often.
 	const firstCounters = 16
-	if n := c.names[v.Session]; n != nil && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
+	if n := c.names[v.Session]; n != nil && c.level != 0 && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
 		if c.level == topology.Second || n.first < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
 			c.history.Restarted(n.eui)
 		}

@@ -30,7 +30,7 @@ var remedies = map[api.Reason]string{
 	api.Reason_REASON_WRONG_PROFILE:   "Check those meters' profiles.",
 	api.Reason_REASON_KEY_IN_DOUBT:    "Only one key of those meters has changed at the network server: the log of sync names them.",
 	api.Reason_REASON_COUNTER_RESET:   "Make those meters join again.",
-	api.Reason_REASON_COUNTER_TOO_OLD: "Check the counters that those meters were imported with, and how old the stations' backlogs are.",
+	api.Reason_REASON_COUNTER_TOO_OLD: "Check whether those meters have restarted or were handed over with too high a counter, and how old the stations' backlogs are.",
 	api.Reason_REASON_UNCONFIRMED:     "Import those meters with their counters, or wait for their next frames.",
 }
 

@@ -35,7 +35,25 @@ var troubles = map[api.Reason]struct {
 		Risk: AtRisk, Data: "Each intact frame waits for the right keys for up to 72 hours, and is then lost.",
 		Do: "Import those meters again, with the keys that they use.",
 	}},
+	api.Reason_REASON_COUNTER_RESET: {1, Problem{
+		What: "The counters of %s have begun again under the same keys.",
+		Risk: Losing, Data: "Each reading whose counter was used before is lost.",
+		Do: "Make those meters join again.",
+	}},
+	api.Reason_REASON_COUNTER_USED: {3, Problem{
+		What: "The latest frames of %s have counters that were delivered long ago.",
+		Risk: AtRisk, Data: closedCounters, Do: closedCountersRemedy,
+	}},
+	api.Reason_REASON_COUNTER_TOO_OLD: {3, Problem{
+		What: "The latest frames of %s have counters that are closed, as by a handover.",
+		Risk: AtRisk, Data: closedCounters, Do: closedCountersRemedy,
+	}},
 }
+
+const (
+	closedCounters       = "If those are new readings, as after a meter's restart, they are lost. They may instead be old frames to which a station gives the present time."
+	closedCountersRemedy = "Check those stations' clocks. Make a meter join again if it stays on this list."
+)
 
 func troubledMeters(status *api.ClusterStatus) (named []TroubledMeter) {
 	type key struct {

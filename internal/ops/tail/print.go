@@ -77,6 +77,7 @@ type verdict struct {
 	RSSI        int32       `json:"rssi_dbm"`
 	SNR         float64     `json:"snr_db"`
 
+	Presumed      bool `json:"presumed,omitempty"`
 	TimeUncertain bool `json:"time_uncertain,omitempty"`
 }
 
@@ -112,7 +113,7 @@ func (p *Printer) Verdicts(b *api.VerdictBatch) error {
 		line := &verdict{
 			Shard: b.Shard, Offset: v.Offset, Time: time.UnixMilli(v.TimeUnixMs).UTC(), TimeUncertain: v.TimeUncertain,
 			Station: frame.EUI64(v.Station), ReportID: r.GetId(), Outcome: word(v.Outcome, "OUTCOME_"),
-			DevEUI: frame.EUI64(v.DevEui), Session: frame.EUI64(v.Session),
+			DevEUI: frame.EUI64(v.DevEui), Session: frame.EUI64(v.Session), Presumed: v.Presumed,
 			Frame: r.GetFrame(), Marks: r.GetMarks(), Rebuilt: v.RebuiltFrame, CRC: word(r.GetCrc(), "RADIO_CRC_"),
 			FrequencyHz: r.GetFrequencyHz(), SF: r.GetDataRate() % 16, RSSI: r.GetRssiDbm(), SNR: float64(r.GetSnrQuarterDb()) / 4,
 		}

@@ -31,7 +31,7 @@ func (s *Sets) checkSet(r table.Row) error {
 	switch {
 	case w.Tracked() > record.WindowBits || uint32(w.Tracked()) > w.Next() || w.accountedFrom() > w.bottom():
 		return fmt.Errorf("the window reaches below counter 0, from %d", w.Next())
-	case len(gaps) > s.limits.GapsOfOneSession:
+	case len(gaps) > s.limits.GapsOfOneSession+s.limits.pacedGaps():
 		return fmt.Errorf("it has %d gaps", len(gaps))
 	case k.to > w.bottom() || !k.taken.valid(k.to):
 		return fmt.Errorf("%+v is open to kept frames, and the window begins at %d", k, w.bottom())

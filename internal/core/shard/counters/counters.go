@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -65,6 +66,9 @@ type Sets struct {
 	View
 	limits Limits
 	live   func() uint64
+	// Level is the shard's.
+	Level levels.Level
+	pace  pace
 	// Until fourthLevel is set, the rules in legacy.go hold.
 	fourthLevel bool
 }
@@ -115,7 +119,6 @@ type Frame struct {
 	FCnt    uint32
 	PHY     []byte // its standard form
 	Rebuilt bool
-	Day     uint16 // on which a station heard it. Take does not read it.
 	// Kept says that it waits in the store of kept frames, at Offset.
 	Kept   bool
 	Offset uint64
@@ -188,21 +191,20 @@ func (s *Sets) Close(r table.Row, fcnt uint32, clock time.Duration) {
 
 // WhyNot returns the reason for a verified frame that did not get its counter, or none
 // if it is a copy of the frame that did. It takes note if the meter has begun counting again.
+//
+// Only another reading under the same counter shows that. A station with a wrong clock makes a backlog look just like a restart.
 func (s *Sets) WhyNot(r table.Row, f *Frame) api.Reason {
-	delivered := s.State(r, f.FCnt) == Delivered
-	return s.whyNot(r, f, delivered, !delivered)
-}
-
-func (s *Sets) whyNot(r table.Row, f *Frame, delivered, mayHaveJoinedLate bool) api.Reason {
-	w := s.at(r)
+	w, state := s.at(r), s.State(r, f.FCnt)
 	switch same, known := s.digests.compare(r, w, f.FCnt, digestOf(f.PHY)); {
 	case same:
 		return api.Reason_REASON_UNSPECIFIED
-	case known || s.fourthLevel && w.showsReset(f, mayHaveJoinedLate) || !s.fourthLevel && w.legacyShowsReset(f, mayHaveJoinedLate):
+	case known || w.marksDiffer(f):
 		s.edit(r).Set(record.Reset, true)
 		return api.Reason_REASON_COUNTER_RESET
-	case delivered:
+	case state == Delivered:
 		return api.Reason_REASON_COUNTER_USED
+	case state == OpenToKept:
+		return api.Reason_REASON_ONLY_IF_KEPT
 	}
 	return api.Reason_REASON_COUNTER_TOO_OLD
 }

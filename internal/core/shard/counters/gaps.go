@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -65,15 +66,18 @@ const (
 	sharedGaps = 1 << 18
 )
 
-// gapLimits gives each session four beyond the usual.
-func (s *Sets) gapLimits() (usual, most int) {
+// gapLimits gives each session four beyond the usual, and the fleet those that its pace has earned.
+func (s *Sets) gapLimits(now time.Duration) (usual, most int) {
 	sessions := int(s.live())
 	usual = cmp.Or(s.limits.UsualGaps, 1<<14+sessions/8)
 	if most = usual + 4*sessions; s.fourthLevel {
 		most += sharedGaps
 	}
-	return usual, cmp.Or(s.limits.MostGaps, most)
+	return usual, cmp.Or(s.limits.MostGaps, most) + s.pace.gaps(now)
 }
+
+// pacedGaps is how many more a session may have that lie among its readings. They cover FurthestBacklog.
+func (l Limits) pacedGaps() int { return 4 * l.GapsOfOneSession }
 
 type gaps struct {
 	*table.Table
@@ -248,16 +252,23 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		gs.Remove(r)
 	}
 	var space [gapsOfOneSession + 1]table.Row
-	own := space[:0]
+	own, paced := space[:0], make([]table.Row, 0, gapsOfOneSession)
 	for r := range gs.Find(uint64(of)) {
-		own = append(own, r)
+		if s.Level.Has(levels.PacedGaps) && gap(gs.At(r)).size() <= pageCounters-readingsToEarn {
+			paced = append(paced, r)
+		} else {
+			own = append(own, r)
+		}
 	}
 	if len(own) > s.limits.GapsOfOneSession {
 		drop(gs.leastWorth(own, s.fourthLevel))
 	}
+	if len(paced) > s.limits.pacedGaps() {
+		drop(gs.leastWorth(paced, s.fourthLevel))
+	}
 
 	const looks = 8
-	usual, most := s.gapLimits()
+	usual, most := s.gapLimits(now)
 	wanted := space[:0]
 	for i := 0; i < looks && gs.Used() > usual; i++ {
 		gs.hand = (gs.hand + 1) % table.Row(gs.Rows())

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -165,6 +166,9 @@ func (s *sliding) turnRing() {
 	for block := first; block < min(floor, first+ringBlocks); block++ {
 		if le.Uint64(g.word(block)) != 0 {
 			until := g.wantedUntil(block, s.clock)
+			if until > s.clock && s.Level.Has(levels.PacedGaps) {
+				s.pace.note(le.Uint64(g.word(block)), s.clock)
+			}
 			g.eachRun(block, func(leaving run) { s.gaps.open(s.r, leaving).want(until) })
 			clear(g.word(block))
 			s.trimGaps(s.r, s.clock, s.dropped)

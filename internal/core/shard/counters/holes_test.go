@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -101,15 +100,10 @@ func TestNeitherABacklogNorARetransmissionShowsAReset(t *testing.T) {
 	w := newWorld(Limits{Digests: 1, LatestDigests: 1})
 	imported, known := w.add(600), w.add(0)
 	w.take(imported, 600)
-	const today = 100
-	le.PutUint16(w.edit(imported).Session[record.LastDayAt:], today)
 	for fcnt := range uint32(600) {
-		if got := w.WhyNot(imported, &Frame{FCnt: fcnt, PHY: phyOf(0), Day: today - uint16(fcnt%2)}); got != api.Reason_REASON_COUNTER_TOO_OLD {
+		if got := w.WhyNot(imported, &Frame{FCnt: fcnt, PHY: phyOf(0)}); got != api.Reason_REASON_COUNTER_TOO_OLD {
 			t.Fatalf("counter %d of a backlog is %v", fcnt, got)
 		}
-	}
-	if got := w.WhyNot(imported, &Frame{PHY: phyOf(0), Day: today + 1}); got != api.Reason_REASON_COUNTER_RESET {
-		t.Errorf("counter 0, on the day after counter 600, is %v", got)
 	}
 	for fcnt := range uint32(3) {
 		w.take(known, fcnt)
@@ -125,6 +119,12 @@ func TestNeitherABacklogNorARetransmissionShowsAReset(t *testing.T) {
 	other[len(other)-1]++
 	if got := w.WhyNot(known, &Frame{FCnt: 1, PHY: other}); got != api.Reason_REASON_COUNTER_RESET {
 		t.Errorf("another reading is %v", got)
+	}
+	w.take(known, 3)
+	w.take(imported, 602)
+	w.WhyNot(known, &Frame{FCnt: 1, PHY: other})
+	if got := w.WhyNot(known, &Frame{FCnt: 2, PHY: phyOf(0)}); got != api.Reason_REASON_COUNTER_USED {
+		t.Errorf("after a restart, a late copy from before it is %v", got)
 	}
 }
 

@@ -57,22 +57,10 @@ func (s *Sets) CloseBelow(r table.Row, next uint32, lastUsed bool, clock time.Du
 	s.join(r, closedBelow(next, lastUsed), 0, clock)
 }
 
-// BacklogReach is a week's counters, at one reading every 15 minutes.
-const BacklogReach = 704
+const mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
 
 // FurthestBacklog is a week's counters, at the most that a meter may send.
 const FurthestBacklog = 7 * mostInDay
-
-// CloseAfterRestart takes a counter that the meter had long passed when a frame was heard. If the frame's own is among the
-// session's first, the meter has begun counting again, and all below that one close. A put left them open only for a backlog.
-// Higher counters show nothing, since a station with a wrong clock may give a backlog too late a time.
-func (s *Sets) CloseAfterRestart(r table.Row, f *Frame, passed uint32, clock time.Duration) {
-	const firstPart = 16
-	if f.FCnt < min(passed, max(small, passed/firstPart)) && f.Day >= s.at(r).LastDay() && s.State(r, f.FCnt) == Open {
-		s.CloseBelow(r, passed, false, clock)
-		s.edit(r).Set(record.Reset, true)
-	}
-}
 
 func (s *Sets) join(r table.Row, b set, before uint64, clock time.Duration) {
 	a := s.copyOf(r)

@@ -108,7 +108,7 @@ func (s Legacy) TakeKept(r table.Row, fcnt uint32) (taken bool) {
 // and could take a repeat of one of its own readings for a restart.
 func (s Legacy) WhyNot(r table.Row, f *Frame) api.Reason {
 	w := s.at(r)
-	return s.whyNot(r, f, w.wasDelivered(f.FCnt) || f.FCnt >= w.accountedFrom(), true)
+	return s.whyNot(r, f, 0, w.wasDelivered(f.FCnt) || f.FCnt >= w.accountedFrom(), true)
 }
 
 // Upgrade takes the counters from the second level to the third. The arguments are those of OpenToKept.
@@ -178,3 +178,57 @@ func (w window) legacyShowsReset(f *Frame, mayHaveJoinedLate bool) bool {
 
 // AddRings takes the counters from the third level to the fourth. Their gaps stay, and lie below all that a ring will get.
 func (s Legacy) AddRings() { s.fourthLevel = true }
+
+// Up to the fourth level a restart was guessed, from a frame's counter and the day on which its station says that it was heard.
+
+// Guess is Sets.WhyNot at the third and fourth levels.
+func (s Legacy) Guess(r table.Row, f *Frame, day uint16) api.Reason {
+	delivered := s.State(r, f.FCnt) == Delivered
+	return s.whyNot(r, f, day, delivered, !delivered)
+}
+
+func (s Legacy) whyNot(r table.Row, f *Frame, day uint16, delivered, mayHaveJoinedLate bool) api.Reason {
+	w := s.at(r)
+	switch same, known := s.digests.compare(r, w, f.FCnt, digestOf(f.PHY)); {
+	case same:
+		return api.Reason_REASON_UNSPECIFIED
+	case known || s.fourthLevel && w.showsReset(f, day, mayHaveJoinedLate) || !s.fourthLevel && w.legacyShowsReset(f, mayHaveJoinedLate):
+		s.edit(r).Set(record.Reset, true)
+		return api.Reason_REASON_COUNTER_RESET
+	case delivered:
+		return api.Reason_REASON_COUNTER_USED
+	}
+	return api.Reason_REASON_COUNTER_TOO_OLD
+}
+
+// A meter that restarts is nearly always heard before its counter reaches small.
+const small = 16
+
+// showsReset reports whether a frame with a closed counter, and no digest to
+// compare it with, comes from a meter that began counting again.
+func (w window) showsReset(f *Frame, day uint16, mayHaveNoReading bool) bool {
+	const farBack = 512
+	ends := w.micEnds()
+	switch {
+	case f.FCnt < 2 && ends[f.FCnt] != 0:
+		return ends[f.FCnt] != f.mark() && ends[f.FCnt] != f.micEnd()
+	case w.Is(record.Reset):
+		// Without the first frames the flag may rest on a station's clock, which is too little to call a reading's repeat a restart.
+		return mayHaveNoReading || ends[0] != 0 || ends[1] != 0
+	}
+	// A backlog may reach back to the first counters too. But its frames were heard long before the last reading.
+	back, joinedLate := w.Next()-f.FCnt, mayHaveNoReading && ends[0] == 0 && ends[1] == 0
+	heardSince := w.LastDay() > 0 && (day > w.LastDay() || day == w.LastDay() && back > mostInDay)
+	return joinedLate && f.FCnt < small && back > farBack && heardSince
+}
+
+// CloseAfterRestart takes a counter that the meter had long passed when a frame was heard. If the frame's own is among the
+// session's first, the meter has begun counting again, and all below that one close. A put left them open only for a backlog.
+// Higher counters show nothing, since a station with a wrong clock may give a backlog too late a time.
+func (s Legacy) CloseAfterRestart(r table.Row, f *Frame, day uint16, passed uint32, clock time.Duration) {
+	const firstPart = 16
+	if f.FCnt < min(passed, max(small, passed/firstPart)) && day >= s.at(r).LastDay() && s.State(r, f.FCnt) == Open {
+		s.Sets.CloseBelow(r, passed, false, clock)
+		s.edit(r).Set(record.Reset, true)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -24,7 +25,7 @@ type world struct {
 
 func newWorld(limits Limits) *world {
 	w := newThirdLevelWorld(limits)
-	w.fourthLevel = true
+	w.fourthLevel, w.Level = true, levels.Newest
 	return w
 }
 
@@ -218,7 +219,7 @@ func TestOrdinaryLossCannotCrowdOutAnOutage(t *testing.T) {
 			}
 		}
 	}
-	if usual, _ := w.gapLimits(); w.gaps.Rows() > usual+usual/10 {
+	if usual, _ := w.gapLimits(w.clock); w.gaps.Rows() > usual+usual/10 {
 		t.Errorf("the table has %d rows, for a usual limit of %d", w.gaps.Rows(), usual)
 	}
 	for fcnt := range uint32(288) {
@@ -239,7 +240,7 @@ func TestGapsAreBoundedWhateverMetersSend(t *testing.T) {
 				w.take(r, 1000*jump)
 			}
 		}
-		if _, most := w.gapLimits(); w.gaps.Rows() > min(most, meters*gapsOfOneSession)+2 {
+		if _, most := w.gapLimits(w.clock); w.gaps.Rows() > min(most, meters*gapsOfOneSession)+2 {
 			t.Errorf("%d meters have %d gaps", meters, w.gaps.Rows())
 		}
 		for jump := range uint32(300) {

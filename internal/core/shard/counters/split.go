@@ -11,6 +11,7 @@ import (
 func (s *Sets) Split(sessions table.Division, lower, upper *Sets) {
 	for _, half := range []*Sets{lower, upper} {
 		half.digests.Table, half.digests.latest = newDigests(int(s.digests.depth())).Table, slices.Clone(s.digests.latest)
+		half.pace = s.pace // either may get all the gaps
 	}
 	sessions.Split(s.digests.Table, lower.digests.Table, upper.digests.Table)
 	sessions.Split(s.holes.Table, lower.holes.Table, upper.holes.Table)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -103,27 +104,9 @@ func (f *Frame) micEnd() byte { return f.PHY[len(f.PHY)-1] }
 // mark is the same for a retransmission, whatever its header.
 func (f *Frame) mark() byte { return max(1, byte(digestOf(f.PHY))) }
 
-// A meter that restarts is nearly always heard before its counter reaches small.
-const small = 16
-
-const mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
-
-// showsReset reports whether a frame with a closed counter, and no digest to
-// compare it with, comes from a meter that began counting again.
-func (w window) showsReset(f *Frame, mayHaveNoReading bool) bool {
-	const farBack = 512
-	ends := w.micEnds()
-	switch {
-	case f.FCnt < 2 && ends[f.FCnt] != 0:
-		return ends[f.FCnt] != f.mark() && ends[f.FCnt] != f.micEnd()
-	case w.Is(record.Reset):
-		// Without the first frames the flag may rest on a station's clock, which is too little to call a reading's repeat a restart.
-		return mayHaveNoReading || ends[0] != 0 || ends[1] != 0
-	}
-	// A backlog may reach back to the first counters too. But its frames were heard long before the last reading.
-	back, joinedLate := w.Next()-f.FCnt, mayHaveNoReading && ends[0] == 0 && ends[1] == 0
-	heardSince := w.LastDay() > 0 && (f.Day > w.LastDay() || f.Day == w.LastDay() && back > mostInDay)
-	return joinedLate && f.FCnt < small && back > farBack && heardSince
+// marksDiffer reports whether a frame has one of the first two counters, and another reading was delivered with that.
+func (w window) marksDiffer(f *Frame) bool {
+	return f.FCnt < 2 && !slices.Contains([]byte{0, f.mark(), f.micEnd()}, w.micEnds()[f.FCnt])
 }
 
 // hasOpen reports whether it tracks any counter that is.

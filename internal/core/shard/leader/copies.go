@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -40,6 +41,8 @@ type sighting struct {
 	sources []byte
 	// passed says that its meter has been heard again since, whatever the clocks say. It is not stored.
 	passed bool
+	// heardMs is the whole of the occasion's time. It is not stored either.
+	heardMs int64
 }
 
 const maxSighting = 15 + 8*repair.MaxCopies
@@ -50,7 +53,7 @@ func (s *sighting) append(dst []byte) []byte {
 }
 
 func nextSighting(c *codec.Cursor) sighting {
-	return sighting{occasion{c.U32(), c.U32(), c.U32()}, frame.Profile(c.U8()), c.U8(), c.Small(), false}
+	return sighting{occasion{c.U32(), c.U32(), c.U32()}, frame.Profile(c.U8()), c.U8(), c.Small(), false, 0}
 }
 
 // Sent is how a verified frame came.
@@ -71,7 +74,7 @@ func (s Sent) sighting(data []byte) sighting {
 	seen := sighting{profile: o.Profile, payloadLen: uint8(o.PayloadLen)}
 	for r := range record.Reports(s.Reports) {
 		if seen.occasion == (occasion{}) {
-			seen.occasion = occasionOf(r)
+			seen.occasion, seen.heardMs = occasionOf(r), r.UnixMs()
 		}
 		if len(seen.sources) < 8*repair.MaxCopies && !o.HasCopy(r.Frame(), repair.Circumstances{}) {
 			seen.sources = le.AppendUint64(seen.sources, xxhash.Sum64(r.Frame()))
@@ -80,22 +83,33 @@ func (s Sent) sighting(data []byte) sighting {
 	return seen
 }
 
-// isCopy reports whether a damaged report may share the verdict of a frame that was verified at an address.
-func (t *term) isCopy(r record.Report, addr frame.NwkAddr, f *record.Finding, seen *sighting) bool {
-	for source := range slices.Chunk(seen.sources, 8) {
-		if le.Uint64(source) == xxhash.Sum64(r.Frame()) {
+// isCopy reports whether a damaged report may share the verdict of a frame that was verified at an address, and if so whether that is only presumed.
+func (t *term) isCopy(r record.Report, addr frame.NwkAddr, f *record.Finding, seen *sighting) (is, presumed bool) {
+	o := repair.Original{Frame: f.Frame, Profile: seen.profile, PayloadLen: int(seen.payloadLen)}
+	kinship := o.KinshipOf(r.Frame(), repair.Circumstances{
+		OwnKeyStream: func() bool { return t.hasOwnKeyStream(addr, f.Session) }, Together: !seen.passed && seen.together(occasionOf(r)),
+	})
+	return kinship != repair.Unknown || seen.hasSource(r.Frame()), kinship != repair.Proved && t.level().Has(levels.ProvedVerdicts)
+}
+
+func (s *sighting) hasSource(data []byte) bool {
+	for source := range slices.Chunk(s.sources, 8) {
+		if le.Uint64(source) == xxhash.Sum64(data) {
 			return true
 		}
 	}
-	o := repair.Original{Frame: f.Frame, Profile: seen.profile, PayloadLen: int(seen.payloadLen)}
-	return o.HasCopy(r.Frame(), repair.Circumstances{
-		OwnKeyStream: func() bool { return t.hasOwnKeyStream(addr, f.Session) }, Together: !seen.passed && seen.together(occasionOf(r)),
-	})
+	return false
 }
 
 // sibling returns the finding for the recent frame at an address that a damaged report is a copy of.
 func (t *term) sibling(addr frame.NwkAddr, r record.Report) (record.Finding, bool) {
-	return t.recent.find(addr, func(f record.Finding, seen sighting) bool { return t.isCopy(r, addr, &f, &seen) })
+	var presumed bool
+	f, found := t.recent.find(addr, func(f record.Finding, seen sighting) (is bool) {
+		is, presumed = t.isCopy(r, addr, &f, &seen)
+		return is
+	})
+	f.Presumed = presumed
+	return f, found
 }
 
 // hasOwnKeyStream reports whether a session is the only one with its address and AppSKey.

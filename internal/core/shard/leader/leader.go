@@ -101,6 +101,7 @@ type Leader struct {
 	searches searches
 	keeper   keeper
 	sweeps   sweeps
+	restarts restarts
 
 	// Requests wait in the order of their operations.
 	waiting    []Answer   // on the open entry
@@ -312,6 +313,9 @@ func (l *Leader) hear(e *event) {
 	switch e.kind {
 	case eventVerified:
 		l.searches.verified(e.addr, e.finding, &e.seen, e.confirmed, e.delivered)
+		if l.restarts.suggestedBy(e.finding.Reason, e.seen.heardMs, l.shard.Clock()) {
+			l.troubled.note(e.addr, &e.finding, e.seen.heardMs)
+		}
 	case eventRecovered:
 		l.answer(Answer{To: pop(&l.recoveries), Finding: e.finding.Append(nil)})
 	case eventHeld:

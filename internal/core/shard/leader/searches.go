@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -70,7 +71,7 @@ func (s *searches) watch(h *held.Copy) {
 	s.holding--
 	layout, data := s.layoutOf(h.Report), h.Report.Frame()
 	addr := layout.NwkAddr(data)
-	if f, ok := s.recent.find(addr, func(f record.Finding, seen sighting) bool { return s.isOf(h, addr, &f, &seen) }); ok {
+	if f, ok := s.recentOf(h, addr); ok {
 		s.resolve(h, &f)
 		return
 	}
@@ -90,9 +91,14 @@ func (s *searches) watch(h *held.Copy) {
 // those to come. For them, a confirmed frame's standard form is a repeat.
 func (s *searches) verified(addr frame.NwkAddr, f record.Finding, seen *sighting, confirmed []byte, delivered bool) {
 	for r := *s.requests.chain(addr); r != nil; r = r.next {
-		if r.addr == addr && r.Finding() == nil && s.isOf(r.Copy, addr, &f, seen) {
+		if r.addr != addr || r.Finding() != nil {
+			continue
+		}
+		if is, presumed := s.isOf(r.Copy, addr, &f, seen); is {
+			own := f
+			own.Presumed = presumed
 			r.Explain(&f)
-			s.resolve(r.Copy, &f)
+			s.resolve(r.Copy, &own)
 		}
 	}
 	if !delivered && len(seen.sources) == 0 {
@@ -120,16 +126,25 @@ func (s *searches) found(number uint64, f *record.Finding, vouched []byte) {
 		}
 		r.Explain(f)
 	}
-	s.resolve(h, f)
+	own := *f // which may have been presumed of another copy
+	own.Presumed = f.Presumed && bytes.Equal(heard, vouched) && s.level().Has(levels.ProvedVerdicts)
+	s.resolve(h, &own)
 }
 
 func (s *searches) addrOf(h *held.Copy) frame.NwkAddr {
 	return s.layoutOf(h.Report).NwkAddr(h.Report.Frame())
 }
 
-func (s *searches) isOf(h *held.Copy, addr frame.NwkAddr, f *record.Finding, seen *sighting) bool {
+func (s *searches) recentOf(h *held.Copy, addr frame.NwkAddr) (record.Finding, bool) {
 	if h.Intact() {
-		return bytes.Equal(h.Report.Frame(), f.Frame)
+		return s.recent.match(addr, h.Report.Frame())
+	}
+	return s.sibling(addr, h.Report)
+}
+
+func (s *searches) isOf(h *held.Copy, addr frame.NwkAddr, f *record.Finding, seen *sighting) (is, presumed bool) {
+	if h.Intact() {
+		return bytes.Equal(h.Report.Frame(), f.Frame), false
 	}
 	return s.isCopy(h.Report, addr, f, seen)
 }

@@ -41,12 +41,12 @@ type KeyedVerdicts struct {
 // Key implements feed.Keyed.
 func (k KeyedVerdicts) Key(stored []byte) uint64 {
 	c := codec.Cursor{Data: stored}
-	report, reason, eui, session, fcnt := record.NextReport(&c), api.Reason(c.U8()), c.U64(), c.U64(), c.U32()
+	report, f := record.NextReport(&c), record.NextFinding(&c)
 	switch {
-	case reason == api.Reason_REASON_UNSPECIFIED:
-		return CopyKey(session, fcnt)
-	case eui != 0 || session != 0:
-		return FailureKey(eui)
+	case f.Reason == api.Reason_REASON_UNSPECIFIED:
+		return CopyKey(f.Session, f.FCnt)
+	case f.EUI != 0 || f.Session != 0:
+		return FailureKey(f.EUI)
 	}
 	if layout := report.Layout(k.Format); layout != nil {
 		return StrayKey(layout.NwkAddr(report.Frame()))

@@ -95,7 +95,7 @@ func AppendVerdict(batch []byte, offset uint64, r Report, f *Finding) []byte {
 	m, start := message(batch).open(recordsField)
 	m = m.varint(1, offset).fixed64(2, r.Station()).report(3, r).varint(4, uint64(outcome)).varint(5, uint64(f.Reason))
 	m = m.fixed64(6, f.EUI).fixed64(7, f.Session).varint(8, uint64(f.FCnt)).bytes(9, f.Frame).bytes(10, f.Repeat)
-	return m.varint(11, uint64(r.UnixMs())).varint(30, protowire.EncodeBool(r.TimeUncertain())).close(start)
+	return m.varint(11, uint64(r.UnixMs())).varint(30, protowire.EncodeBool(r.TimeUncertain())).varint(40, protowire.EncodeBool(f.Presumed)).close(start)
 }
 
 // AppendErasedVerdict adds the place of one that is withheld. It has an empty report, for programs that expect one.

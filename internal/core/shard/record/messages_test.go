@@ -43,11 +43,11 @@ func TestVerdictsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			}
 			switch v.Outcome {
 			case api.Outcome_OUTCOME_RECOVERED:
-				v.RebuiltFrame = drawBytes(t, 1)
+				v.RebuiltFrame, v.Presumed = drawBytes(t, 1), rapid.Bool().Draw(t, "presumed")
 			case api.Outcome_OUTCOME_UNRECOVERABLE:
 				v.Reason, v.RebuiltFrame = api.Reason(rapid.IntRange(1, 16-1).Draw(t, "reason")), drawBytes(t, 0)
 			}
-			finding := Finding{v.Reason, v.DevEui, v.Session, v.Fcnt, v.RebuiltFrame, v.PhyPayload}
+			finding := Finding{v.Reason, v.Presumed, v.DevEui, v.Session, v.Fcnt, v.RebuiltFrame, v.PhyPayload}
 			report := Report(AppendReport(nil, v.Report, v.Station, v.TimeUnixMs))
 			if v.TimeUncertain = rapid.Bool().Draw(t, "uncertain"); v.TimeUncertain {
 				report.DoubtTime()

@@ -14,9 +14,10 @@ type Feed interface{ Append(record []byte) }
 //
 //	| reason (1) | EUI (8) | session (8) | counter (4) | frame | standard frame |
 //
-// Each frame follows its length (1).
+// Each frame follows its length (1). From the fifth level on, the reason's top bit stands for Presumed.
 type Finding struct {
 	Reason       api.Reason // why it has no reading; 0 if it has one
+	Presumed     bool       // as in api.Verdict
 	EUI, Session uint64
 	FCnt         uint32
 	Frame        []byte // as it was sent
@@ -29,6 +30,8 @@ const (
 	FindingHead   = 1 + IdentityBytes
 )
 
+const presumedBit = 0x80
+
 // StandardHeader and MICBytes are what a standard frame with no options has around its payload.
 const (
 	StandardHeader = 9
@@ -37,7 +40,11 @@ const (
 
 // AppendHead appends all but its frames.
 func (f *Finding) AppendHead(dst []byte) []byte {
-	return le.AppendUint32(le.AppendUint64(le.AppendUint64(append(dst, byte(f.Reason)), f.EUI), f.Session), f.FCnt)
+	reason := byte(f.Reason)
+	if f.Presumed {
+		reason |= presumedBit
+	}
+	return le.AppendUint32(le.AppendUint64(le.AppendUint64(append(dst, reason), f.EUI), f.Session), f.FCnt)
 }
 
 // Append appends the finding's stored form.
@@ -49,7 +56,7 @@ func (f *Finding) Append(dst []byte) []byte {
 // NextFinding reads what Append wrote. The result shares the cursor's data.
 func NextFinding(c *codec.Cursor) Finding {
 	head := c.Take(FindingHead)
-	return Finding{api.Reason(head[0]), le.Uint64(head[1:]), le.Uint64(head[9:]), le.Uint32(head[17:]), c.Small(), c.Small()}
+	return Finding{api.Reason(head[0] &^ presumedBit), head[0]&presumedBit != 0, le.Uint64(head[1:]), le.Uint64(head[9:]), le.Uint32(head[17:]), c.Small(), c.Small()}
 }
 
 // ParseFinding is NextFinding for bytes that have only that.
@@ -61,7 +68,7 @@ func ParseFinding(data []byte) (Finding, error) {
 // Peek reads some fields of a stored finding that is known to be whole.
 func Peek(finding []byte) (reason api.Reason, session uint64, fcnt uint32, hasFrame bool) {
 	head := (*[FindingHead + 1]byte)(finding)
-	return api.Reason(head[0]), le.Uint64(head[9:]), le.Uint32(head[17:]), head[FindingHead] != 0
+	return api.Reason(head[0] &^ presumedBit), le.Uint64(head[9:]), le.Uint32(head[17:]), head[FindingHead] != 0
 }
 
 // ParseVerdict reads a record of the verdict feed, which is a report and then

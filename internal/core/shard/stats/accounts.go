@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -51,6 +52,8 @@ type Accounts struct {
 	rebuiltMs [3]uint64
 	losses    notes
 
+	// Level is the shard's.
+	Level levels.Level
 	// Until fourthLevel is set, the rules in legacy.go hold, and unheard stands for the ledgers.
 	fourthLevel bool
 	unheard     notes

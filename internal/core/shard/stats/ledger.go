@@ -18,8 +18,8 @@ import (
 // rescued has a bit for each of the counters in a window below top, at the counter's place in a ring.
 //
 // A session that was old when it was added, with all its counters open, has a horizon. The counters
-// below that were used long before the cluster knew the meter, so they never count as lost.
-// met is when its first reading near its next counter was heard, in Unix seconds, or 0 until then, or untimed.
+// below that were used before the cluster knew the meter, so they never count as lost.
+// Only the fourth level has a time in met: see legacy.go. Otherwise it is untimed if there is a horizon.
 type ledger []byte
 
 const (
@@ -96,26 +96,12 @@ func (ls Ledgers) edit(r table.Row) ledger {
 	return ls.Edit(r)
 }
 
-// SetHorizon is for a session that has no reading yet. Unless it is to be timed, PassedBefore never gives the horizon.
-func (ls Ledgers) SetHorizon(r table.Row, fcnt uint32, timed bool) {
-	if le.PutUint32(ls.edit(r)[horizonAt:], fcnt); !timed {
+// SetHorizon is for a session that has no reading yet.
+func (ls Ledgers) SetHorizon(r table.Row, fcnt uint32) {
+	if fcnt > 0 {
+		le.PutUint32(ls.edit(r)[horizonAt:], fcnt)
 		le.PutUint32(ls.edit(r)[metAt:], untimed)
 	}
-}
-
-// meet takes a reading in a session's window.
-func (ls Ledgers) meet(r table.Row, first record.Report) {
-	if l := ls.of(r); l.horizon() > 0 && l.met() == 0 {
-		le.PutUint32(ls.edit(r)[metAt:], uint32(first.UnixMs()/1000))
-	}
-}
-
-// PassedBefore returns a session's horizon if its meter is known to have been far past that when a report was heard, and otherwise 0.
-func (ls Ledgers) PassedBefore(r table.Row, heard record.Report) uint32 {
-	if l := ls.of(r); l.met() > 0 && l.met() != untimed && heard.UnixMs()/1000 >= int64(l.met()) {
-		return l.horizon()
-	}
-	return 0
 }
 
 // Free must come before a session's row is freed.

@@ -37,9 +37,9 @@ func (as legacy) noteFirst(m record.Session, lowest uint32) {
 	}
 }
 
-func (as legacy) countLate(m record.Session, fcnt uint32, o origin) {
+func (as legacy) countLate(r table.Row, m record.Session, fcnt uint32, o origin) {
 	if n := as.unheard.about(m.ID(), fcnt); n != nil {
-		as.lose(m, fcnt+1, n.last()+1, o)
+		as.lose(r, fcnt+1, n.last()+1, o)
 		n.setLast(max(fcnt, 1) - 1)
 	} else {
 		as.takeLossBack(m, fcnt, o)
@@ -88,4 +88,26 @@ func (as *Accounts) LegacyAddLedgers(present func(table.Row) table.Row) {
 		latest := max(as.rebuiltMs[0], uint64(time.Unix(int64(a.lastReading())+1, 0).UnixMilli()))
 		as.rebuiltMs = [...]uint64{latest, latest, latest}
 	})
+}
+
+// The fourth level closed the counters below a timed horizon if one of them was heard after the session's first reading.
+
+// LegacySetTimedHorizon is SetHorizon for such a session.
+func (ls Ledgers) LegacySetTimedHorizon(r table.Row, fcnt uint32) {
+	le.PutUint32(ls.edit(r)[horizonAt:], fcnt)
+}
+
+// legacyMeet takes a reading in a session's window.
+func (ls Ledgers) legacyMeet(r table.Row, first record.Report) {
+	if l := ls.of(r); l.horizon() > 0 && l.met() == 0 {
+		le.PutUint32(ls.edit(r)[metAt:], uint32(first.UnixMs()/1000))
+	}
+}
+
+// LegacyPassedBefore returns a session's horizon if its meter is known to have been far past that when a report was heard, and otherwise 0.
+func (ls Ledgers) LegacyPassedBefore(r table.Row, heard record.Report) uint32 {
+	if l := ls.of(r); l.met() > 0 && l.met() != untimed && heard.UnixMs()/1000 >= int64(l.met()) {
+		return l.horizon()
+	}
+	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -25,6 +26,14 @@ func (as *Accounts) FirstDelivered(r table.Row) (fcnt uint32, found bool) {
 		return as.Ledgers.of(r).first(), true
 	}
 	return lowestDelivered(m)
+}
+
+// Horizon returns the counter below which none of a session's is lost, since its meter used them before the cluster knew it.
+func (as *Accounts) Horizon(r table.Row) uint32 {
+	if !as.Level.Has(levels.ProvedVerdicts) { // none lay in a window, so isLongBefore did it all
+		return 0
+	}
+	return as.Ledgers.of(r).horizon()
 }
 
 // Join is for a session that takes over another's counters, which join does. The gaps among those have been counted.
@@ -50,6 +59,9 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 	if m.Is(record.HeardEarlier) {
 		lost = max(0, m.Tracked()-m.DeliveredInWindow())
 	}
+	if horizon := as.Horizon(r); horizon > 0 && !isBelowWindow(m, horizon) {
+		lost = min(lost, int(as.sessions.OpenFrom(r, horizon)))
+	}
 	t.DevEui, t.DevAddr, t.Profile = m.EUI(), uint32(m.Addr()), record.APIProfile(m.Profile())
 	rescued := min(m.Recoveries(), m.DeliveredInWindow())
 	if as.fourthLevel {
@@ -62,12 +74,12 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 	m := record.Session(as.sessions.Rows.At(r))
-	if fcnt < m.Next() && m.Next()-fcnt > record.WindowBits {
-		if fcnt < as.Ledgers.of(r).horizon() {
-			return
-		}
-	} else if lo, hi := m.Window(); lo|hi == 0 {
-		as.Ledgers.meet(r, first)
+	if as.Ledgers.isLongBefore(r, m, fcnt) {
+		return
+	}
+	lo, hi := m.Window()
+	if lo|hi == 0 && !isBelowWindow(m, fcnt) {
+		as.Ledgers.legacyMeet(r, first)
 	}
 	if m.Is(record.Superseded) {
 		as.Schedule.beforeReplaced(r, m, fcnt, first)
@@ -77,38 +89,45 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 	} else if fcnt != m.Next() {
 		as.countGap(r, m, fcnt, as.originOf(m, first))
 	}
+	if lo|hi == 0 && m.Is(record.CounterUnknown) && !m.Is(record.HeardEarlier) && as.Level.Has(levels.ProvedVerdicts) {
+		as.Ledgers.SetHorizon(r, max(as.Ledgers.of(r).horizon(), fcnt-min(fcnt, uint32(as.Ledgers.of(r).early())))) // which its put could not give
+	}
 	as.BeforeSlide(r, fcnt+1)
 }
 
-func (as *Accounts) countGapIfAny(r table.Row, m record.Session, fcnt uint32, o origin) {
-	if fcnt != m.Next() {
-		as.countGap(r, m, fcnt, o)
-	}
+func isBelowWindow(m record.Session, fcnt uint32) bool {
+	return fcnt < m.Next() && m.Next()-fcnt > record.WindowBits
+}
+
+// isLongBefore reports whether a reading is from before its session's horizon, and leaves no mark in the window.
+func (ls Ledgers) isLongBefore(r table.Row, m record.Session, fcnt uint32) bool {
+	return isBelowWindow(m, fcnt) && fcnt < ls.of(r).horizon()
 }
 
 func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origin) {
 	lowest, inWindow := lowestDelivered(m)
 	switch earlier := m.Is(record.HeardEarlier); {
+	case fcnt == m.Next():
 	case !inWindow && !earlier:
 		if fcnt < m.Next() && m.Next()-fcnt > record.WindowBits {
 			as.noteHeardEarlier(r, fcnt)
 		}
 		if fcnt < m.Next() { // a put has passed it
-			as.lose(m, fcnt+1, m.Next(), o)
+			as.lose(r, fcnt+1, m.Next(), o)
 		}
 	case fcnt > m.Next():
-		as.lose(m, m.Next(), fcnt, o)
+		as.lose(r, m.Next(), fcnt, o)
 	case !earlier && fcnt < lowest:
-		as.lose(m, fcnt+1, lowest, o)
+		as.lose(r, fcnt+1, lowest, o)
 		if m.Next()-fcnt > record.WindowBits {
 			as.noteHeardEarlier(r, fcnt)
 		}
 	case !as.fourthLevel:
-		legacy{as}.countLate(m, fcnt, o)
+		legacy{as}.countLate(r, m, fcnt, o)
 	case fcnt < as.Ledgers.of(r).first():
-		as.lose(m, fcnt+1, as.Ledgers.of(r).first(), o)
+		as.lose(r, fcnt+1, as.Ledgers.of(r).first(), o)
 		as.Ledgers.edit(r).setFirst(fcnt)
-	default:
+	case fcnt >= as.Horizon(r):
 		as.takeLossBack(m, fcnt, o)
 	}
 }
@@ -124,7 +143,7 @@ func (as *Accounts) CountPassed(r table.Row, next uint32, nowMs int64) {
 		if as.Schedule.of(r).isSet() && next > m.Next() && nowMs > 0 {
 			o = as.Schedule.passedOrigin(r, m, next-m.Next(), nowMs)
 		}
-		as.lose(m, m.Next(), next, o)
+		as.lose(r, m.Next(), next, o)
 	}
 }
 
@@ -150,7 +169,11 @@ func (as *Accounts) noteHeardEarlier(r table.Row, lowest uint32) {
 	}
 }
 
-func (as *Accounts) lose(m record.Session, from, to uint32, o origin) {
+func (as *Accounts) lose(r table.Row, from, to uint32, o origin) {
+	m := record.Session(as.sessions.Rows.At(r))
+	if from < m.Next() { // no horizon lies above that
+		from = max(from, as.Horizon(r))
+	}
 	if to <= from {
 		return
 	}

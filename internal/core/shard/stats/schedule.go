@@ -139,7 +139,7 @@ func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, f
 	case fcnt < m.Next() || !b.isSet() || !b.is(beatKnown):
 		o := s.accounts.originOf(m, first)
 		o.ownDay = true
-		s.accounts.countGapIfAny(r, m, fcnt, o)
+		s.accounts.countGap(r, m, fcnt, o)
 		if fcnt < m.Next() && b.isSet() && (b.is(beatExact) || 2*silenceMs < -intervalMs) {
 			return // it is late, and a later reading has set the beat
 		}
@@ -174,7 +174,7 @@ func (s *Schedule) beforeFirst(r table.Row, m record.Session, fcnt uint32, first
 		o.stepMs = min(intervalMs, min(max(putMs-nowMs, 0), longestSilence)/passed)
 		o.firstMs = nowMs + o.stepMs
 	}
-	s.accounts.countGapIfAny(r, m, fcnt, o)
+	s.accounts.countGap(r, m, fcnt, o)
 	if passed > 0 { // they are lost, so the beat moves past them
 		b.set(nowMs+min(passed, longestSilence/intervalMs)*intervalMs, s.numberOf(o.station), beatKnown)
 		return
@@ -202,7 +202,7 @@ func (s *Schedule) countSilence(r table.Row, m record.Session, fcnt uint32, firs
 		o.stepMs = min(max(nowMs-b.unixMs(nowMs), 0), longestSilence) / int64(skipped+1)
 		o.firstMs = nowMs - o.stepMs*int64(skipped)
 	}
-	s.accounts.countGapIfAny(r, m, fcnt, o)
+	s.accounts.countGap(r, m, fcnt, o)
 	lost := min(s.accounts.lost.counted-lostBefore, due)
 	o.firstMs += int64(lost) * o.stepMs
 	s.countUnheard(o, due-lost)

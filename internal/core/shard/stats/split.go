@@ -220,7 +220,7 @@ func (as parent) splitLosses(sessions table.Division, halves [2]*Accounts) {
 // openLosses counts a session's lost counters that may yet be delivered.
 func (as parent) openLosses(r table.Row) uint64 {
 	if first, found := as.FirstDelivered(r); found {
-		return as.sessions.OpenFrom(r, first)
+		return as.sessions.OpenFrom(r, max(first, as.Horizon(r)))
 	}
 	return 0
 }

@@ -16,7 +16,7 @@ func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
 	if as.fourthLevel {
 		as.Schedule.belated.add(o, deliveredAt, 1)
 	}
-	if fcnt < as.Ledgers.of(r).horizon() {
+	if as.Ledgers.isLongBefore(r, m, fcnt) {
 		return
 	}
 	if _, inWindow := lowestDelivered(m); fcnt >= m.Next() || !inWindow {
