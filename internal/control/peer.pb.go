@@ -1091,7 +1091,10 @@ type Candidates struct {
 	ExpectedSession uint64 `protobuf:"fixed64,5,opt,name=expected_session,json=expectedSession,proto3" json:"expected_session,omitempty"`
 	Expected        []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
 	// No longer sent or read: several meters may have one address.
-	ExpectedFrom  uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
+	ExpectedFrom uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
+	// One of the reports is in its second pass, and some meter has been erased since it came.
+	Again         bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	AfterErasure  bool `protobuf:"varint,7,opt,name=after_erasure,json=afterErasure,proto3" json:"after_erasure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1162,20 @@ func (x *Candidates) GetExpectedFrom() uint32 {
 		return x.ExpectedFrom
 	}
 	return 0
+}
+
+func (x *Candidates) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+func (x *Candidates) GetAfterErasure() bool {
+	if x != nil {
+		return x.AfterErasure
+	}
+	return false
 }
 
 type Candidate struct {
@@ -1581,7 +1598,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\x0etopology.proto\"9\n" +
+	"keys.proto\x1a\freport.proto\x1a\x10secondpass.proto\x1a\x0etopology.proto\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x04R\alineage\"\xa0\x01\n" +
@@ -1661,7 +1678,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\xd1\x01\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\x8c\x02\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
@@ -1670,7 +1687,9 @@ const file_peer_proto_rawDesc = "" +
 	"\areports\x18\x02 \x01(\fR\areports\x12)\n" +
 	"\x10expected_session\x18\x05 \x01(\x06R\x0fexpectedSession\x12\x1a\n" +
 	"\bexpected\x18\x04 \x01(\fR\bexpected\x12#\n" +
-	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\"a\n" +
+	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\x12\x14\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\x12#\n" +
+	"\rafter_erasure\x18\a \x01(\bR\fafterErasure\"a\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +
@@ -1697,8 +1716,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05types\x18\x01 \x03(\tR\x05types\"]\n" +
 	"\x12RelayStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
-	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xf4\n" +
-	"\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xaf\f\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12M\n" +
@@ -1716,7 +1734,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12C\n" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
 	"\tGetModels\x12$.reweave.control.v1.GetModelsRequest\x1a\x1a.reweave.control.v1.Models\x12J\n" +
-	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12D\n" +
+	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12\\\n" +
+	"\x0fFindUnexplained\x12$.reweave.control.v1.UnexplainedQuery\x1a#.reweave.control.v1.UnexplainedPage\x12[\n" +
+	"\vSearchAgain\x12&.reweave.control.v1.SearchAgainRequest\x1a$.reweave.control.v1.SearchAgainReply\x12D\n" +
 	"\tGetNeeded\x12\x1b.reweave.control.v1.Replica\x1a\x1a.reweave.control.v1.Needed\x12R\n" +
 	"\rGetTombstones\x12%.reweave.control.v1.TombstonesRequest\x1a\x1a.reweave.control.v1.BlocksB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
@@ -1771,13 +1791,17 @@ var file_peer_proto_goTypes = []any{
 	(*api.AcceptLossRequest)(nil),      // 34: reweave.v1.AcceptLossRequest
 	(*api.VouchRequest)(nil),           // 35: reweave.v1.VouchRequest
 	(*api.GetTicketRequest)(nil),       // 36: reweave.v1.GetTicketRequest
-	(*api.NodeStatus)(nil),             // 37: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),            // 38: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),           // 39: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),            // 40: reweave.v1.Corrections
-	(*api.MeterPage)(nil),              // 41: reweave.v1.MeterPage
-	(*api.AcceptLossResponse)(nil),     // 42: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),          // 43: reweave.v1.VouchResponse
+	(*UnexplainedQuery)(nil),           // 37: reweave.control.v1.UnexplainedQuery
+	(*SearchAgainRequest)(nil),         // 38: reweave.control.v1.SearchAgainRequest
+	(*api.NodeStatus)(nil),             // 39: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),            // 40: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),           // 41: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),            // 42: reweave.v1.Corrections
+	(*api.MeterPage)(nil),              // 43: reweave.v1.MeterPage
+	(*api.AcceptLossResponse)(nil),     // 44: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),          // 45: reweave.v1.VouchResponse
+	(*UnexplainedPage)(nil),            // 46: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),           // 47: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
@@ -1807,29 +1831,33 @@ var file_peer_proto_depIdxs = []int32{
 	36, // 24: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
 	5,  // 25: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
 	1,  // 26: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 27: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 28: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	33, // 29: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	37, // 30: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	37, // 31: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	38, // 32: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	39, // 33: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	40, // 34: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 35: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	41, // 36: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	28, // 37: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 38: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 39: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	42, // 40: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	42, // 41: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	43, // 42: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 43: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 44: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 45: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	4,  // 46: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 47: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	29, // [29:48] is the sub-list for method output_type
-	10, // [10:29] is the sub-list for method input_type
+	37, // 27: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	38, // 28: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 29: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 30: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	33, // 31: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	39, // 32: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	39, // 33: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	40, // 34: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	41, // 35: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	42, // 36: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 37: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	43, // 38: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	28, // 39: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 40: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 41: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	44, // 42: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	44, // 43: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	45, // 44: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 45: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 46: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 47: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	46, // 48: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	47, // 49: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 50: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 51: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	31, // [31:52] is the sub-list for method output_type
+	10, // [10:31] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1840,6 +1868,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_secondpass_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -37,6 +37,8 @@ const (
 	Peer_GetClock_FullMethodName         = "/reweave.control.v1.Peer/GetClock"
 	Peer_GetModels_FullMethodName        = "/reweave.control.v1.Peer/GetModels"
 	Peer_GetBlocks_FullMethodName        = "/reweave.control.v1.Peer/GetBlocks"
+	Peer_FindUnexplained_FullMethodName  = "/reweave.control.v1.Peer/FindUnexplained"
+	Peer_SearchAgain_FullMethodName      = "/reweave.control.v1.Peer/SearchAgain"
 	Peer_GetNeeded_FullMethodName        = "/reweave.control.v1.Peer/GetNeeded"
 	Peer_GetTombstones_FullMethodName    = "/reweave.control.v1.Peer/GetTombstones"
 )
@@ -70,6 +72,9 @@ type PeerClient interface {
 	GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error)
+	// These two are for second passes.
+	FindUnexplained(ctx context.Context, in *UnexplainedQuery, opts ...grpc.CallOption) (*UnexplainedPage, error)
+	SearchAgain(ctx context.Context, in *SearchAgainRequest, opts ...grpc.CallOption) (*SearchAgainReply, error)
 	GetNeeded(ctx context.Context, in *Replica, opts ...grpc.CallOption) (*Needed, error)
 	// GetTombstones gives a page of a shard's archive.
 	GetTombstones(ctx context.Context, in *TombstonesRequest, opts ...grpc.CallOption) (*Blocks, error)
@@ -253,6 +258,26 @@ func (c *peerClient) GetBlocks(ctx context.Context, in *BlocksRequest, opts ...g
 	return out, nil
 }
 
+func (c *peerClient) FindUnexplained(ctx context.Context, in *UnexplainedQuery, opts ...grpc.CallOption) (*UnexplainedPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UnexplainedPage)
+	err := c.cc.Invoke(ctx, Peer_FindUnexplained_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) SearchAgain(ctx context.Context, in *SearchAgainRequest, opts ...grpc.CallOption) (*SearchAgainReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SearchAgainReply)
+	err := c.cc.Invoke(ctx, Peer_SearchAgain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) GetNeeded(ctx context.Context, in *Replica, opts ...grpc.CallOption) (*Needed, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Needed)
@@ -302,6 +327,9 @@ type PeerServer interface {
 	GetModels(context.Context, *GetModelsRequest) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(context.Context, *BlocksRequest) (*Blocks, error)
+	// These two are for second passes.
+	FindUnexplained(context.Context, *UnexplainedQuery) (*UnexplainedPage, error)
+	SearchAgain(context.Context, *SearchAgainRequest) (*SearchAgainReply, error)
 	GetNeeded(context.Context, *Replica) (*Needed, error)
 	// GetTombstones gives a page of a shard's archive.
 	GetTombstones(context.Context, *TombstonesRequest) (*Blocks, error)
@@ -365,6 +393,12 @@ func (UnimplementedPeerServer) GetModels(context.Context, *GetModelsRequest) (*M
 }
 func (UnimplementedPeerServer) GetBlocks(context.Context, *BlocksRequest) (*Blocks, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBlocks not implemented")
+}
+func (UnimplementedPeerServer) FindUnexplained(context.Context, *UnexplainedQuery) (*UnexplainedPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindUnexplained not implemented")
+}
+func (UnimplementedPeerServer) SearchAgain(context.Context, *SearchAgainRequest) (*SearchAgainReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SearchAgain not implemented")
 }
 func (UnimplementedPeerServer) GetNeeded(context.Context, *Replica) (*Needed, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNeeded not implemented")
@@ -699,6 +733,42 @@ func _Peer_GetBlocks_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_FindUnexplained_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnexplainedQuery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).FindUnexplained(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_FindUnexplained_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).FindUnexplained(ctx, req.(*UnexplainedQuery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_SearchAgain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SearchAgainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).SearchAgain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_SearchAgain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).SearchAgain(ctx, req.(*SearchAgainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_GetNeeded_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Replica)
 	if err := dec(in); err != nil {
@@ -809,6 +879,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetBlocks",
 			Handler:    _Peer_GetBlocks_Handler,
+		},
+		{
+			MethodName: "FindUnexplained",
+			Handler:    _Peer_FindUnexplained_Handler,
+		},
+		{
+			MethodName: "SearchAgain",
+			Handler:    _Peer_SearchAgain_Handler,
 		},
 		{
 			MethodName: "GetNeeded",

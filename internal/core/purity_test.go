@@ -16,7 +16,7 @@ func TestNoGoStatementOrBlockingSelect(t *testing.T) {
 	simulated := []string{
 		"replica", "store/feed", "store/tablefile", "server/node", "server/routing", "server/pulse",
 		"server/mesh", "server/intake", "server/feedserver", "server/historian",
-		"server/layout", "server/peers", "server/searcher", "server/hosted", "server/steering", "server/admin",
+		"server/layout", "server/peers", "server/searcher", "server/hosted", "server/steering", "server/admin", "server/secondpass",
 	}
 	for _, dir := range append(simulated, "core") {
 		files := token.NewFileSet()

@@ -55,8 +55,9 @@ func (g *group) worthBlindSearch() bool {
 }
 
 // mayBeOfANewRange is false if its sender is known, or if all its copies are strays from one node, which has looked already.
+// Nor is a second pass worth it, since the first meter of that range will bring another.
 func (g *group) mayBeOfANewRange() bool {
-	return g.known() == nil && !g.certain() && slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Request != nil || c.Origin != g.copies[0].Origin })
+	return g.known() == nil && !g.certain() && slices.ContainsFunc(g.copies, func(c *Copy) bool { return !c.again() && (c.Request != nil || c.Origin != g.copies[0].Origin) })
 }
 
 // searchAnew queues the searches of a group that has news.
@@ -75,7 +76,7 @@ func (g *group) take(c *Copy) bool {
 		if v.votes && bytes.Equal(v.Report.Frame(), c.Report.Frame()) {
 			repeat := v.Report.Station() == c.Report.Station()
 			// Otherwise this node has taken over the copy's shard, and with it the search.
-			if v.Request != nil || c.Request == nil {
+			if (v.Request != nil || c.Request == nil) && !c.renews(v) {
 				c.votes, c.fresh = c.votes && !repeat, false
 			} else if repeat {
 				v.votes = false
@@ -146,7 +147,9 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 		c.group = g
 		p.resolve([]*Copy{c}, g.finding)
 	} else if g.take(c) || news {
-		g.news = true
+		if g.news = true; c.again() && c.fresh {
+			g.fulls = 0
+		}
 		if c.referred && len(g.copies) == 1 {
 			p.searchAnew(g, blindLane, now)
 		} else {

@@ -27,7 +27,7 @@ type lessons struct {
 }
 
 func (l *lessons) consider(c *Copy, now time.Duration) {
-	if now < l.next || c.Request == nil || slices.Contains(l.stations[:], c.Report.Station()) {
+	if now < l.next || c.Request == nil || c.again() || slices.Contains(l.stations[:], c.Report.Station()) {
 		return
 	}
 	const burst = 100 * time.Millisecond // copies come in pulses

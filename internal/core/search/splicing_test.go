@@ -1,7 +1,6 @@
 package search_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,9 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var fleets = flag.Int("fleets", 0, "how many random fleets to splice in, beside the fixed ones")
@@ -102,24 +99,6 @@ func TestFramesOfARangeThatTheSearchDoesNotKnowAreRepaired(t *testing.T) {
 			r.wait(time.Second)
 			r.recovered(t, sent, lone)
 		}
-	})
-}
-
-func TestFramesOfANewRangeAreRepairedInAnOverload(t *testing.T) {
-	run(t, func(t *testing.T, r *rig) {
-		r.setLevel(admit.Batch)
-		sent := r.sendFrom(frame.Lean, ^hints.AddrBits)
-		r.hear(1, r.garble(sent, 15, 25))
-		r.hear(2, r.garble(sent, 30, 40))
-		r.wait(3 * time.Second)
-		knownbug.Expect(t, "rebuilt-new-range-lost", func() (err error) {
-			r.locked(func() {
-				if len(r.delivered) == 0 {
-					err = errors.New("the frame was not rebuilt")
-				}
-			})
-			return err
-		})
 	})
 }
 

@@ -204,6 +204,7 @@ func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (l
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
+	w.request.Again, w.request.AfterErasure = slices.ContainsFunc(w.voters, (*Copy).again), slices.ContainsFunc(w.voters, (*Copy).afterErasure)
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
 	for i, c := range candidates {
 		sent := &w.candidates[i]

@@ -103,6 +103,9 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 		}
 	case entry.GiveUp:
 		for h := d.held.Oldest(); h != nil && h.Number < op.Number; h = d.held.Oldest() {
+			if h.Report.Late() && d.level.Has(levels.SecondPass) {
+				d.passes.NoteLate(d.totals.Verdicts())
+			}
 			d.judge(h.Report, &record.Finding{Reason: h.Reason})
 			d.release(h)
 		}

@@ -35,9 +35,9 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 	const formats = "codec invariant record table "
 	may := map[string]string{
 		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "entry": formats,
-		"sessions": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats,
+		"sessions": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats, "passes": formats,
 		"kept":   formats + "counters", // for its receipts
-		"leader": formats + "entry arrivals sessions counters kept held stats retry",
+		"leader": formats + "entry arrivals sessions counters kept held stats retry passes",
 		"retry":  formats + "entry sessions counters kept",
 	}
 	for name, files := range sources(t) {
@@ -57,7 +57,7 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 }
 
 func TestOldRulesStayInTheirFrozenFilesAndTheLeaderOnlyReads(t *testing.T) {
-	writable := []string{"sessions.Store", "counters.Sets", "kept.Store", "held.Queue", "stats.Traces", "stats.Accounts", "table.Table"}
+	writable := []string{"sessions.Store", "counters.Sets", "kept.Store", "held.Queue", "passes.Queue", "stats.Traces", "stats.Accounts", "table.Table"}
 	for name, files := range sources(t) {
 		for path, file := range files {
 			for node := range ast.Preorder(file) {

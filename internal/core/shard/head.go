@@ -14,6 +14,7 @@ import (
 func (p *parts) sections() codec.Sections {
 	return codec.Sections{
 		{Tag: 1, Append: p.appendSplit, Read: p.readSplit},
+		{Tag: 20, Append: p.passes.AppendHead, Read: p.passes.ReadHead},
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func inNewRange(m meter) meter {
@@ -271,12 +270,8 @@ func TestFramesOfANewRangeAreKeptBehindOtherNetworks(t *testing.T) {
 	if len(r.readings) == 0 {
 		t.Fatal("the frame that found room is lost too")
 	}
-	knownbug.Expect(t, "L10-new-range-crowded-out", func() error {
-		if len(r.readings) < 2 {
-			return errors.New("an acknowledged frame was dropped")
-		}
-		return nil
-	})
+	r.passAgain()
+	r.wantCounters(early, 0, 1)
 }
 
 func TestAFrameWhoseKeysCameInTimeOutwaitsALeaderThatIsHoursBehind(t *testing.T) {

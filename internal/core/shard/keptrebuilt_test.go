@@ -142,9 +142,9 @@ func TestRebuiltFramesLeaveRoomForCleanOnes(t *testing.T) {
 	}
 }
 
-func (r *rig) rebuildBeforeKeys(sure bool) error {
+func (r *rig) rebuildBeforeKeys() error {
 	m := newMeter(1, frame.Lean, 0)
-	r.tryInVain(r.searched(m, 0, sure))
+	r.tryInVain(r.searched(m, 0, true))
 	r.put(m)
 	if r.run(time.Second); len(r.readings) == 0 {
 		return errors.New("its keys have come, and it has no reading")
@@ -152,19 +152,15 @@ func (r *rig) rebuildBeforeKeys(sure bool) error {
 	return nil
 }
 
-func TestAFrameThatRepairIsUnsureOfWaitsForItsKeys(t *testing.T) {
-	knownbug.Expect(t, "L10-unsure-repair-before-keys", func() error { return newRig(t).rebuildBeforeKeys(false) })
-}
-
 func TestARebuiltFrameIsKeptBeforeTheUpgradeIsFinal(t *testing.T) {
-	knownbug.Expect(t, "L12", func() error { return (&rig{t: t, thirdLevel: true}).start().rebuildBeforeKeys(true) })
+	knownbug.Expect(t, "L12", func() error { return (&rig{t: t, thirdLevel: true}).start().rebuildBeforeKeys() })
 }
 
 func TestARebuiltFrameOfANewRangeIsKept(t *testing.T) {
 	r, other := newRig(t), newMeter(2, frame.Lean, 0)
 	other.DevAddr ^= 1 << 31
 	r.put(other)
-	r.must(r.rebuildBeforeKeys(true))
+	r.must(r.rebuildBeforeKeys())
 }
 
 func TestAFindingFromAfterAnErasureCounts(t *testing.T) {

@@ -18,12 +18,13 @@ type Leader struct {
 // The leader is given only what it can read with, so that it changes the State by entries alone.
 func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings) *Leader {
 	view := leader.View{
-		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View,
+		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View, Passes: &s.passes.View,
 		Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue, Trouble: s.accounts.Trouble, Sealed: s.sealed,
-		Level:       func() levels.Level { return s.level },
-		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
-		Archived:    func() uint64 { return s.tombstones.Batches },
-		ForkBase:    func() uint64 { return s.readingForks.Last().Base },
+		Level:          func() levels.Level { return s.level },
+		ErasedSince:    func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
+		Archived:       func() uint64 { return s.tombstones.Batches },
+		AnyErasedSince: func(clock time.Duration) bool { return s.erased.AnyErasureSince(clock) },
+		ForkBase:       func() uint64 { return s.readingForks.Last().Base },
 	}
 	retries := retry.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps}
 	return &Leader{leader.New(view, s.log, appliedAt, now, settings, leader.Limits{Limits: retries, EntryBytes: s.limits.EntryBytes}), s}

@@ -272,4 +272,7 @@ func (p *parts) sessionChanged(r table.Row) {
 		due = due.OwedFrom(p.clock)
 	}
 	p.kept.SessionChanged(due)
+	if p.level.Has(levels.SecondPass) {
+		p.passes.NoteKeys(due.Addr().NwkAddr())
+	}
 }

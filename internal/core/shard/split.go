@@ -151,6 +151,7 @@ func (p *parts) divide(whole codec.Range, lower, upper *parts) {
 	p.held.Split(func(h *held.Copy) codec.Side {
 		return whole.SideOf(uint64(h.Report.Layout(p.format).NwkAddr(h.Report.Frame())))
 	}, &lower.held, &upper.held)
+	p.passes.Split(whole, p.totals.Verdicts(), &lower.passes, &upper.passes)
 	lower.resolveErasures()
 	upper.resolveErasures()
 }

@@ -13,11 +13,12 @@
 //	counters   which frame counters may still be delivered
 //	kept       intact frames that wait for keys
 //	held       copies that wait for a verdict
+//	passes     the second passes that unexplained reports are owed
 //	consumers  their positions, and from where readings must stay
 //	erased     the meters whose records are withheld
 //	stats      totals, accounts and meters' last readings
 //
-// Packages record, entry, pack and table are the formats, and package leader has only soft state.
+// Packages record, entry, pack and table are the formats, and packages leader and retry have only soft state.
 package shard
 
 import (
@@ -34,6 +35,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -57,6 +59,7 @@ type parts struct {
 	counters   *counters.Sets
 	kept       *kept.Store
 	held       held.Queue
+	passes     passes.Queue
 	consumers  *consumers.Registry
 	erased     *erased.List
 	totals     stats.Totals

@@ -28,6 +28,9 @@ func (d *delivery) step(data []byte) error {
 		return err
 	}
 	d.events.Stepped(&s, len(data))
+	if s.Code.OfSecondPass() {
+		return secondPass{d}.step(&s, layout)
+	}
 	switch s.Code {
 	case entry.KeepFrame:
 		d.keep(&s, layout.Addr(s.Report.Frame()))

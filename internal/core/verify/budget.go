@@ -107,6 +107,13 @@ func (b *Budget) Totals() Totals { return b.totals }
 // and in one they stop. It is as of the last frame that was tried.
 func (b *Budget) Spare() bool { return b.Solvent() && b.tagged[searchBucket].spare > 0 }
 
+// Ample reports whether that bucket can pay for work that may wait: it is Spare, or still has half of all that it can save for a storm.
+func (b *Budget) Ample(now time.Duration) bool {
+	p := &b.tagged[searchBucket]
+	p.advance(now)
+	return b.Spare() || b.Solvent() && p.level >= p.capacity()/2
+}
+
 // Solvent reports whether the searches' bucket has at least what it opened with.
 func (b *Budget) Solvent() bool {
 	p := &b.tagged[searchBucket]

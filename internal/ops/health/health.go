@@ -40,6 +40,8 @@ type Report struct {
 	CrowdedZones []topology.Crowding `json:"crowded_zones,omitempty"`
 	// TroubledMeters are some of those whose frames give no readings.
 	TroubledMeters []TroubledMeter `json:"troubled_meters,omitempty"`
+	// SecondPass is zero until the cluster has one.
+	SecondPass SecondPass `json:"second_pass,omitzero"`
 	// Rotation is nil unless one is under way.
 	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
@@ -85,6 +87,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r.Level, r.ReadingBytes = topology.LevelOf(status.Topology), topology.ReadingBytes(status.Topology)
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
+		r.SecondPass.add(s.SecondPass)
 		r.WrongPerYear += WrongPerYear(s.ExpectedWrong, s.UptimeS)
 		r.PlainWrongPerYear += WrongPerYear(PlainRisk(s), s.UptimeS)
 	}

@@ -81,6 +81,9 @@ func (r Report) String() string {
 	fmt.Fprintf(w, "Unrecoverable reports\t%s\n", cmp.Or(strings.Join(reasons, ", "), "none"))
 	fmt.Fprintf(w, "Frames kept for late keys\t%s waiting, %s delivered, %s expired, %s dropped\n",
 		count(t.Kept.Waiting), count(t.Kept.Delivered), count(t.Kept.Expired), count(t.Kept.Dropped))
+	if p := r.SecondPass; p.ReachS > 0 {
+		fmt.Fprintf(w, "Second pass\treaches back %s, %d owed\n", inSeconds(p.ReachS), p.Owed)
+	}
 	if r.Shards.Sealed > 0 {
 		fmt.Fprintf(w, "Shards\t%d live, and %d that have been split\n", r.Shards.Live, r.Shards.Sealed)
 	}

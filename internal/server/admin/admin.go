@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/server/secondpass"
 )
 
 // Node is the parts of a node that its services use.
@@ -27,14 +28,15 @@ type Node struct {
 	Process loop.Process
 	Logger  *slog.Logger
 
-	Layout    *layout.Layout
-	Mesh      *mesh.Mesh
-	Router    *routing.Router
-	Peers     *peers.Peers
-	Intake    *intake.Intake
-	Historian *historian.Historian
-	Replicas  *hosted.Set
-	Days      *daybook.Book
+	Layout     *layout.Layout
+	Mesh       *mesh.Mesh
+	Router     *routing.Router
+	Peers      *peers.Peers
+	Intake     *intake.Intake
+	Historian  *historian.Historian
+	Replicas   *hosted.Set
+	Days       *daybook.Book
+	SecondPass *secondpass.Worker
 	// Assessment returns the node's latest judgement of itself.
 	Assessment func() *fitness.Assessment
 	// PlacementAlerts says why silent nodes keep their replicas.

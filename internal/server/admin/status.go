@@ -126,7 +126,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s.Unheard = slices.DeleteFunc(topology.Peers(n.Layout.Get(), n.ID), n.hears)
 	s.CpuS, s.ResidentBytes = usage()
 	s.ReadersMissingSplits, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.SpareMemory()
-	s.HistoryIndexing = n.Historian.Indexing()
+	s.HistoryIndexing, s.SecondPass = n.Historian.Indexing(), n.SecondPass.Status()
 	for h := range n.Replicas.All() {
 		s.Replicas = append(s.Replicas, h.Status())
 	}

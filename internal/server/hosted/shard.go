@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -42,6 +43,7 @@ type Shard struct {
 	summary    atomic.Pointer[summary]
 	erased     atomic.Pointer[erased.List]
 	mender     *mender
+	SecondPass SecondPass
 	children   atomic.Pointer[[]uint32] // see Children
 	retired    atomic.Bool              // from the historian, once it is sealed
 	packsKept  atomic.Bool              // from the fourth level on, since the last release could not read that
@@ -69,6 +71,7 @@ func newShard(h *Group) *Shard {
 	env := h.env
 	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
 	s := &Shard{Group: h}
+	s.SecondPass.s = s
 	on.Needed = func() uint64 { return s.state.Kept().First }
 	on.Packing, on.Packs = feed.Unpadded{}, s.packsKept.Load
 	s.kept = feed.New(filepath.Join(dir, "kept"), on)
@@ -136,6 +139,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.env.Applied(s.number)
 	if s.term != nil {
 		s.term.applied(events)
+		s.SecondPass.count()
 	}
 }
 
@@ -146,7 +150,7 @@ func (s *Shard) Backlogged() bool {
 
 // Lead implements replica.Machine.
 func (s *Shard) Lead() {
-	env, index, part := s.env, new(leader.KeptIndex), s.env.clusterPart(s.number)
+	env, index, part := s.env, new(retry.Index), s.env.clusterPart(s.number)
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	now := env.Process.Now()
@@ -161,10 +165,11 @@ func (s *Shard) Lead() {
 		},
 	})
 	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, inquire: s.newInquirer().inquire}
-	s.term.gather = func(retry *leader.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
+	s.term.gather = func(round *retry.Round) { env.Process.Go(func() { s.gatherKept(index, round) }) }
 	s.term.sealed = func() bool { return s.state.Children() != nil }
 	s.term.realWait = s.realWaits()
 	s.term.begin()
+	s.SecondPass.count()
 	s.summarize()
 	s.lead()
 }
@@ -174,6 +179,7 @@ func (s *Shard) Follow() {
 	s.follow()
 	s.term.end()
 	s.term = nil
+	s.SecondPass.count()
 }
 
 func (s *Shard) serve(r routing.Request) { s.term.serve(r) }
@@ -200,9 +206,9 @@ func (s *Shard) renumber() {
 	}
 }
 
-func (s *Shard) gatherKept(index *leader.KeptIndex, retry *leader.Retry) {
+func (s *Shard) gatherKept(index *retry.Index, round *retry.Round) {
 	reader := s.kept.NewReader()
-	err := index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
+	err := index.Gather(round, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
 		run, err := reader.Read(offset)
 		return run.All(), err
 	}, s.mender.kept.lostBefore.Load())

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // taken is the reason of a report that is not refused.
@@ -36,15 +37,17 @@ const mostWaitedLongerS = 365 * 24 * 3600
 type heardTime struct {
 	unixMs    int64
 	uncertain bool
+	late      bool // their siblings may have come and gone
 }
 
-// StoreUncertainTimes lets reports say from now on that their times are guesses. Every node must understand that.
+// StoreUncertainTimes lets reports say from now on that their times are guesses, or that they came late. Every node must understand that.
 func (in *Intake) StoreUncertainTimes() { in.uncertainTimes.Store(true) }
 
 func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64) heardTime {
 	return heardTime{
 		unixMs:    cameAtMs - int64(batch.WaitedMs) - 1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS)),
 		uncertain: (batch.WaitUncertain || batch.WaitedLongerS > mostWaitedLongerS) && in.uncertainTimes.Load(),
+		late:      (int64(batch.WaitedMs) > timing.UplinkLag.Milliseconds() || batch.WaitedLongerS > 0 || batch.WaitUncertain) && in.uncertainTimes.Load(),
 	}
 }
 
@@ -133,6 +136,9 @@ func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.
 	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt.unixMs)
 	if heardAt.uncertain {
 		record.Report(box.reports[start:]).DoubtTime()
+	}
+	if heardAt.late && kind.Damaged && r.Crc == api.RadioCRC_RADIO_CRC_ABSENT { // a plain frame is never repaired
+		record.Report(box.reports[start:]).MarkLate()
 	}
 	box.senders = append(box.senders, sender{s, r.Id, key})
 	return taken

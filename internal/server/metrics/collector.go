@@ -47,6 +47,9 @@ func (e emitter) node(s *api.NodeStatus) {
 	e.gauge("reweave_station_connections", "Stations' open connections.", float64(s.StationConnections))
 	e.gauge("reweave_certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(s.CertificateExpiresUnix))
 	e.counter("reweave_reports_acked_total", "Reports acknowledged to stations.", float64(s.ReportsAcked))
+	e.gauge("reweave_second_pass_reach_seconds", "How far back this node's replicas can give reports a second pass.", s.SecondPass.GetReachS())
+	e.gauge("reweave_second_passes_owed", "Second passes that are not done, in the shards that this node leads.", float64(s.SecondPass.GetOwed()))
+	e.counter("reweave_second_pass_reports_total", "Reports that were searched again.", float64(s.SecondPass.GetReports()))
 }
 
 func (e emitter) health(r *health.Report) {

@@ -36,6 +36,7 @@ import (
 	"fernmoor.example/reweave/internal/server/pulse"
 	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/server/searcher"
+	"fernmoor.example/reweave/internal/server/secondpass"
 	"fernmoor.example/reweave/internal/server/steering"
 )
 
@@ -127,9 +128,13 @@ func (n *Node) Open() (err error) {
 	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
 	splitter := &steering.Splitter{Node: steered, Peers: others}
 	dropper := &steering.Dropper{Node: steered, Peers: others}
+	again := secondpass.New(secondpass.Node{
+		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger, Layout: n.layout, Router: n.router, Peers: others, Replicas: n.replicas,
+		Pool: n.searcher.Pool(), Searchers: n.searchWorkers(), Decision: n.intake.Decision, Dropped: n.searcher.Dropped,
+	})
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
-		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
+		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas, SecondPass: again,
 		Days:       daybook.In(n.FS, n.Dir),
 		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts(), dropper.Alerts()) }, Describe: n.Network.Describe,
 		ReadersMissingSplits: n.feeds.ReadersMissingSplits, SpareMemory: n.spareMemory,
@@ -138,7 +143,7 @@ func (n *Node) Open() (err error) {
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
-	n.tasks = append(n.tasks, followKeys, n.layout.Run, func(ctx context.Context) {
+	n.tasks = append(n.tasks, followKeys, again.Run, again.MeasureReach, n.layout.Run, func(ctx context.Context) {
 		n.layout.Seek(ctx, func() bool { return len(n.router.Alive()) == 0 })
 	})
 	for range n.searchWorkers() {

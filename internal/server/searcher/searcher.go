@@ -35,6 +35,7 @@ type Searcher struct {
 	due, late    chan struct{} // wake a usual worker, and a further one
 	share        share
 	searched     atomic.Int64 // a time.Duration, summed over the usual workers
+	dropped      atomic.Uint64
 	straysQueued atomic.Bool
 	wanted       wanted
 }
@@ -47,10 +48,18 @@ func New(node Node, cfg search.Config) *Searcher {
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, arrivals.Within(cfg.MaxBytes/8)
 	cfg.Partial, cfg.Advertise = s.wanted.partial.Load, s.advertise
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
-	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
+	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.drop
 	s.cfg, s.pool = cfg, search.New(cfg)
 	return s
 }
+
+func (s *Searcher) drop() {
+	s.dropped.Add(1)
+	s.node.Metrics.SearchDropped()
+}
+
+// Dropped counts the searches that have been left out, or whose candidates found no leader.
+func (s *Searcher) Dropped() uint64 { return s.dropped.Load() }
 
 // Pool returns the copies that wait.
 func (s *Searcher) Pool() *search.Pool { return s.pool }
@@ -61,7 +70,7 @@ func (s *Searcher) Arrivals() *arrivals.Table { return s.cfg.Arrivals }
 func (s *Searcher) try(number int, candidates *control.Candidates, found func(finding []byte)) {
 	s.node.Router.Try(number, candidates, func(finding []byte, ok bool) {
 		if !ok {
-			s.node.Metrics.SearchDropped()
+			s.drop()
 		} else if len(finding) > 0 {
 			found(finding)
 		}

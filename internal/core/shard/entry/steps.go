@@ -42,6 +42,25 @@ const (
 	Sorted
 )
 
+// The steps of second passes, from the fifth level on.
+const (
+	// NoteDropped says that an intact frame found no room: Number, its address (8).
+	NoteDropped StepCode = iota + 32
+	// BeginPasses begins those that have room.
+	BeginPasses
+	// AdvancePass moves one on: Number, its ID (8) | Data, a passes.Cursor.
+	AdvancePass
+	// FinishPass removes one: Number, its ID (8).
+	FinishPass
+	// DeliverAgain offers an intact frame that has had its verdict: Proof (10) | Report.
+	DeliverAgain
+	// KeepAgain keeps a frame whose reports have: Number, 1 if a meter has been erased since they came (8) | Report.
+	KeepAgain
+)
+
+// OfSecondPass reports whether it is one of those.
+func (c StepCode) OfSecondPass() bool { return c >= NoteDropped && c <= KeepAgain }
+
 // Follows is what is due once a frame has been kept.
 type Follows uint8
 
@@ -68,10 +87,12 @@ func (s *Step) append(dst []byte) []byte {
 	switch s.Code {
 	case KeepFrame:
 		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
-	case MoveFrame, MarkDue, Tried, Surveyed, Sorted:
+	case MoveFrame, MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass, KeepAgain:
 		dst = le.AppendUint64(dst, s.Number)
 	case DeliverFrame:
 		dst = s.Proof.appendPlain(le.AppendUint64(dst, s.Number))
+	case DeliverAgain:
+		dst = s.Proof.appendPlain(dst)
 	case PlainDelivered:
 		dst = le.AppendUint32(dst, uint32(s.Number))
 	case NoteUnconfirmed:
@@ -90,11 +111,13 @@ func ReadStep(data []byte) (Step, error) {
 	switch s.Code {
 	case KeepFrame:
 		s.Follows, s.Changes, s.Report = Follows(c.U8()), c.U32(), record.NextReport(c)
-	case MoveFrame:
+	case DeliverAgain:
+		s.Proof, s.Report = readPlainProof(c), record.NextReport(c)
+	case MoveFrame, KeepAgain:
 		s.Number, s.Report = c.U64(), record.NextReport(c)
 	case DeliverFrame:
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)
-	case MarkDue, Tried, Surveyed, Sorted:
+	case MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass:
 		s.Number = c.U64()
 	case PlainDelivered:
 		s.Number = uint64(c.U32())
@@ -102,7 +125,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
 	case LegacyProlong:
 		s.Proof.Session = table.Row(c.U32())
-	case DropFrame, SetPlainRisk, AddPlainRisk:
+	case DropFrame, SetPlainRisk, AddPlainRisk, BeginPasses:
 	default:
 		c.Fail()
 	}

@@ -141,14 +141,18 @@ func (c *checks) sort(s *shown) api.RefusalReason {
 func (c *checks) holdUnexplained() {
 	c.warmMeters(len(c.unexplained), func(i int) frame.NwkAddr { return c.unexplained[i].addr })
 	for _, u := range c.unexplained {
-		reason := api.Reason_REASON_NOISE
-		if c.shard.Sessions.AnyAtNwkAddr(u.addr) && (u.layout.Profile() == frame.Plain || c.isSparse() || !c.Noise(u.report, u.layout)) {
-			reason = c.whyUnrepaired(u)
-		}
-		c.hold(u.report, reason)
+		c.hold(u.report, c.whyUnexplained(u))
 	}
 	clear(c.unexplained)
 	c.unexplained = c.unexplained[:0]
+}
+
+// whyUnexplained returns the reason for a damaged copy, if nothing explains it.
+func (c *checks) whyUnexplained(u shown) api.Reason {
+	if c.shard.Sessions.AnyAtNwkAddr(u.addr) && (u.layout.Profile() == frame.Plain || c.isSparse() || !c.Noise(u.report, u.layout)) {
+		return c.whyUnrepaired(u)
+	}
+	return api.Reason_REASON_NOISE
 }
 
 // choose finds the session that would be tried first. That is nearly always the
@@ -239,7 +243,7 @@ func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reaso
 		}
 		return taken
 	case outcome == notKept:
-		c.keeper.countDropped(r)
+		c.keeper.leaveToSecondPass(r)
 	}
 	c.log.Judged(r, &record.Finding{Reason: reason})
 	return taken
@@ -289,12 +293,20 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			c.shard.Sessions.Warm(c.addrs[i:])
 		}
 		counter := verify.CounterIn(layout, c.lows[i])
-		meters := c.metersAt(layout, frame.DevAddr(c.addrs[i]), func(next uint32) bool { return candidate.Likely || counter.IsNear(next) })
+		var meters []verify.Meter
+		if request.Again {
+			meters = c.metersBehind(layout, frame.DevAddr(c.addrs[i]), c.lows[i], candidate.Likely)
+		} else {
+			meters = c.metersAt(layout, frame.DevAddr(c.addrs[i]), func(next uint32) bool { return candidate.Likely || counter.IsNear(next) })
+		}
 		if len(meters) == 0 {
 			continue
 		}
 		expectExplicit(meters, layout, candidate.Frame)
 		if result := c.Budget.Candidate(now, newest.Station(), layout, candidate.Frame, meters, candidate.Likely, i); result.OK {
+			if request.AfterErasure && c.wasErased(c.proof(result).Session) {
+				return false
+			}
 			// A prediction is its meter's data, and the search may have taken another at the address for the sender.
 			expected, m := request.Expected, c.shard.Sessions.At(c.proof(result).Session)
 			if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
@@ -308,7 +320,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 		}
 	}
 	if best := c.worthKeeping(request); best != nil {
-		c.keeper.keepCandidate(now, best, request.Reports)
+		c.keeper.keepCandidate(now, best, request)
 	}
 	return false
 }

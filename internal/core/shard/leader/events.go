@@ -84,7 +84,7 @@ func (e *Events) Stepped(s *entry.Step, size int) {
 		return
 	}
 	e.stepBytes += uint64(size)
-	if s.Code == entry.KeepFrame {
+	if s.Code == entry.KeepFrame || s.Code == entry.KeepAgain {
 		e.keptBytes += kept.SizeOf(s.Report) + uint64(len(s.Data))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -104,15 +105,23 @@ func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) ke
 	return keptNow
 }
 
-// keepWithin adds a frame, and reports true, if its station's share of a limit has room.
-func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next entry.Follows) bool {
+// reserve takes the room for a frame, and reports true, if its station's share of a limit has that.
+func (k *keeper) reserve(limit uint64, r record.Report, sources []byte) bool {
 	store, size := k.shard.Kept, kept.SizeOf(r)+uint64(len(sources))
 	room := admit.Quota[int64]{Limit: int64(limit), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
 	if k.unapplied+size > uint64(room) {
 		return false
 	}
 	k.unapplied += size
-	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: store.ChangesAt(k.addrOf(r)), Report: r, Data: sources})
+	return true
+}
+
+// keepWithin adds a frame if reserve allows.
+func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next entry.Follows) bool {
+	if !k.reserve(limit, r, sources) {
+		return false
+	}
+	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: k.shard.Kept.ChangesAt(k.addrOf(r)), Report: r, Data: sources})
 	if next == entry.FollowsSearch {
 		k.queue.Search(k.addrOf(r), r)
 	}
@@ -120,10 +129,18 @@ func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next 
 }
 
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.
-func (k *keeper) countDropped(r record.Report) {
+func (k *keeper) countDropped(r record.Report) (first bool) {
 	const noMinute = math.MaxInt64 // not even the one before the first
-	if k.KeptRoom > 0 && k.copies.Add(r.Frame(), 0, noMinute) {
+	if first = k.KeptRoom > 0 && k.copies.Add(r.Frame(), 0, noMinute); first {
 		k.step(entry.Step{Code: entry.DropFrame})
+	}
+	return first
+}
+
+// leaveToSecondPass is countDropped for an intact frame, which stays in the verdict feed.
+func (k *keeper) leaveToSecondPass(r record.Report) {
+	if k.countDropped(r) && k.level().Has(levels.SecondPass) {
+		k.step(entry.Step{Code: entry.NoteDropped, Number: uint64(k.addrOf(r))})
 	}
 }
 
@@ -154,7 +171,7 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 		if result := k.tryIntact(now, h.Report, layout, addr); result.OK {
 			k.log.CleanHeld(k.proof(result), h.Number)
 		} else if outcome != likelyKept {
-			k.countDropped(h.Report)
+			k.leaveToSecondPass(h.Report)
 		}
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -42,6 +43,7 @@ type View struct {
 	Counters *counters.View
 	Kept     *kept.View
 	Held     *held.View
+	Passes   *passes.View
 	Traces   *stats.TraceView
 	Arrivals *arrivals.Table // may be nil
 
@@ -55,6 +57,8 @@ type View struct {
 	RescueDue func(clock time.Duration) bool
 	// ErasedSince reports whether a meter has been erased at or after some time.
 	ErasedSince func(eui uint64, clock time.Duration) bool
+	// AnyErasedSince is the same for any meter.
+	AnyErasedSince func(clock time.Duration) bool
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
 	Archived, ForkBase func() uint64
 }

@@ -52,9 +52,3 @@ func (l *Leader) Output() *Output {
 	l.out = Output{Answers: l.out.Answers[:0], Searches: l.out.Searches[:0], Waits: l.out.Waits[:0]}
 	return &l.given
 }
-
-// Retry and KeptIndex are the names by which a node knows those of package retry.
-type (
-	Retry     = retry.Round
-	KeptIndex = retry.Index
-)

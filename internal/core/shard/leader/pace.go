@@ -123,7 +123,7 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 		r.Senders = s.sendersAt(r.addr, size)
 	}
 	if !r.Foreign {
-		r.Counters = s.countersAt(layout, r.addr, r.Report.Station())
+		r.Counters = s.countersAt(layout, r.addr, r.Report.Station(), r.Number >= held.Again)
 	} else if !s.shard.Sessions.AnyAtNwkAddr(r.addr) {
 		r.Counters = repair.NoMeters()
 	}

@@ -40,7 +40,8 @@ func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
 
 // keepCandidate adds one to the kept frames. From then on its trials are paid for as those of a frame that came intact.
 // Its reports are acknowledged already, so it cannot be refused. It leaves half of the room to frames that can.
-func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, sources []byte) {
+func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request *control.Candidates) {
+	sources := request.Reports
 	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, c.Frame, 0) {
 		return
 	}
@@ -56,6 +57,12 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, sources 
 	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2
 	if copy(r.Frame(), c.Frame); !k.inFleet(r) {
 		limit = k.KeptRoom / othersPart
+	}
+	if request.Again { // without a session it is left to the pass that its keys will bring
+		if c.Sure {
+			k.keepAgain(r, sources, request.AfterErasure)
+		}
+		return
 	}
 	if k.copies.Add(c.Frame, key, uint64(now/time.Minute)); !k.keepWithin(limit, r, sources, next) {
 		k.countDropped(r)

@@ -12,16 +12,20 @@ import (
 
 // countersAt returns the next counters at an address, under every prefix in use,
 // of the meters whose frames may have a layout's size. It weighs them for a copy that some station heard.
-func (s *searches) countersAt(layout *frame.Layout, addr frame.NwkAddr, station uint64) repair.Counters {
+func (s *searches) countersAt(layout *frame.Layout, addr frame.NwkAddr, station uint64, again bool) repair.Counters {
 	all, sessions := repair.NoMeters(), s.shard.Sessions
 	s.warmMeters(1, func(int) frame.NwkAddr { return addr })
 	for r := range sessions.FindNwkAddr(addr) {
 		switch m := sessions.At(r); {
 		case !sessions.Ways().MayUse(m, layout):
+			continue
 		case s.isFar(r, station):
 			all.AddFar(m.Next(), s.Earshot.FarCost())
 		default:
 			all.Add(m.Next())
+		}
+		if again {
+			s.expectOpen(&all, r)
 		}
 	}
 	return all

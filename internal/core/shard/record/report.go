@@ -23,7 +23,7 @@ var le = binary.LittleEndian
 //	2 data rate (1)       9 frequency, Hz (4)  33 time, Unix ms (8)
 //	3 marks (2)          13 tmst (4)           41 frame
 //
-// The radio crc shares its byte with the stamp, timeUncertain and hasRadio. If the last is set,
+// The radio crc shares its byte with the stamp, timeUncertain, late and hasRadio. If the last is set,
 // the frame is followed by an encoded api.Radio, after its length (1).
 type Report []byte
 
@@ -33,6 +33,8 @@ const (
 	hasRadio    = 0x04
 	// timeUncertain needs levels.UncertainTimes: earlier programs would take it for a part of the crc.
 	timeUncertain = 0x08
+	// So does late.
+	late = 0x80
 )
 
 // CheckReport says why r cannot be stored as it is, if it cannot.
@@ -123,7 +125,7 @@ func (r Report) Frequency() uint32 { return le.Uint32(r[9:]) }
 
 // CRC returns what the station's radio said of the frame.
 func (r Report) CRC() api.RadioCRC {
-	return api.RadioCRC(r[1] &^ (byte(stampBits) | hasRadio | timeUncertain))
+	return api.RadioCRC(r[1] &^ (byte(stampBits) | hasRadio | timeUncertain | late))
 }
 
 // SNRQuarters returns the signal-to-noise ratio in 1/4 dB.
@@ -141,6 +143,12 @@ func (r Report) TimeUncertain() bool { return r[1]&timeUncertain != 0 }
 func (r Report) DoubtTime() { r[1] |= timeUncertain }
 
 func (r Report) dataRate() uint8 { return r[2] }
+
+// Late reports whether it is damaged, and has waited at its station for so long that it may miss its siblings.
+func (r Report) Late() bool { return r[1]&late != 0 }
+
+// MarkLate makes it so.
+func (r Report) MarkLate() { r[1] |= late }
 
 // HasRadio needs only the header.
 func (r Report) HasRadio() bool { return r[1]&hasRadio != 0 }

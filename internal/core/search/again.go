@@ -1,0 +1,13 @@
+package search
+
+import "fernmoor.example/reweave/internal/core/shard/held"
+
+// again reports whether a copy is in its second pass, and afterErasure whether a meter has been erased since it came.
+func (c *Copy) again() bool        { return c.Number >= held.Again }
+func (c *Copy) afterErasure() bool { return c.Number == held.AgainAfterErasure }
+
+// renews reports whether a copy is news although the pool still has one with the same bytes, which was searched
+// before its keys came. It is not if it would take the place of one that knows the meters at its address, and does not itself.
+func (c *Copy) renews(earlier *Copy) bool {
+	return c.again() && (c.Request != nil || earlier.Request == nil && len(c.Referred) == 0)
+}

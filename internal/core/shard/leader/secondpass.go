@@ -1,0 +1,102 @@
+package leader
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// SecondPass is a leader's part in searching reports that have had their verdicts. Package passes says which.
+type SecondPass struct{ l *Leader }
+
+// SecondPass returns that part.
+func (l *Leader) SecondPass() SecondPass { return SecondPass{l} }
+
+// Owed counts the shard's passes.
+func (s SecondPass) Owed() int { return s.l.shard.Passes.Owed() }
+
+// Ready returns the passes that can be read now, and the prefixes whose intact frames they must look for. It has the next ones begin.
+func (s SecondPass) Ready() (ready []passes.Pass, dropped []byte) {
+	shard := &s.l.shard
+	if shard.Passes.MayBegin() {
+		s.l.step(entry.Step{Code: entry.BeginPasses})
+	}
+	oldest := shard.Held.End()
+	if h := shard.Held.Oldest(); h != nil {
+		oldest = h.Number
+	}
+	return shard.Passes.Ready(oldest), shard.Passes.DroppedPrefixes(shard.Clock())
+}
+
+// Advance says that a pass has had all its reports searched, back to a cursor.
+func (s SecondPass) Advance(id uint64, to passes.Cursor) {
+	s.l.step(entry.Step{Code: entry.AdvancePass, Number: id, Data: to.Append(nil)})
+}
+
+// Finish says that it has none left.
+func (s SecondPass) Finish(id uint64) { s.l.step(entry.Step{Code: entry.FinishPass, Number: id}) }
+
+// Offer takes a report again, unless the risk budget has nothing to spare for it. No meter
+// was erased between its coming and clearUntil, on the shard's clock.
+func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Duration) (taken bool) {
+	l, layout := s.l, s.l.layoutOf(r)
+	if l.shard.Sealed() || !l.level().Has(levels.SecondPass) || !l.Budget.Ample(now) {
+		return false
+	}
+	h := &held.Copy{Number: held.Again, Report: r, Since: now + l.skew}
+	if l.shard.AnyErasedSince(clearUntil) {
+		h.Number = held.AgainAfterErasure
+	}
+	switch {
+	case layout == nil:
+	case r.CRC() != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame()):
+		s.offerIntact(now, h, layout)
+	case layout.Profile() != frame.Plain:
+		addr := layout.NwkAddr(r.Frame())
+		h.Reason = l.checks.whyUnexplained(shown{report: r, layout: layout, addr: addr})
+		l.searches.search(&SearchRequest{Copy: h, addr: addr}, nil)
+	}
+	return true
+}
+
+// offerIntact is for a frame that found no room to be kept in.
+func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.Layout) {
+	l, addr, afterErasure := s.l, layout.Addr(h.Report.Frame()), h.Number == held.AgainAfterErasure
+	if !l.shard.Sessions.AnyAt(addr) {
+		return
+	}
+	if result := l.tryIntact(now, h.Report, layout, addr); !result.OK {
+		l.keeper.keepAgain(h.Report, nil, afterErasure)
+	} else if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) && (!afterErasure || !l.wasErased(p.Session)) {
+		l.step(entry.Step{Code: entry.DeliverAgain, Proof: p, Report: h.Report})
+	}
+}
+
+// keepAgain keeps a frame of a second pass that no session verifies, once for each change of the sessions at its address.
+func (k *keeper) keepAgain(r record.Report, sources []byte, afterErasure bool) {
+	const noMinute = math.MaxInt64 - 1
+	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Report: r, Data: sources}
+	if afterErasure {
+		step.Number = 1
+	}
+	if changes := uint64(k.shard.Kept.ChangesAt(addr)); k.shard.Sessions.AnyAt(addr) && k.copies.Add(r.Frame(), k.copyKey(r)^changes, noMinute) && k.reserve(k.KeptRoom/2, r, sources) {
+		k.step(step)
+	}
+}
+
+// wasErased reports whether any erasure is still listed of a session's meter, or of another that has had its keys.
+// Those that are not applied yet, the shard holds against every frame whose copies it does not have.
+func (t *term) wasErased(r table.Row) bool {
+	m := t.shard.Sessions.At(r)
+	_, ended := t.shard.Sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
+	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), 0) })
+}

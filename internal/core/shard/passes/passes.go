@@ -1,0 +1,192 @@
+// Package passes has the second passes that a shard is owed.
+//
+// A report whose verdict names no meter stays in the verdict feed. It is worth searching again when its meter's keys
+// have come since, or a sibling copy has. A Pass says which reports those are, and how far they have been read,
+// from the newest back. It writes no verdict, and its readings take their counters like any others. These must stay true:
+//
+//  1. A pass goes only when an entry says that it is done, so a new leader goes on where the last one stopped.
+//  2. A Queue is bounded. What does not fit makes a pass wider, and is never dropped.
+//  3. Both children of a split are owed all that their parent was.
+package passes
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+)
+
+// Reach is the furthest that a pass looks back, if the history is so long.
+const Reach = 72 * time.Hour
+
+// End stands for the end of a feed, and for all of its verdicts.
+const End = math.MaxUint64
+
+const (
+	// mostAddrs is a tenth of a shard's addresses, in a cluster of 48. A pass for more is for all.
+	mostAddrs = 1 << 16
+	// wideEach verdicts are searched for each changed session, whatever their addresses, since those may be damaged.
+	wideEach = 256
+	// mostBegun passes of a Cause run side by side, so that a long one does not hold up the next.
+	mostBegun = 2
+)
+
+// Cause says why a pass is owed.
+type Cause uint8
+
+// Sessions have been added or changed, or reports have come late and stayed unexplained.
+const (
+	NewKeys Cause = iota + 1
+	LateCopies
+	causes
+)
+
+// Pass is one reading of a shard's verdicts, and for NewKeys then of those of the shards that it was split from.
+type Pass struct {
+	ID    uint64 // from 1, once it has begun
+	Cause Cause
+	// Addrs are those of the NewKeys, and sorted once it has begun. They never change after that.
+	Addrs []frame.NwkAddr
+	// From is the position of the first of the LateCopies.
+	From uint64
+	// Held is the number before which all held copies must have their verdicts before it reads any.
+	Held uint64
+	Cursor
+}
+
+// Cursor is what a pass has yet to read.
+type Cursor struct {
+	// Up counts the splits between the shard and the one whose verdicts it is at, and To is the position before which those lie.
+	Up, To uint64
+	// Wide of them are wanted whatever their addresses.
+	Wide uint64
+}
+
+// View reads a shard's passes.
+type View struct {
+	open   [causes]Pass // by Cause; each gathers what comes, until it begins
+	begun  []Pass
+	lastID uint64
+	// droppedUntil has, by prefix, the hour of the shard's clock until which a pass may find intact frames that were not kept.
+	droppedUntil [1 << frame.PrefixBits]uint32
+}
+
+// Queue holds them. The zero value is empty.
+type Queue struct{ View }
+
+func (p *Pass) owed() bool { return p.Cause != 0 }
+
+// Owed counts the passes, begun or not.
+func (v *View) Owed() int {
+	count := len(v.begun)
+	for cause := range v.open {
+		if v.open[cause].owed() {
+			count++
+		}
+	}
+	return count
+}
+
+// Ready returns those that have begun, and wait for no held copy from a number on.
+func (v *View) Ready(oldestHeld uint64) []Pass {
+	return slices.DeleteFunc(slices.Clone(v.begun), func(p Pass) bool { return p.Held > oldestHeld })
+}
+
+// MayBegin reports whether Begin has work.
+func (v *View) MayBegin() bool { return v.mayBegin(NewKeys) || v.mayBegin(LateCopies) }
+
+func (v *View) mayBegin(cause Cause) bool {
+	running := 0
+	for _, p := range v.begun {
+		if p.Cause == cause {
+			running++
+		}
+	}
+	return v.open[cause].owed() && running < mostBegun
+}
+
+// DroppedPrefixes lists those of which intact frames have lately found no room.
+func (v *View) DroppedPrefixes(clock time.Duration) (prefixes []byte) {
+	for prefix, until := range v.droppedUntil {
+		if uint32(clock/time.Hour) < until {
+			prefixes = append(prefixes, byte(prefix))
+		}
+	}
+	return prefixes
+}
+
+// NoteDropped says that an intact frame has.
+func (q *Queue) NoteDropped(addr frame.DevAddr, clock time.Duration) {
+	q.droppedUntil[addr.Prefix()] = uint32((clock+Reach)/time.Hour) + 1
+}
+
+// NoteKeys says that a session may now verify frames that it did not.
+func (q *Queue) NoteKeys(addr frame.NwkAddr) {
+	p := &q.open[NewKeys]
+	switch p.Cause = NewKeys; {
+	case p.Wide == End:
+	case len(p.Addrs) == mostAddrs:
+		p.Addrs, p.Wide = nil, End
+	default:
+		p.Addrs, p.Wide = append(p.Addrs, addr), p.Wide+wideEach
+	}
+}
+
+// NoteLate says that a report which came late stays unexplained, and where its verdict lies.
+func (q *Queue) NoteLate(position uint64) {
+	if p := &q.open[LateCopies]; !p.owed() {
+		p.Cause, p.From = LateCopies, position
+	}
+}
+
+// Begin begins the passes that have room. It takes the position of the next verdict, and the number of the next held copy.
+func (q *Queue) Begin(verdicts, held uint64) {
+	if q.mayBegin(NewKeys) {
+		q.begin(NewKeys, End, held) // a copy that is held now may have been searched without the keys
+	}
+	if q.mayBegin(LateCopies) {
+		q.begin(LateCopies, verdicts, 0)
+	}
+}
+
+func (q *Queue) begin(cause Cause, to, held uint64) {
+	q.lastID++
+	p := q.open[cause]
+	p.ID, p.To, p.Held, p.Addrs = q.lastID, to, held, slices.Compact(slices.Sorted(slices.Values(p.Addrs)))
+	q.begun, q.open[cause] = append(q.begun, p), Pass{}
+}
+
+// Advance moves a pass on.
+func (q *Queue) Advance(id uint64, to Cursor) {
+	if at := slices.IndexFunc(q.begun, func(p Pass) bool { return p.ID == id }); at >= 0 {
+		q.begun[at].Cursor = to
+	}
+}
+
+// Finish removes one.
+func (q *Queue) Finish(id uint64) {
+	q.begun = slices.DeleteFunc(q.begun, func(p Pass) bool { return p.ID == id })
+}
+
+// Split moves the passes into two empty queues. The shard's verdicts end at some position.
+func (q *Queue) Split(whole codec.Range, verdicts uint64, lower, upper *Queue) {
+	if q.open[LateCopies].owed() { // its positions are the parent's
+		q.begin(LateCopies, verdicts, 0)
+	}
+	for side, child := range [...]*Queue{codec.Lower: lower, codec.Upper: upper} {
+		half := func(p Pass) Pass {
+			p.Addrs = slices.DeleteFunc(slices.Clone(p.Addrs), func(addr frame.NwkAddr) bool { return whole.SideOf(uint64(addr)) != codec.Side(side) })
+			return p
+		}
+		child.open[NewKeys], child.lastID, child.droppedUntil = half(q.open[NewKeys]), q.lastID, q.droppedUntil
+		for _, p := range q.begun {
+			if p.To != End { // or it may be for held copies, whose verdicts the child gives
+				p.Up++
+			}
+			child.begun = append(child.begun, half(p))
+		}
+	}
+	*q = Queue{}
+}

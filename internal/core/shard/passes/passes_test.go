@@ -1,0 +1,100 @@
+package passes
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+)
+
+// debt is an address, or the position of a late report in the feed of the shard that was so many splits from the first.
+type debt struct {
+	cause     Cause
+	at, depth uint64
+}
+
+func (d debt) isPaidBy(p Pass, depth uint64) bool {
+	if d.cause == NewKeys {
+		return p.Cause == NewKeys && slices.Contains(p.Addrs, frame.NwkAddr(d.at))
+	}
+	return p.Cause == LateCopies && depth-p.Up == d.depth && p.From <= d.at && d.at < p.To
+}
+
+func TestAllThatIsNotedGetsAPassThroughImagesAndSplits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		q, hashes := new(Queue), codec.Range{Of: 1}
+		var debts []debt
+		var verdicts, depth uint64
+		finishOne := func(*rapid.T) {
+			if ready := q.Ready(0); len(ready) > 0 {
+				debts = slices.DeleteFunc(debts, func(d debt) bool { return d.isPaidBy(ready[0], depth) })
+				q.Finish(ready[0].ID)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"keys": func(t *rapid.T) {
+				if addr := rapid.Uint64Range(0, 20).Draw(t, "address"); hashes.Has(addr) {
+					q.NoteKeys(frame.NwkAddr(addr))
+					debts = append(debts, debt{NewKeys, addr, depth})
+				}
+			},
+			"late": func(*rapid.T) {
+				q.NoteLate(verdicts)
+				debts, verdicts = append(debts, debt{LateCopies, verdicts, depth}), verdicts+3
+			},
+			"begin":  func(*rapid.T) { q.Begin(verdicts, 0) },
+			"finish": finishOne,
+			"restart": func(t *rapid.T) {
+				head := q.AppendHead(nil)
+				if q = new(Queue); len(head) > 0 {
+					q.ReadHead(&codec.Cursor{Data: head})
+				}
+				if !bytes.Equal(head, q.AppendHead(nil)) {
+					t.Fatal("the head has changed")
+				}
+			},
+			"split": func(t *rapid.T) {
+				if side := codec.Side(rapid.IntRange(0, 1).Draw(t, "side")); depth < 4 {
+					var children [2]Queue
+					q.Split(hashes, verdicts, &children[0], &children[1])
+					q, hashes, verdicts, depth = &children[side], hashes.Half(side), 0, depth+1
+					debts = slices.DeleteFunc(debts, func(d debt) bool { return d.cause == NewKeys && !hashes.Has(d.at) })
+				}
+			},
+		})
+		for q.Owed() > 0 {
+			q.Begin(verdicts, 0)
+			finishOne(t)
+		}
+		if len(debts) > 0 {
+			t.Fatalf("no pass was for %+v", debts)
+		}
+	})
+}
+
+func TestALargeImportTakesLittleRoomAndLeavesOutNoAddress(t *testing.T) {
+	q := new(Queue)
+	for addr := range frame.NwkAddr(1_000_000) {
+		if q.NoteKeys(addr); addr%60_000 == 59_999 {
+			q.Begin(0, 0)
+			if size := len(q.AppendHead(nil)); size > 1<<20 || q.Owed() > 3 {
+				t.Fatalf("%d passes take %d bytes", q.Owed(), size)
+			}
+		}
+	}
+	if q.open[NewKeys].Wide != End {
+		t.Error("the last pass is not for all addresses")
+	}
+}
+
+func TestAPassForKeysWaitsForTheCopiesThatWereHeld(t *testing.T) {
+	q := new(Queue)
+	q.NoteKeys(1)
+	if q.Begin(0, 7); len(q.Ready(6)) != 0 || len(q.Ready(7)) != 1 {
+		t.Errorf("%+v", q.begun)
+	}
+}

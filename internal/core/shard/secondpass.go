@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+)
+
+// secondPass applies the steps for reports that have had their verdicts, and so gives none.
+type secondPass struct{ *delivery }
+
+// step takes the layout of the step's report, if it has one.
+func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
+	if !d.level.Has(levels.SecondPass) {
+		return codec.ErrMalformed
+	}
+	data := &codec.Cursor{Data: s.Data}
+	switch s.Code {
+	case entry.DeliverAgain:
+		return d.deliverIntact(s, layout)
+	case entry.KeepAgain:
+		d.keepAgain(s, layout.Addr(s.Report.Frame()))
+		return nil
+	case entry.NoteDropped:
+		d.passes.NoteDropped(frame.DevAddr(s.Number), d.clock)
+	case entry.BeginPasses:
+		d.passes.Begin(d.totals.Verdicts(), d.held.End())
+	case entry.AdvancePass:
+		d.passes.Advance(s.Number, passes.ReadCursor(data))
+	default:
+		d.passes.Finish(s.Number)
+	}
+	return data.Err()
+}
+
+// deliverIntact allows for the erasures that its leader had yet to see.
+func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
+	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
+	if err == nil && !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return d.clock - erased.CopiesLast }) {
+		d.deliver(&o)
+	}
+	return err
+}
+
+// keepAgain does so too, and has the erasures since the frame came cover it.
+func (d secondPass) keepAgain(s *entry.Step, addr frame.DevAddr) {
+	came := d.clock - erased.CopiesLast
+	if s.Number != 0 {
+		came = d.clock - erased.RememberFor
+	}
+	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
+	d.erased = d.erased.KeptFromCopies(came, d.kept.Floor(), d.kept.End())
+	d.kept.TryAgain(kept.Due(addr) | kept.Changed)
+}

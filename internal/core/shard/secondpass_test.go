@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// passAgain does a node's part of the second passes, for the intact frames.
+func (r *rig) passAgain() {
+	r.leader.SecondPass().Ready()
+	r.run(timing.HoldAtMost)
+	ready, dropped := r.leader.SecondPass().Ready()
+	for _, pass := range ready {
+		for position, verdict := range r.verdicts {
+			report, finding, _ := record.ParseVerdict(verdict)
+			addr, clearUntil := report.Layout(r.state.format).Addr(report.Frame()), r.state.clock
+			if r.state.Erased().AnyAfterVerdict(uint64(position)) {
+				clearUntil = 0
+			}
+			if finding.EUI == 0 && slices.Contains(pass.Addrs, addr.NwkAddr()) && slices.Contains(dropped, byte(addr.Prefix())) && !r.leader.SecondPass().Offer(r.now, report, clearUntil) {
+				r.t.Fatal("a report was not taken again")
+			}
+		}
+		r.leader.SecondPass().Finish(pass.ID)
+	}
+	r.run(time.Second)
+}
+
+// crowdedOut returns a shard that has had no room for some frames of a meter in a new range.
+func crowdedOut(t *testing.T, profile frame.Profile, fcnts ...uint32) (*rig, meter) {
+	r, m := newRig(t), inNewRange(newMeter(2, profile, 0))
+	r.leader.KeptRoom = 40_000
+	r.put(newMeter(1, frame.Lean, 0))
+	r.fillOthersShare()
+	for _, fcnt := range fcnts {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	r.run(2 * timing.HoldAtMost)
+	return r, m
+}
+
+func TestASecondPassDeliversIntactFramesOnceAndGivesNoVerdict(t *testing.T) {
+	for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Full} {
+		for _, first := range []uint32{0, 500_000} {
+			r, m := crowdedOut(t, profile, first, first+1, first+1)
+			verdicts := len(r.verdicts)
+			r.put(m)
+			r.elect()
+			r.passAgain()
+			r.run(10 * time.Second)
+			if got := r.countersOf(m); !slices.Equal(slices.Sorted(slices.Values(got)), []uint32{first, first + 1}) || len(r.verdicts) != verdicts || r.state.passes.Owed() > 0 {
+				t.Errorf("%v: the readings are %v, with %d more verdicts, and %d passes are owed", profile, got, len(r.verdicts)-verdicts, r.state.passes.Owed())
+			}
+			r.checkFollower()
+		}
+	}
+}
+
+func TestASecondPassGivesNoReadingFromBeforeAnErasure(t *testing.T) {
+	for _, first := range []uint32{0, 500_000} { // the second must be kept for a far search
+		r, m := crowdedOut(t, frame.Lean, first, first+1)
+		r.erase(m)
+		r.wait(2 * erased.CopiesLast)
+		r.put(m)
+		r.passAgain()
+		r.run(10 * time.Second)
+		r.wantCounters(m)
+	}
+}
+
+func TestASecondPassAllowsForAnErasureThatItsLeaderHasYetToSee(t *testing.T) {
+	r, m := crowdedOut(t, frame.Lean)
+	r.put(m)
+	r.wait(time.Second)
+	r.leader.Execute(leader.Nobody, r.prepare(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}}}}))
+	if !r.leader.SecondPass().Offer(r.now, record.AppendReport(nil, r.heard(m, 0, 0), 1, 0), r.state.clock) {
+		t.Fatal("the report was not taken")
+	}
+	r.commit()
+	r.wantCounters(m)
+}
+
+func TestASecondPassLeavesTheRiskBudgetToLiveReports(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.leader.Budget = verify.NewBudget(r.now, 1)
+	r.wait(time.Second)
+	report, stranger := record.AppendReport(nil, damaged(r.heard(m, 0, 0)), 1, 0), m
+	stranger.session.NwkSKey[5]++
+	offers := 0
+	for ; offers < 1000 && r.leader.SecondPass().Offer(r.now, report, r.state.clock); offers++ {
+		request := r.searched(stranger, 0, false)
+		request.Again = true
+		r.tryInVain(request)
+	}
+	if failed := r.leader.Budget.Totals().FailedTrials; offers == 0 || failed != uint64(offers) || failed > 3 {
+		t.Errorf("a second's income of 2.6 trials has paid for %d reports, and %d trials were charged", offers, failed)
+	}
+}
+
+func TestNoSecondPassIsOwedBelowTheFifthLevel(t *testing.T) {
+	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	late := record.Report(record.AppendReport(nil, damaged(r.heard(m, 0, 0)), 1, 0))
+	late.MarkLate()
+	r.leader.Admit(r.now, mustTake, late)
+	if r.run(2 * timing.HoldAtMost); r.state.passes.Owed() > 0 {
+		t.Error("one is owed, which no checkpoint would have")
+	}
+}

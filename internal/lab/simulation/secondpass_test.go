@@ -1,0 +1,251 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+// secondChance is some meters' transmissions that only a second pass can recover. The fleet beside them is undamaged, so no other reading is rebuilt.
+type secondChance struct {
+	*cluster
+	meters []*meter
+	sent   []*transmission
+	solver *repair.Solver
+}
+
+func quietUndamagedFleet(s *shape) {
+	s.shards, s.fleetSize, s.rate, s.damaged, s.diskBytes = 2, 100, 3, 0, 256<<20
+}
+
+func (c *cluster) newSecondChance(prefix frame.DevAddr) *secondChance {
+	const meters, fcnt = 24, 40
+	k := &secondChance{cluster: c, solver: repair.NewSolver(frame.Default())}
+	for i := range uint64(meters) {
+		m := &meter{eui: 1<<39 + i, session: c.newSession(), fcnt: fcnt}
+		m.session.Profile, m.session.Addr = frame.Lean, prefix|m.session.Addr&^sim.AddrPrefixMask
+		k.meters, k.sent = append(k.meters, m), append(k.sent, c.encode(m.eui, &m.session, fcnt, c.randomReading(), true))
+	}
+	return k
+}
+
+// importKeys gives each meter a counter that is some way past its frame's.
+func (k *secondChance) importKeys(past uint32) {
+	request := &api.PutMetersRequest{}
+	for _, m := range k.meters {
+		row := m.listing()
+		row.NextFcnt, request.Meters = m.fcnt+past, append(request.Meters, row)
+	}
+	k.do("their keys", func() { k.putMeters(request) })
+}
+
+func (k *secondChance) garbled(tx *transmission, from, to int) []byte {
+	data := slices.Clone(tx.frame)
+	for at := from; at < to; at++ {
+		data[at] ^= byte(1 + k.IntN(255))
+	}
+	return data
+}
+
+// hear has a station take a copy, and offer it after a wait.
+func (k *secondChance) hear(station int, tx *transmission, data []byte, wait time.Duration) {
+	s, report := k.stations[station], newReport(data)
+	report.Marks = uint32(tx.layout.Marks(data))
+	s.hear(report, tx)
+	s.waiting[len(s.waiting)-1].notBefore = s.Now() + wait
+}
+
+// hearHalves gives each frame two copies, of which neither is enough. Every third pair lacks an address in its first copy, and every third in its second.
+func (k *secondChance) hearHalves(firstWaits, secondWaits time.Duration) {
+	for i, tx := range k.sent {
+		early, late := k.garbled(tx, 15, 27), k.garbled(tx, 29, 41)
+		for tx.layout.Marks(early).Count() != 1 || tx.layout.Marks(late).Count() != 1 || i%3 < 2 && bytes.Equal(early[:3], late[:3]) {
+			early, late = k.garbled(tx, 15, 27), k.garbled(tx, 29, 41)
+			if i%3 < 2 {
+				copy([][]byte{early, late}[i%3], k.garbled(tx, 0, 12))
+			}
+		}
+		k.hear(0, tx, early, firstWaits)
+		k.hear(1, tx, late, secondWaits)
+	}
+}
+
+// hearUnsure gives each frame one copy, which repair picks out by its meter's counter and would not keep without.
+func (k *secondChance) hearUnsure() {
+	for _, tx := range k.sent {
+		for {
+			at := 4 + k.IntN(30)
+			data, known := k.garbled(tx, at, at+3+k.IntN(3)), repair.NoMeters()
+			known.Add(tx.fcnt)
+			blind, informed := k.candidates(tx, data, repair.NoMeters()), k.candidates(tx, data, known)
+			kept := slices.ContainsFunc(blind, func(c repair.Candidate) bool { return c.Likely && bytes.Equal(c.Frame, tx.frame) })
+			if !kept && len(informed) > 0 && bytes.Equal(informed[0].Frame, tx.frame) {
+				k.hear(0, tx, data, 0)
+				break
+			}
+		}
+	}
+}
+
+func (k *secondChance) candidates(tx *transmission, data []byte, counters repair.Counters) []repair.Candidate {
+	one := repair.Copy{Frame: data, Marks: tx.layout.Marks(data), SF: spreadingFactor, RSSI: -110, SNR: -2, Counters: counters}
+	found := slices.Clone(k.solver.Candidates(tx.layout, []repair.Copy{one}, repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: tx.addr & sim.AddrPrefixMask}, repair.Quick))
+	for i := range found {
+		found[i].Frame = slices.Clone(found[i].Frame)
+	}
+	return found
+}
+
+func (k *secondChance) rebuilt() int { return int(k.history.Progress().DeliveredRebuilt) }
+
+func (k *secondChance) awaitVerdicts() {
+	if k.wait(timing.HoldAtMost + time.Second); k.rebuilt() > 0 {
+		k.fail("%d of the readings needed no second pass", k.rebuilt())
+	}
+}
+
+func (k *secondChance) awaitReadings(count int) {
+	k.Run(2*patience, func() bool { return k.rebuilt() >= count })
+	k.await("the end of every second pass", 2*patience, func() bool {
+		k.wait(time.Second)
+		return !slices.ContainsFunc(k.active(), func(m *machine) bool { return k.statusOf(m).GetSecondPass().GetOwed() > 0 })
+	})
+	if k.rebuilt() != count {
+		k.fail("the second passes have given %d readings, and %d were due", k.rebuilt(), count)
+	}
+}
+
+// throughUpsets runs a script as it is, and with each kind of upset at some moment of the second pass that it calls for.
+func throughUpsets(t *testing.T, prefix frame.DevAddr, script func(*secondChance)) {
+	for name, upset := range map[string]func(*cluster){
+		"calm": func(*cluster) {},
+		"a node dies": func(c *cluster) {
+			c.takeDown(c.anyMachine())
+			c.wait(c.upTo(3 * time.Second))
+			c.heal()
+			c.settle()
+		},
+		"power fails": func(c *cluster) {
+			c.withoutMajority(func() {
+				for _, m := range c.active() {
+					m.unplug()
+				}
+				c.heal()
+				c.settle()
+			})
+		},
+		"the shards split": func(c *cluster) { c.splits = len(c.shardMap().Live()); c.splitAll() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+				k := c.newSecondChance(prefix)
+				script(k)
+				c.wait(c.spell(8 * time.Second))
+				upset(c)
+				k.awaitReadings(len(k.sent))
+			})
+		})
+	}
+}
+
+func TestSpooledCopiesOfOneTransmissionMeet(t *testing.T) {
+	throughUpsets(t, sim.AddrPrefix, func(k *secondChance) {
+		const apart = 40 * time.Second // for which the search keeps no copy
+		k.importKeys(0)
+		k.awaitReadings(0)
+		firstWaits := pick(k.cluster, 0, 6*time.Second)
+		k.hearHalves(firstWaits, firstWaits+apart)
+		k.awaitVerdicts()
+		k.wait(firstWaits + apart - timing.HoldAtMost)
+	})
+}
+
+func TestAFrameThatRepairIsUnsureOfWaitsForItsKeys(t *testing.T) {
+	throughUpsets(t, sim.AddrPrefix, func(k *secondChance) {
+		k.hearUnsure()
+		k.wait(pick(k.cluster, 2*time.Second, 8*time.Second, 35*time.Second)) // while it is held, while the search has it, and later
+		k.importKeys(0)
+	})
+}
+
+func TestADamagedFrameWaitsForItsKeysThoughItsMeterSendsOn(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.meters, k.sent = k.meters[:4], k.sent[:4]
+		k.hearUnsure()
+		for i, m := range k.meters {
+			for later := range []uint32{1, 10, 96, 300}[i] {
+				tx := c.encode(m.eui, &m.session, m.fcnt+1+later, c.randomReading(), true)
+				c.stations[1].hear(newReport(tx.frame), tx)
+			}
+		}
+		k.awaitVerdicts()
+		k.importKeys(0)
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+func TestFramesOfANewRangeAreRepairedAfterAnOverload(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.fleetSize = 3, 1500 }, func(c *cluster) {
+		k, usual := c.newSecondChance(^frame.DevAddr(sim.AddrPrefix)&sim.AddrPrefixMask), c.rate
+		load := func(rate float64, stepCost time.Duration) {
+			for _, m := range c.active() {
+				c.rate, m.life.StepCost = rate, stepCost
+			}
+		}
+		load(3000, 2*ms)
+		c.await("an overload", patience, func() bool {
+			return !slices.ContainsFunc(c.active(), func(m *machine) bool { return !m.life.node.Pressed() })
+		})
+		k.hearHalves(0, 0)
+		c.wait(2 * time.Second)
+		load(usual, 0)
+		k.awaitVerdicts()
+		k.importKeys(0)
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+// Some of these copies show no address by which an erasure could withhold them.
+func TestASecondPassUndoesNoErasure(t *testing.T) {
+	for name, registered := range map[string]bool{"before a sibling comes": true, "before any keys come": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+				k := c.newSecondChance(sim.AddrPrefix)
+				if registered {
+					k.importKeys(0)
+					k.hearHalves(0, 45*time.Second)
+				} else {
+					k.hearUnsure()
+				}
+				k.awaitVerdicts()
+				request := &api.RemoveMetersRequest{}
+				for _, m := range k.meters[:len(k.meters)/2] {
+					request.DevEuis = append(request.DevEuis, m.eui)
+				}
+				c.do("the erasure", func() {
+					c.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+						request.Ticket = ticket
+						_, err := admin.EraseMeters(ctx, request)
+						return err
+					})
+				})
+				if c.chance(0.5) {
+					c.splits = c.shards
+					c.splitAll()
+				}
+				c.wait(20 * time.Second) // for which a shard doubts every frame whose copies it lacks
+				k.importKeys(0)
+				k.awaitReadings(len(k.sent) / 2)
+			})
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package hosted
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/unexplained"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+// SecondPass is a replica's part in searching reports again.
+type SecondPass struct {
+	s    *Shard
+	owed atomic.Int32
+	// These belong to the group's goroutine.
+	finder     *unexplained.Finder
+	generation uint64 // of the feed that finder knows
+}
+
+// visit runs f on the group's goroutine. If it fails, f may still run later.
+func (p *SecondPass) visit(ctx context.Context, f func()) error {
+	const patience = 2 * time.Second
+	done := make(chan struct{})
+	if !p.s.Replica.Do(func() { f(); close(done) }) || !p.s.env.Process.Wait(ctx, done, patience) {
+		return status.Errorf(codes.Unavailable, "shard %d is busy on node %d", p.s.number, p.s.env.ID)
+	}
+	return nil
+}
+
+// Term names one of a replica's terms as leader. The zero one stands for whichever it is in.
+type Term struct{ term *term }
+
+var errNotLeading = errors.New("the shard has another leader")
+
+// Lead gives f the shard's leader, if this replica is still that in some term, and returns the term.
+func (p *SecondPass) Lead(ctx context.Context, in Term, f func(leader.SecondPass)) (Term, error) {
+	var led Term
+	if err := p.visit(ctx, func() {
+		if t := p.s.term; t != nil && (in.term == nil || in.term == t) {
+			led.term = t
+			f(t.leader.SecondPass())
+			t.carryOut(t.leader.Output())
+			p.s.wanted.Store(true)
+		}
+	}); err != nil {
+		return Term{}, err
+	}
+	if led.term == nil {
+		return led, errNotLeading
+	}
+	return led, nil
+}
+
+// Owed counts the shard's passes, if this replica leads it.
+func (p *SecondPass) Owed() int { return int(p.owed.Load()) }
+
+// past is what a replica knows of the ages of its verdicts.
+type past struct {
+	finder     *unexplained.Finder
+	generation uint64
+	ages       ages
+	now        time.Duration // on the shard's clock
+	// clearUntil is a time of that clock before which Erased has every erasure. A sealed shard's says nothing to its children.
+	clearUntil time.Duration
+}
+
+func (p *SecondPass) past(ctx context.Context) (*past, error) {
+	s, known := p.s, new(past)
+	return known, p.visit(ctx, func() {
+		if generation := s.Generation(); p.finder == nil || p.generation != generation {
+			p.finder, p.generation = unexplained.NewFinder(s.env.Format), generation
+		}
+		*known = past{finder: p.finder, generation: p.generation, ages: append(ages(nil), s.ages...), now: s.state.Clock() + s.env.Process.Now() - s.appliedAt}
+		if s.state.Children() == nil {
+			known.clearUntil = s.state.Clock()
+		}
+	})
+}
+
+// since returns a position before which all verdicts are older than some age.
+func (k *past) since(age time.Duration) uint64 { return k.ages.storedBy(k.now - age).Verdicts }
+
+func (p *SecondPass) fullReach() time.Duration { return min(p.s.env.History, passes.Reach) }
+
+// Reach returns how far back this replica can read. That is less than usual if history has given way, or has not been fetched.
+func (p *SecondPass) Reach(ctx context.Context) (time.Duration, error) {
+	known, err := p.past(ctx)
+	if err != nil {
+		return 0, err
+	}
+	known.finder.Forget(known.since(p.fullReach()))
+	oldest, err := p.s.Verdicts.Oldest()
+	if err != nil || oldest <= known.since(p.fullReach()) {
+		return p.fullReach(), err
+	}
+	for _, m := range known.ages {
+		if m.Ends.Verdicts >= oldest {
+			return known.now - m.Clock, nil
+		}
+	}
+	return 0, nil
+}
+
+// Unexplained answers a query. It withholds what a consumer would not be given.
+func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuery) (*control.UnexplainedPage, error) {
+	const (
+		clocksDiffer = time.Minute
+		// The shard that verifies a frame must still list the erasures since it came, though the two clocks may have stood still at different times.
+		erasuresListed = erased.RememberFor - 24*time.Hour
+	)
+	s, age := p.s, p.fullReach()
+	known, err := p.past(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(q.Heard) > 0 { // no report comes before it is heard
+		age = min(age, s.env.Process.Wall().Sub(time.UnixMilli(max(0, q.Heard[0])))+clocksDiffer)
+	}
+	oldest, err := s.Verdicts.Oldest()
+	if err != nil && !errors.Is(err, feed.ErrCorrupt) {
+		return nil, status.Errorf(codes.Unavailable, "shard %d: %v", s.number, err)
+	}
+	floor := known.since(age)
+	page, err := known.finder.Page(q, max(floor, oldest), s.Verdicts.End(), p.scan(ctx))
+	if err = errors.Join(err, ctx.Err()); err != nil || known.generation != s.Generation() {
+		return nil, status.Errorf(codes.Unavailable, "shard %d cannot be read on node %d: %v", s.number, s.env.ID, err)
+	}
+	reply := &control.UnexplainedPage{From: page.From, To: page.To, Last: page.Last, Partial: !page.Whole || page.From <= oldest && floor < oldest}
+	list, listedFrom := s.Erased(), known.since(erasuresListed-ageStep(s.env.History))
+	for _, f := range page.Found {
+		r, _, _ := record.ParseVerdict(f.Verdict) // as the finder has
+		switch {
+		case list.HasVerdict(f.Position, f.Verdict, s.env.Format):
+		case !list.AnyAfterVerdict(f.Position):
+			reply.Reports = append(reply.Reports, &control.Unexplained{Report: r, ClearUntil: int64(known.clearUntil)})
+		case f.Position >= listedFrom:
+			reply.Reports = append(reply.Reports, &control.Unexplained{Report: r})
+		}
+	}
+	return reply, nil
+}
+
+// scan reads for half of the time, a few milliseconds at once, so that live reports never wait long for its core.
+func (p *SecondPass) scan(ctx context.Context) unexplained.Scan {
+	const slice, longestPause = 2 * time.Millisecond, 10 * time.Millisecond
+	process := p.s.env.Process
+	return func(from, to uint64, keys []uint64, visit func(uint64, []byte)) (bool, error) {
+		began := process.Now()
+		return p.s.Verdicts.Scan(from, to, keys, func(run feed.Run) bool {
+			for position, verdict := range run.All() {
+				visit(position, verdict)
+			}
+			if worked := process.Now() - began; worked >= slice {
+				loop.Sleep(ctx, process, min(worked, longestPause))
+				began = process.Now()
+			}
+			return ctx.Err() == nil
+		})
+	}
+}
+
+// count must follow each entry of a leader's, and each change of role.
+func (p *SecondPass) count() {
+	owed := 0
+	if p.s.term != nil {
+		owed = p.s.term.leader.SecondPass().Owed()
+	}
+	p.owed.Store(int32(owed))
+}

@@ -1,0 +1,181 @@
+package secondpass
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/unexplained"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/peers"
+)
+
+const (
+	// Each of the search's workers is given offeredEach reports in every offerEvery, which
+	// takes about a tenth of its time. A node that is not calm gives a quarter as many.
+	offeredEach, offerEvery = 32, 50 * time.Millisecond
+	// A round gives up on reports that have been refused for insistFor.
+	insistFor = time.Minute
+	// mostTries bounds the searches of one round's reports, since a node that sheds live searches all day would get them without end.
+	mostTries = 3
+)
+
+var (
+	errRefused   = errors.New("a leader has had no time or risk budget for a minute")
+	errRestarted = errors.New("a node has come or gone during the search")
+)
+
+// search has some groups searched, and again if any node may have lost that work.
+func (r *round) search(ctx context.Context, groups []unexplained.Group) error {
+	for try := 0; try < mostTries && len(groups) > 0; try++ {
+		before, err := r.survey(ctx)
+		if err != nil {
+			return err
+		}
+		if err := r.offer(ctx, groups); err != nil {
+			return err
+		}
+		loop.Sleep(ctx, r.Process, timing.Hold)
+		after, err := r.survey(ctx)
+		if err != nil || maps.Equal(before.epochs, after.epochs) {
+			return err
+		}
+		if !maps.EqualFunc(before.epochs, after.epochs, func(a, b epoch) bool { return a.start == b.start }) {
+			return errRestarted
+		}
+	}
+	return nil
+}
+
+// epoch changes whenever a node's search may have lost work.
+type epoch struct{ start, dropped uint64 }
+
+// survey is what the living nodes say of themselves.
+type survey struct {
+	epochs map[uint32]epoch
+	skew   time.Duration // the most that their times of day differ by
+}
+
+// survey fails while a shard has no leader, for which candidates may be waiting.
+func (r *round) survey(ctx context.Context) (survey, error) {
+	all, nodes := survey{epochs: map[uint32]epoch{}}, slices.Clone(r.Router.Living())
+	for _, shard := range r.Router.Map().Live() {
+		nodes = append(nodes, r.Router.Leader(shard).Node)
+	}
+	var slowest, fastest time.Duration
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		reply, err := peers.Ask(ctx, r.Peers, id, control.PeerClient.SearchAgain, &control.SearchAgainRequest{})
+		if err != nil {
+			return all, err
+		}
+		ahead := time.UnixMilli(reply.UnixMs).Sub(r.Process.Wall())
+		all.epochs[id], slowest, fastest = epoch{reply.Start, reply.Dropped}, min(slowest, ahead), max(fastest, ahead)
+	}
+	all.skew = fastest - slowest
+	return all, ctx.Err()
+}
+
+// offer gives the groups to the search, a few at a time.
+func (r *round) offer(ctx context.Context, groups []unexplained.Group) error {
+	for len(groups) > 0 {
+		most, count := offeredEach*r.Searchers, 0
+		if r.Decision().Level > admit.Calm {
+			most /= 4
+		}
+		for reports := 0; count < len(groups) && reports < most; count++ {
+			reports += len(groups[count])
+		}
+		some := slices.Clone(groups[:count])
+		if err := r.insist(ctx, func() (bool, error) {
+			refused := r.send(ctx, slices.Concat(some...))
+			// A group goes again whole, since the search keeps a copy for only some seconds.
+			some = slices.DeleteFunc(some, func(g unexplained.Group) bool {
+				return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return refused[string(u.Report)] })
+			})
+			return len(some) == 0, nil
+		}); err != nil {
+			return err
+		}
+		groups = groups[count:]
+	}
+	return nil
+}
+
+// insist repeats an offer until all of it is taken, at growing intervals, and then waits until the next is due.
+func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) error {
+	r.worked += offerEvery / restFactor // about the time that the search takes for it
+	for pause := offerEvery; pause < insistFor; pause *= 2 {
+		all, err := offer()
+		if err != nil {
+			return err
+		}
+		if !loop.Sleep(ctx, r.Process, pause) || all {
+			return ctx.Err()
+		}
+	}
+	return errRefused
+}
+
+// send takes each report to the leader of the address that it shows, and returns those that were not taken.
+func (r *round) send(ctx context.Context, reports []*control.Unexplained) (refused map[string]bool) {
+	byNode := map[uint32][]*control.Unexplained{}
+	for _, u := range reports {
+		_, addr := r.shownBy(u)
+		id := r.Router.Leader(r.Router.Map().OfAddr(addr)).Node
+		byNode[id] = append(byNode[id], u)
+	}
+	refused = map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(byNode)) {
+		reply, err := peers.Ask(ctx, r.Peers, id, control.PeerClient.SearchAgain, &control.SearchAgainRequest{Reports: byNode[id]})
+		if err != nil {
+			reply = &control.SearchAgainReply{Refused: byNode[id]}
+		}
+		for _, u := range reply.Refused {
+			refused[string(u.Report)] = true
+		}
+	}
+	return refused
+}
+
+// SearchAgain gives this node's leaders the reports of any node's round.
+func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRequest) *control.SearchAgainReply {
+	reply, byShard := &control.SearchAgainReply{Start: w.start, Dropped: w.Dropped()}, map[int][]*control.Unexplained{}
+	for _, u := range request.Reports {
+		for r := range record.Reports(u.GetReport()) {
+			if layout := r.Layout(w.Format); layout != nil {
+				shard := w.Router.Map().OfAddr(layout.NwkAddr(r.Frame()))
+				byShard[shard] = append(byShard[shard], &control.Unexplained{Report: r, ClearUntil: u.ClearUntil})
+			}
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		refused := byShard[shard]
+		if h := w.Replicas.Get(shard); h != nil && w.hasTime() {
+			refused, _ = w.offerTo(ctx, h.Shard, hosted.Term{}, refused)
+		}
+		reply.Refused = append(reply.Refused, refused...)
+	}
+	return reply
+}
+
+// offerTo returns the reports that a shard's leader has not taken, which after an error are all.
+func (w *Worker) offerTo(ctx context.Context, s *hosted.Shard, in hosted.Term, reports []*control.Unexplained) ([]*control.Unexplained, error) {
+	taken := 0
+	if _, err := s.SecondPass.Lead(ctx, in, func(l leader.SecondPass) {
+		for taken < len(reports) && l.Offer(w.Process.Now(), reports[taken].Report, time.Duration(reports[taken].ClearUntil)) {
+			taken++
+		}
+	}); err != nil {
+		return reports, err
+	}
+	w.searched.Add(uint64(taken))
+	return reports[taken:], nil
+}

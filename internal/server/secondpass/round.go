@@ -1,0 +1,250 @@
+package secondpass
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/unexplained"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/peers"
+)
+
+const (
+	// A round reads passes until it has mostSeeds reports, or for readFor.
+	mostSeeds, readFor = 1 << 15, 10 * time.Second
+	// A copy whose address is damaged may lie in any shard, and nothing but a search ties it to new keys. So those have the
+	// newest verdicts of every shard searched. All of them would take hours. Among the recent ones, siblings are sought whatever their times.
+	newest, recent = 1 << 10, 1 << 16
+	// At over fewAddrs, strangers' frames show one of a pass's addresses so often that those which look foreign are left out.
+	fewAddrs = 1 << 12
+)
+
+// round is one of a Worker's.
+type round struct {
+	*Worker
+	owed   []*owed
+	worked time.Duration // all its time but the waits
+
+	isNoise func(record.Report, *frame.Layout) bool
+	// late has the reports that came late, which are worth a search only with a sibling. keyed has those that new keys may explain alone.
+	late, keyed []*control.Unexplained
+	intact      map[*owed][]*control.Unexplained
+	seeds       int
+}
+
+func (r *round) run(ctx context.Context) error {
+	if err := r.read(ctx); err != nil {
+		return err
+	}
+	groups, err := r.join(ctx)
+	if err == nil {
+		err = r.search(ctx, groups)
+	}
+	if err != nil {
+		return err
+	}
+	for _, o := range r.owed {
+		if o.moved {
+			err = errors.Join(err, r.advance(ctx, o))
+		}
+	}
+	return err
+}
+
+// read takes a page of each pass in turn.
+func (r *round) read(ctx context.Context) error {
+	r.intact = map[*owed][]*control.Unexplained{}
+	if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.NewKeys && o.Up == 0 && o.To == passes.End }) {
+		if err := r.inAllShards(ctx, &control.UnexplainedQuery{Wide: newest}, func(u *control.Unexplained) { r.addKeyed(u, false) }); err != nil {
+			return err
+		}
+	}
+	for until, left := r.worked+readFor, slices.Clone(r.owed); len(left) > 0 && r.seeds < mostSeeds && r.worked < until; r.turn++ {
+		o := left[0]
+		if err := r.readPage(ctx, o); err != nil {
+			return err
+		}
+		if left = left[1:]; !o.done {
+			left = append(left, o)
+		}
+	}
+	return nil
+}
+
+// readPage moves a pass on by a page, in memory.
+func (r *round) readPage(ctx context.Context, o *owed) error {
+	shards, source := r.Router.Map(), o.shard.Number()
+	if !shards.Has(source) {
+		return fmt.Errorf("this node has yet to hear of shard %d", source)
+	}
+	for range o.Up {
+		source, _ = shards.Parent(source)
+	}
+	q := &control.UnexplainedQuery{Shard: uint32(source), To: o.To, Wide: o.Wide, IntactPrefixes: o.dropped}
+	for _, addr := range o.Addrs {
+		q.Addrs = append(q.Addrs, uint32(addr))
+	}
+	if o.Cause == passes.LateCopies {
+		q.Late, q.Within = true, o.To-o.From
+	}
+	page, err := r.page(ctx, q)
+	if err != nil {
+		return err
+	}
+	for _, u := range page.Reports {
+		if _, addr := r.shownBy(u); o.Up == 0 || shards.OfAddr(addr) == o.shard.Number() {
+			r.addSeed(o, u)
+		}
+	}
+	o.moved, o.To, o.Wide = true, page.From, o.Wide-min(o.Wide, page.To-page.From)
+	if _, split := shards.Parent(source); page.Last && split && o.Cause == passes.NewKeys {
+		o.Up, o.To = o.Up+1, passes.End
+	} else {
+		o.done = page.Last
+	}
+	return nil
+}
+
+func (w *Worker) shownBy(u *control.Unexplained) (*frame.Layout, frame.NwkAddr) {
+	layout := record.Report(u.Report).Layout(w.Format)
+	return layout, layout.NwkAddr(record.Report(u.Report).Frame())
+}
+
+func (r *round) addSeed(o *owed, u *control.Unexplained) {
+	r.seeds++
+	switch layout, addr := r.shownBy(u); {
+	case unexplained.IsIntact(u.Report, layout):
+		r.intact[o] = append(r.intact[o], u)
+	case o.Cause == passes.LateCopies:
+		r.late = append(r.late, u)
+	default:
+		_, named := slices.BinarySearch(o.Addrs, addr)
+		r.addKeyed(u, named && len(o.Addrs) <= fewAddrs)
+	}
+}
+
+// addKeyed leaves out a report that looks foreign, unless its address speaks for it.
+func (r *round) addKeyed(u *control.Unexplained, named bool) {
+	if named || !r.looksForeign(u) {
+		r.keyed = append(r.keyed, u)
+	}
+}
+
+func (r *round) looksForeign(u *control.Unexplained) bool {
+	if r.isNoise == nil {
+		r.isNoise = r.Pool.NoiseTest()
+	}
+	layout, _ := r.shownBy(u)
+	return r.isNoise(u.Report, layout)
+}
+
+// join returns the groups that are worth a search, with the siblings that any shard has for them.
+func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
+	seeds := slices.Concat(r.keyed, r.late)
+	if len(seeds) == 0 {
+		return nil, nil
+	}
+	join := unexplained.NewJoin(seeds)
+	if err := r.inAllShards(ctx, &control.UnexplainedQuery{Bands: unexplained.SiblingsOf(seeds, 0).Bands, Within: recent}, join.Add); err != nil {
+		return nil, err
+	}
+	if len(r.late) > 0 {
+		nodes, err := r.survey(ctx)
+		if err == nil {
+			err = r.inAllShards(ctx, unexplained.SiblingsOf(r.late, nodes.skew), join.Add)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	alone := map[*control.Unexplained]bool{}
+	for _, u := range r.keyed {
+		alone[u] = true
+	}
+	return slices.DeleteFunc(join.Groups(), func(g unexplained.Group) bool {
+		differs := g.Differs()
+		return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return alone[u] || differs && !r.looksForeign(u) })
+	}), nil
+}
+
+// inAllShards visits what a query finds in each, sealed or not.
+func (r *round) inAllShards(ctx context.Context, q *control.UnexplainedQuery, visit func(*control.Unexplained)) error {
+	within := q.Within
+	for _, shard := range r.Router.Map().All() {
+		q.Shard, q.To, q.Within = uint32(shard), passes.End, within
+		for last := false; !last; {
+			page, err := r.page(ctx, q)
+			if err != nil {
+				return err
+			}
+			for _, u := range page.Reports {
+				visit(u)
+			}
+			q.To, q.Within, last = page.From, q.Within-min(q.Within, page.To-page.From), page.Last
+		}
+	}
+	return nil
+}
+
+// page asks this node's replica first, and the others if that has not all of it. It waits while the node is busy.
+func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (best *control.UnexplainedPage, err error) {
+	for !r.hasTime() {
+		if !loop.Sleep(ctx, r.Process, lookEvery) {
+			return nil, ctx.Err()
+		}
+	}
+	began := r.Process.Now()
+	defer func() { r.worked += r.Process.Now() - began }()
+	others := slices.DeleteFunc(slices.Clone(r.Layout.Get().Shards[q.Shard].Nodes), func(id uint32) bool { return id == r.ID })
+	for _, id := range append([]uint32{r.ID}, others...) {
+		page, failure := peers.Ask(ctx, r.Peers, id, control.PeerClient.FindUnexplained, q)
+		switch {
+		case failure != nil:
+			err = failure
+		case !page.Partial:
+			return page, nil
+		case best == nil || page.From < best.From || page.From == best.From && len(page.Reports) > len(best.Reports):
+			best = page
+		}
+	}
+	if best == nil {
+		return nil, err
+	}
+	return best, nil
+}
+
+// advance gives a pass's own leader the intact frames, and moves it on. All go into the log of one term,
+// so no election stores the second without the first.
+func (r *round) advance(ctx context.Context, o *owed) error {
+	const atOnce = 256
+	intact := r.intact[o]
+	slices.SortStableFunc(intact, func(a, b *control.Unexplained) int {
+		return cmp.Compare(record.Report(a.Report).UnixMs(), record.Report(b.Report).UnixMs())
+	})
+	for some := range slices.Chunk(intact, atOnce) {
+		if err := r.insist(ctx, func() (all bool, err error) {
+			some, err = r.offerTo(ctx, o.shard, o.term, some)
+			return len(some) == 0, err
+		}); err != nil {
+			return err
+		}
+	}
+	id, cursor, done := o.ID, o.Cursor, o.done
+	_, err := o.shard.SecondPass.Lead(ctx, o.term, func(l leader.SecondPass) {
+		if done {
+			l.Finish(id)
+		} else {
+			l.Advance(id, cursor)
+		}
+	})
+	return err
+}

@@ -1,0 +1,151 @@
+// Package secondpass runs the second passes that a node's leaders are owed. Package passes says what those are.
+//
+// It works in rounds. A round reads some reports for each pass, looks for their siblings in all shards, and gives
+// the copies of each transmission to the search together. Only when the search has had its time does it move the
+// passes on, in their shards' logs. So a round that fails changes nothing, and one that is repeated costs only time.
+package secondpass
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/server/routing"
+)
+
+// Node is the parts of a node that a Worker uses.
+type Node struct {
+	ID      uint32
+	Format  *frame.Format
+	Process loop.Process
+	Logger  *slog.Logger
+
+	Layout   *layout.Layout
+	Router   *routing.Router
+	Peers    *peers.Peers
+	Replicas *hosted.Set
+	Pool     *search.Pool
+	// Searchers is how many workers the search usually has.
+	Searchers int
+	// Decision says how hard the node is driven.
+	Decision func() admit.Decision
+	// Dropped counts the searches that have been left out.
+	Dropped func() uint64
+}
+
+// Worker is one node's.
+type Worker struct {
+	Node
+	start    uint64       // tells this start of the node from others
+	turn     int          // counts the passes that have been read, so that each comes first in some round
+	reach    atomic.Int64 // a time.Duration
+	searched atomic.Uint64
+}
+
+const (
+	lookEvery = time.Second
+	// A worker that has caught up rests ten times as long as it worked. So where keys come all day, its rounds
+	// grow until they take a tenth of its time.
+	restFactor, longestRest = 10, 5 * time.Minute
+)
+
+// New returns one, whose Run and MeasureReach its caller must start.
+func New(node Node) *Worker { return &Worker{Node: node, start: node.Process.Uint64()} }
+
+// Run works until ctx ends.
+func (w *Worker) Run(ctx context.Context) {
+	for rest := lookEvery; loop.Sleep(ctx, w.Process, rest); {
+		rest = lookEvery
+		r := &round{Worker: w}
+		if r.owed = w.ready(ctx); len(r.owed) == 0 {
+			continue
+		}
+		if err := r.run(ctx); err != nil {
+			w.Logger.Debug("a second pass waits", "error", err)
+		} else if !slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done }) {
+			rest += min(restFactor*r.worked, longestRest)
+		}
+	}
+}
+
+// owed is a pass, as far as a round has read it.
+type owed struct {
+	passes.Pass
+	shard   *hosted.Shard
+	term    hosted.Term
+	dropped []byte // the prefixes whose intact frames it looks for
+	// moved says that the round has read some of it, and done all.
+	moved, done bool
+}
+
+// ready returns the passes of the shards that this node leads, unless it is busy with live reports.
+func (w *Worker) ready(ctx context.Context) (all []*owed) {
+	for _, s := range w.Replicas.Live() {
+		if s.SecondPass.Owed() == 0 || !w.hasTime() {
+			continue
+		}
+		var ready []passes.Pass
+		var dropped []byte
+		term, err := s.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) { ready, dropped = l.Ready() })
+		if err != nil {
+			continue
+		}
+		for _, p := range ready {
+			all = append(all, &owed{Pass: p, shard: s, term: term, dropped: dropped})
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	first := w.turn % len(all)
+	return slices.Concat(all[first:], all[:first])
+}
+
+// hasTime reports whether neither live reports nor their searches wait for the node's cores.
+func (w *Worker) hasTime() bool {
+	const searchKeepsUp = 50 * time.Millisecond
+	d := w.Decision()
+	return d.Level < admit.Defer && !d.ShortOfCPU && w.Pool.Wait() < searchKeepsUp
+}
+
+// MeasureReach does so until ctx ends.
+func (w *Worker) MeasureReach(ctx context.Context) {
+	loop.Every(ctx, w.Process, 10*time.Second, func() {
+		least := time.Duration(math.MaxInt64)
+		for _, s := range w.Replicas.Shards() {
+			if reach, err := s.SecondPass.Reach(ctx); err == nil {
+				least = min(least, max(reach, time.Second))
+			}
+		}
+		if least < math.MaxInt64 {
+			w.reach.Store(int64(least))
+		}
+	})
+}
+
+// Status describes the second passes to operators. It returns nil at a level that has none.
+func (w *Worker) Status() *api.SecondPassStatus {
+	if !topology.Has(w.Layout.Get(), levels.SecondPass) {
+		return nil
+	}
+	s := &api.SecondPassStatus{ReachS: time.Duration(w.reach.Load()).Seconds(), Reports: w.searched.Load()}
+	for _, shard := range w.Replicas.Live() {
+		s.Owed += uint32(shard.SecondPass.Owed())
+	}
+	return s
+}
