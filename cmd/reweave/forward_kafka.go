@@ -33,15 +33,20 @@ type forwardKafkaCmd struct {
 	storeFlags
 	Brokers []string `arg:"" help:"HOST:PORT of one or more brokers."`
 	kafkaFlags
+	Replicas uint8 `default:"3" help:"Replicas that both topics must have. With fewer than 3, the loss of one broker can lose readings."`
 }
 
 func (c *forwardKafkaCmd) Run(ctx context.Context) error {
 	if c.Share != (client.Share{}) {
 		return errors.New("a topic has one forwarder at a time, so --share does not apply")
 	}
+	if c.Replicas == 0 {
+		return errors.New("--replicas must be at least 1")
+	}
 	topic, err := c.topicAt(c.Brokers)
 	if err != nil {
 		return err
 	}
+	topic.Replicas = int(c.Replicas)
 	return c.runStore(ctx, "kafka", topic)
 }

@@ -12,3 +12,5 @@ Another tester pointed out that this would double readings if only the cursors w
 **What is left.** If Kafka loses a part of a transaction, it has broken the guarantee on which the forwarder's rests. Readings are then missing or doubled, as for any producer.
 
 **Tests.** `TestACommitNoticesThatEarlierOnesWereLost` and `TestCursorsThatWereLostWithoutTheirReadingsAreWrittenAgain`, with staged losses.
+
+**The rest is fixed since.** The loss of a part of a transaction was reproduced, and [is now mended](../kafka-partial-losses.md). The test is `TestATopicHasEachReadingOnceWhicheverPartitionsLoseTheirEnds`.

@@ -15,3 +15,5 @@ If no topic of transactions is listed yet, it asks for no fewer than `transactio
 
 **Open, as `topic-with-too-few-replicas`.** A broker that has never run is not registered, and nor is one that is down under ZooKeeper. If it holds no visible topic, and that setting is hidden or lowered, its cluster gives the same answers as a smaller one.
 The smaller one must get its topics, as it does from 94be405, so no rule is right for both. `kafka.TestBrokersThatAreDownAndHoldNoTopicCostANewTopicNoReplica` is the expected failure.
+
+**Fixed since.** The forwarder no longer guesses the cluster's size. It demands three replicas, or as many as `--replicas` says, of new and existing topics alike. The counting of brokers is deleted with its three tests, and the last test passes.

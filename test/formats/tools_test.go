@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -60,10 +61,11 @@ func TestSyncResumesFromTheStoredState(t *testing.T) {
 }
 
 func TestAKafkaTopicGoesOnFromTheStoredPosition(t *testing.T) {
-	broker := must(kfake.NewCluster(kfake.SeedTopics(1, "meters", "meters.cursors")))
+	broker := must(kfake.NewCluster(kfake.SeedTopics(1, "meters"), kfake.BrokerConfigs(map[string]string{"min.insync.replicas": "2"})))
 	defer broker.Close()
 	earlier := must(kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.ConsumeTopics("meters")))
 	defer earlier.Close()
+	must(kadm.NewClient(earlier).CreateTopic(t.Context(), 1, 3, map[string]*string{"cleanup.policy": new("compact")}, "meters.cursors"))
 	must(0, earlier.ProduceSync(t.Context(), &kgo.Record{Topic: "meters", Value: []byte(kafkaReading)},
 		&kgo.Record{Topic: "meters.cursors", Key: []byte("position"), Value: []byte(kafkaPosition)}).FirstErr())
 	topic := must(kafka.New(kafka.Config{Brokers: broker.ListenAddrs(), Topic: "meters"}))

@@ -1,10 +1,7 @@
 package kafka
 
 import (
-	"errors"
 	"fmt"
-	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestOnlyASettingThatMattersStopsAStart(t *testing.T) {
@@ -70,72 +66,68 @@ func ownSettings(t *testing.T, c *connection) string {
 	return own["cleanup.policy"] + own["segment.bytes"]
 }
 
-func TestBrokersThatAreDownCostANewTopicNoReplica(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
-	defer broker.Close()
-	address := netip.MustParseAddrPort(broker.ListenAddrs()[0])
-	broker.ControlKey(int16(kmsg.Metadata), func(r kmsg.Request) (kmsg.Response, error, bool) {
-		broker.KeepControl()
-		all := r.ResponseKind().(*kmsg.MetadataResponse)
-		all.Brokers = []kmsg.MetadataResponseBroker{{Host: address.Addr().String(), Port: int32(address.Port())}}
-		all.Topics = []kmsg.MetadataResponseTopic{{Topic: new("other"), Partitions: []kmsg.MetadataResponseTopicPartition{{Replicas: []int32{0, 1, 2}, ISR: []int32{0}}}}}
-		return all, nil, r.(*kmsg.MetadataRequest).Topics == nil
-	})
-	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
-	conn, _, err := topic.Open(t.Context(), forward.Source{}, nil)
-	if err == nil {
-		conn.Close(t.Context())
-	}
-	if !strings.Contains(fmt.Sprint(err), "needs 3 brokers") {
-		t.Errorf("with two brokers of three down: %v", err)
-	}
-}
-
-// openOnOneBroker returns the replicas that each request for a topic asked for. The broker takes as many as it has registered, as KRaft does.
-func openOnOneBroker(t *testing.T, registered int16, options ...kfake.Opt) (asked []int16, err error) {
-	broker := kfake.MustCluster(append(options, kfake.NumBrokers(1))...)
-	defer broker.Close()
-	requests := make(chan int16, 100)
-	broker.ControlKey(int16(kmsg.CreateTopics), func(r kmsg.Request) (kmsg.Response, error, bool) {
-		replicas := &r.(*kmsg.CreateTopicsRequest).Topics[0].ReplicationFactor
-		if requests <- *replicas; *replicas <= registered {
-			*replicas = 1
-		}
-		return nil, nil, false
-	})
-	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
-	conn, _, err := topic.Open(t.Context(), forward.Source{}, nil)
-	if err == nil {
-		conn.Close(t.Context())
-	}
-	for len(requests) > 0 {
-		asked = append(asked, <-requests)
-	}
-	return asked, err
-}
-
-func TestBrokersThatOnlyTheControllerKnowsGetReplicas(t *testing.T) {
-	for registered, want := range map[int16][]int16{3: {3, 3}, 2: {3, 2, 3, 2}, 1: {3, 2, 1, 3, 2, 1}} {
-		if asked, err := openOnOneBroker(t, registered); err != nil || !slices.Equal(asked, want) {
-			t.Errorf("of %d brokers, it asked for %v replicas: %v", registered, asked, err)
-		}
-	}
-}
-
-func TestNoTopicIsMadeBeforeTheBrokersThatTransactionsNeed(t *testing.T) {
-	asked, err := openOnOneBroker(t, 1, kfake.BrokerConfigs(map[string]string{"transaction.state.log.replication.factor": "3"}))
-	if !strings.Contains(fmt.Sprint(err), "INVALID_REPLICATION_FACTOR") || !slices.Equal(asked, []int16{3}) {
-		t.Errorf("it asked for %v replicas: %v", asked, err)
-	}
-}
-
 // ZooKeeper forgets a broker that is down, so a cluster of one stands for one of three with two down.
 func TestBrokersThatAreDownAndHoldNoTopicCostANewTopicNoReplica(t *testing.T) {
-	asked, _ := openOnOneBroker(t, 1)
-	knownbug.Expect(t, "topic-with-too-few-replicas", func() error {
-		if slices.Contains(asked, 1) {
-			return errors.New("it asked for a topic with one replica")
+	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	defer broker.Close()
+	for _, step := range []struct {
+		replicas int
+		want     string
+	}{{3, "needs 3 brokers"}, {3, "needs 3 brokers"}, {1, "<nil>"}, {3, "has a replication factor of 1"}} {
+		topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+		topic.Replicas = step.replicas
+		if _, err := topic.prepare(t.Context()); !strings.Contains(fmt.Sprint(err), step.want) {
+			t.Fatalf("with %d replicas: %v", step.replicas, err)
 		}
-		return nil
-	})
+	}
+}
+
+// madeByOwner returns a topic, one of whose two exists already with some settings.
+func madeByOwner(t *testing.T, name, settings string) *Topic {
+	broker := kfake.MustCluster()
+	t.Cleanup(broker.Close)
+	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+	owner, _ := topic.dial()
+	defer owner.Close()
+	values := map[string]*string{"min.insync.replicas": new("2")}
+	for setting := range strings.FieldsSeq(settings) {
+		key, value, _ := strings.Cut(setting, "=")
+		values[key] = &value
+	}
+	if _, err := kadm.NewClient(owner).CreateTopic(t.Context(), 1, 3, values, name); err != nil {
+		t.Fatal(err)
+	}
+	return topic
+}
+
+func TestAnOwnersSettingsThatWouldLoseReadingsAreRefused(t *testing.T) {
+	for _, c := range []struct{ topic, settings, want string }{
+		{"meters", "min.insync.replicas=1", "min.insync.replicas to 2"},
+		{"meters.cursors", "cleanup.policy=compact min.insync.replicas=1", "min.insync.replicas to 2"},
+		{"meters", "unclean.leader.election.enable=true", "enable to false"},
+		{"meters", "cleanup.policy=compact", "latest reading"},
+		{"meters", "cleanup.policy=compact min.compaction.lag.ms=604800000", "<nil>"},
+		{"meters.cursors", "", "cleanup.policy to compact"},
+		{"meters.cursors", "cleanup.policy=compact,delete", "cleanup.policy to compact"},
+		{"meters.cursors", "retention.ms=-1", "<nil>"},
+	} {
+		conn, _, err := madeByOwner(t, c.topic, c.settings).Open(t.Context(), forward.Source{}, nil)
+		if err == nil {
+			conn.Close(t.Context())
+		}
+		if !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s with %q: %v", c.topic, c.settings, err)
+		}
+	}
+}
+
+func TestBatchesFitAnOwnersLimitOnTheirSize(t *testing.T) {
+	conn, cursors, err := madeByOwner(t, "meters", "max.message.bytes=2000").Open(t.Context(), forward.Source{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close(t.Context())
+	if _, err := conn.Commit(t.Context(), cursors, readingsOf(0, 1000)); err != nil {
+		t.Error(err)
+	}
 }

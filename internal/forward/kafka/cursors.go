@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -15,17 +16,22 @@ import (
 	"fernmoor.example/reweave/internal/forward"
 )
 
-// The cursors' topic has two keys. The last record of positionKey is a position,
-// and one of openedKey only shows a new connection where to stop reading.
+// In the cursors' topic, the last record of positionKey is the position, and one of openedKey only shows a new connection where to stop
+// reading. Each minute's first position is also an anchor, whose key ends with the minute of the hour, so that it outlasts compaction.
 const (
-	positionKey, openedKey = "position", "opened"
-	positionVersion        = 1
+	positionKey, openedKey, anchorKey = "position", "opened", "anchor/"
+	positionVersion                   = 1
 )
 
 type position struct {
 	Version int            `json:"version"`
 	Cluster string         `json:"cluster"`
 	Cursors client.Cursors `json:"cursors"`
+	// Marks follow every reading before the cursors. An earlier release wrote none.
+	Marks marks `json:"marks,omitzero"`
+	// Survivors come before every reading beyond the cursors. They are left out if the marks do.
+	Survivors marks `json:"survivors,omitzero"`
+	Anchored  int64 `json:"anchored,omitempty"` // the last anchor's minute, since 1970
 }
 
 func (c *connection) positionRecord() *kgo.Record {
@@ -33,61 +39,43 @@ func (c *connection) positionRecord() *kgo.Record {
 	return &kgo.Record{Topic: c.cursors, Key: []byte(positionKey), Value: text}
 }
 
-// errRewound means that Kafka has lost commits, as after an unclean election or a restore of its disks.
-var errRewound = errors.New("the topic's cursors have gone back")
+func (c *connection) producePosition(ctx context.Context) error {
+	if c.survivors.forgetBefore(c.position.Cursors); len(c.survivors) == 0 {
+		c.position.Survivors = nil
+	}
+	lastAnchored, minute := c.position.Anchored, time.Now().Unix()/60
+	c.position.Anchored = minute
+	records := []*kgo.Record{c.positionRecord()}
+	if minute != lastAnchored {
+		records = append(records, &kgo.Record{Topic: c.cursors, Key: fmt.Append(nil, anchorKey, minute%60), Value: records[0].Value})
+	}
+	err := c.produce(ctx, records...)
+	c.cursorsEnd = records[0].Offset + 1
+	return err
+}
 
 // checkNotRewound leaves a broker that cannot answer to the next check.
 func (c *connection) checkNotRewound(ctx context.Context) error {
-	ends, err := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.cursors)
-	if end, found := ends.Lookup(c.cursors, 0); err == nil && found && end.Err == nil && end.Offset < c.cursorsEnd {
-		if c.lacksReadings(ctx) {
-			return errRewound
+	ends, _ := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings, c.cursors) // a partition that fails is not found
+	endsBefore := func(topic string, partition int32, offset int64) bool {
+		end, found := ends.Lookup(topic, partition)
+		return found && end.Err == nil && end.Offset < offset
+	}
+	for partition, m := range c.position.Marks {
+		if endsBefore(c.readings, partition, m.Next) {
+			return errReadingsLost
 		}
-		return c.transact(ctx, c.positionRecord())
+	}
+	if endsBefore(c.cursors, 0, c.cursorsEnd) {
+		return c.store(ctx)
 	}
 	return nil
-}
-
-// noteEnds takes a transaction's records before its commit. If only the cursors have gone back, its position mends them.
-func (c *connection) noteEnds(ctx context.Context, records []*kgo.Record) error {
-	last := len(records) - 1
-	for _, r := range records[:last] {
-		c.readingsLost = c.readingsLost || r.Offset < c.readingsEnds[r.Partition]
-		c.readingsEnds[r.Partition] = r.Offset + 1
-	}
-	if records[last].Offset < c.cursorsEnd && c.lacksReadings(ctx) {
-		return errRewound
-	}
-	c.cursorsEnd = records[last].Offset + 1
-	return nil
-}
-
-// noteEarlierReadings finds where those of the fenced connections end. If it cannot, nothing will show that they have outlasted their cursors.
-func (c *connection) noteEarlierReadings(ctx context.Context) {
-	ends, err := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings)
-	c.readingsLost = err != nil || ends.Error() != nil
-	ends.Each(func(end kadm.ListedOffset) {
-		if end.Err == nil { // an unknown topic is given as its partition -1
-			c.readingsEnds[end.Partition] = end.Offset
-		}
-	})
-}
-
-// lacksReadings reports whether the topic may have lost some that the position has passed.
-func (c *connection) lacksReadings(ctx context.Context) bool {
-	ends, _ := kadm.NewClient(c.producer).ListEndOffsets(ctx, c.readings) // a partition that fails is not found
-	for partition, written := range c.readingsEnds {
-		if end, found := ends.Lookup(c.readings, partition); !found || end.Err != nil || end.Offset < written {
-			return true
-		}
-	}
-	return c.readingsLost
 }
 
 // Skip implements forward.StoreConn.
 func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
 	c.position.Cursors[lost.Shard] = lost.To
-	return c.transact(ctx, c.positionRecord())
+	return c.store(ctx)
 }
 
 func (t *Topic) parsePosition(text []byte, cluster string) (p position, err error) {
@@ -105,34 +93,44 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 	var opened *kgo.Record
 	for range 2 { // franz-go can end a client's first transaction before it has noted the topic's partitions, and then aborts it in silence
 		opened = &kgo.Record{Topic: c.cursors, Key: []byte(openedKey), Value: []byte(from.Name)}
-		if err := c.transact(ctx, opened); err != nil {
+		if err := c.transact(ctx, func() error { return c.produce(ctx, opened) }); err != nil {
 			return err
 		}
 	}
-	c.noteEarlierReadings(ctx)
+	c.cursorsEnd = opened.Offset + 1
 	last, err := c.lastPosition(ctx, opened)
 	if err != nil {
 		return err
 	}
-	if last == nil {
-		if err := from.CheckNotBegun(); err != nil {
-			return err
-		}
-		c.readingsLost = false // there were none, and a topic that has just been made may not be listed yet
-		c.position, err = position{positionVersion, from.Cluster, client.Cursors{}}, from.CheckUnused(initial)
-	} else {
+	ends, err := c.settledEnds(ctx)
+	if err != nil {
+		return err
+	}
+	if last != nil {
 		c.position, err = c.parsePosition(last, from.Cluster)
+	} else if err = from.CheckNotBegun(); err == nil {
+		c.position, err = position{Version: positionVersion, Cluster: from.Cluster, Cursors: client.Cursors{}}, from.CheckUnused(initial)
 	}
 	if err != nil {
 		return err
 	}
-	lacking := initial.Lacking(c.position.Cursors)
-	if len(lacking) == 0 {
+	if c.position.Marks == nil {
+		c.position.Marks = ends
+	} else if err = c.adopt(ctx, c.position, ends); errors.Is(err, errReadingsLost) {
+		err = c.fallBack(ctx, from, ends)
+	}
+	if err != nil {
+		return err
+	}
+	if lacking := initial.Lacking(c.position.Cursors); len(lacking) > 0 {
+		maps.Copy(c.position.Cursors, lacking)
+		c.position.Anchored = 0
+	}
+	if c.position.Anchored != 0 || len(c.position.Cursors) == 0 {
 		return nil
 	}
-	// Should Kafka lose the first readings, this says where they began. The name's own position will have moved on.
-	maps.Copy(c.position.Cursors, lacking)
-	return c.transact(ctx, c.positionRecord())
+	// Should Kafka lose the first readings, this anchor says where they began. The name's own position will have moved on.
+	return c.store(ctx)
 }
 
 // lastPosition returns the last committed one before a record, or nil. It looks

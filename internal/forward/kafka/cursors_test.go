@@ -20,7 +20,7 @@ import (
 
 // The broker answers as one whose logs have all been cut back to their starts.
 func TestACommitNoticesThatEarlierOnesWereLost(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	broker := kfake.MustCluster()
 	defer broker.Close()
 	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
 	conn, cursors, err := topic.Open(t.Context(), forward.Source{}, nil)
@@ -54,7 +54,7 @@ func TestACommitNoticesThatEarlierOnesWereLost(t *testing.T) {
 
 // Opening anew would write the readings twice. The connection is made to remember more than the cursors' topic has.
 func TestCursorsThatWereLostWithoutTheirReadingsAreWrittenAgain(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	broker := kfake.MustCluster()
 	defer broker.Close()
 	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
 	conn, cursors, err := topic.Open(t.Context(), forward.Source{}, nil)
@@ -73,7 +73,7 @@ func TestCursorsThatWereLostWithoutTheirReadingsAreWrittenAgain(t *testing.T) {
 }
 
 func TestANewConnectionNoticesThatAnEarlierOnesReadingsWereLost(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	broker := kfake.MustCluster()
 	defer broker.Close()
 	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
 	var conn forward.StoreConn
@@ -89,7 +89,7 @@ func TestANewConnectionNoticesThatAnEarlierOnesReadingsWereLost(t *testing.T) {
 		conn = opened
 	}
 	listAsEmpty(broker)
-	if _, err := conn.Commit(t.Context(), nil, nil); !errors.Is(err, errRewound) {
+	if _, err := conn.Commit(t.Context(), nil, nil); !errors.Is(err, errReadingsLost) {
 		t.Errorf("it gave %v", err)
 	}
 }
@@ -111,7 +111,7 @@ func listAsEmpty(broker *kfake.Cluster) {
 
 // The second connection finds the topic as it was before its first reading, though 600 have been confirmed since.
 func TestATopicThatHasLostAllItsReadingsBeginsWhereItFirstDid(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	broker := kfake.MustCluster()
 	defer broker.Close()
 	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
 	for _, confirmed := range []uint64{7, 607} {
@@ -127,7 +127,7 @@ func TestATopicThatHasLostAllItsReadingsBeginsWhereItFirstDid(t *testing.T) {
 }
 
 func TestOpenOutlastsASilentAbortOfItsFirstTransaction(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	broker := kfake.MustCluster()
 	defer broker.Close()
 	broker.ControlKey(int16(kmsg.EndTxn), func(r kmsg.Request) (kmsg.Response, error, bool) {
 		broker.DropControl()
@@ -150,7 +150,7 @@ func (f *fetchCounter) OnFetchRecordBuffered(*kgo.Record) { f.Add(1) }
 
 func TestAStartReadsOnlyAsFarBackAsTheLastPosition(t *testing.T) {
 	const commits = 150
-	broker := kfake.MustCluster(kfake.NumBrokers(1))
+	broker := kfake.MustCluster()
 	defer broker.Close()
 	var fetched fetchCounter
 	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})

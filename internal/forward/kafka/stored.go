@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"fernmoor.example/reweave/api"
@@ -61,7 +60,7 @@ func (t *Topic) OpenStored(ctx context.Context, cluster string, since time.Time,
 
 func (s *Stored) load(ctx context.Context, t *Topic, cluster string, since time.Time) error {
 	var last []byte
-	err := t.readCommitted(ctx, t.cursors, time.UnixMilli(0), func(r *kgo.Record) error {
+	err := t.readSince(ctx, t.cursors, beginning, func(r *kgo.Record) error {
 		switch string(r.Key) {
 		case positionKey:
 			last = r.Value
@@ -77,60 +76,7 @@ func (s *Stored) load(ctx context.Context, t *Topic, cluster string, since time.
 	if err != nil {
 		return err
 	}
-	return t.readCommitted(ctx, t.readings, since.Add(-clockError), s.add)
-}
-
-// readCommitted visits a topic's records from a time up to its present end, each partition's in order.
-func (t *Topic) readCommitted(ctx context.Context, topic string, since time.Time, visit func(*kgo.Record) error) error {
-	// A partition ends with a transaction's marker, which shows that all has been read.
-	consumer, err := t.dial(kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
-	if err != nil {
-		return err
-	}
-	defer consumer.Close()
-	asking, cancel := context.WithTimeout(ctx, forward.StorePatience)
-	defer cancel()
-	starts, startsErr := kadm.NewClient(consumer).ListOffsetsAfterMilli(asking, since.UnixMilli(), topic)
-	ends, endsErr := kadm.NewClient(consumer).ListCommittedOffsets(asking, topic)
-	if err := errors.Join(startsErr, endsErr, starts.Error(), ends.Error()); err != nil {
-		return err
-	}
-	unread := map[int32]kgo.Offset{}
-	for partition, start := range starts[topic] {
-		if start.Offset < ends[topic][partition].Offset {
-			unread[partition] = kgo.NewOffset().At(start.Offset)
-		}
-	}
-	consumer.AddConsumePartitions(map[string]map[int32]kgo.Offset{topic: unread})
-	for len(unread) > 0 {
-		fetches := poll(ctx, consumer, forward.StorePatience)
-		if err := fetches.Err(); err != nil {
-			return err
-		}
-		for r := range fetches.RecordsAll() {
-			if r.Offset+1 >= ends[topic][r.Partition].Offset {
-				delete(unread, r.Partition)
-			}
-			if r.Attrs.IsControl() {
-				continue
-			}
-			if err := visit(r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// poll asks for less from then on, if nothing comes in time. A fetch that the link
-// cannot carry within the client's timeout is begun again, and so never arrives.
-func poll(ctx context.Context, consumer *kgo.Client, shrinkAfter time.Duration) kgo.Fetches {
-	const smallFetchBytes = 64 << 10
-	shrinking := time.AfterFunc(shrinkAfter, func() { consumer.UpdateFetchMaxBytes(smallFetchBytes, smallFetchBytes) })
-	defer shrinking.Stop()
-	polling, cancel := context.WithTimeout(ctx, shrinkAfter+forward.StorePatience)
-	defer cancel()
-	return consumer.PollFetches(polling)
+	return t.readSince(ctx, t.readings, since.Add(-clockError), s.add)
 }
 
 func (s *Stored) add(record *kgo.Record) error {

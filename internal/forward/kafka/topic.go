@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -41,6 +42,8 @@ type Config struct {
 
 // Topic implements forward.Store.
 type Topic struct {
+	Replicas int // that Open demands of both topics, at first 3
+
 	readings, cursors string
 	options           []kgo.Opt
 }
@@ -53,7 +56,7 @@ func New(c Config) (*Topic, error) {
 	if !topicName.MatchString(c.Topic) {
 		return nil, fmt.Errorf("the topic %q must be up to 241 letters, digits and . _ -", c.Topic)
 	}
-	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
+	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", Replicas: 3, options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
 	if c.TLS != nil {
 		t.options = append(t.options, kgo.DialTLSConfig(c.TLS))
 	}
@@ -83,23 +86,44 @@ type connection struct {
 	producer *kgo.Client
 	position position
 	// cursorsEnd follows the last record that this connection wrote to the cursors' topic.
-	cursorsEnd   int64
-	readingsEnds map[int32]int64 // by partition, whichever connection wrote them
-	readingsLost bool
-	written      map[string]bool // by topic
+	cursorsEnd int64
+	survivors  survivors
+	compacts   bool            // the topic of readings, whose records may then be missing for a good reason
+	written    map[string]bool // by topic
+}
+
+// prepare returns the topics' settings, once they exist and are fit for readings.
+func (t *Topic) prepare(ctx context.Context) (map[string]settings, error) {
+	brokers, err := t.dial(kgo.MetadataMinAge(10 * time.Millisecond)) // or the answer that a topic is missing would be cached
+	if err != nil {
+		return nil, err
+	}
+	defer brokers.Close()
+	admin := kadm.NewClient(brokers)
+	if err := t.makeTopics(ctx, admin); err != nil {
+		return nil, err
+	}
+	return untilSettled(ctx, func() (map[string]settings, error) { return t.checkTopics(ctx, admin) })
 }
 
 // Open implements forward.Store.
 func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
-	producer, err := t.dial(kgo.TransactionalID("reweave."+t.readings), kgo.TransactionTimeout(forward.StorePatience), kgo.ProducerLinger(0))
+	const usualBatchBytes = 1_000_000
+	patience := forward.PatienceOf(ctx)
+	settings, err := t.prepare(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Topic: t, producer: producer, readingsEnds: map[int32]int64{}, written: map[string]bool{}}
-	err = c.makeTopics(ctx)
-	if err == nil {
-		err = c.resume(ctx, from, initial)
+	producer, err := t.dial(kgo.TransactionalID("reweave."+t.readings), kgo.ProducerLinger(0),
+		kgo.TransactionTimeout(patience), kgo.ProduceRequestTimeout(patience/3), kgo.RequestTimeoutOverhead(patience/3),
+		kgo.ProducerBatchMaxBytesFn(func(topic string) int32 {
+			return int32(min(usualBatchBytes, settings[topic].number("max.message.bytes", usualBatchBytes)))
+		}))
+	if err != nil {
+		return nil, nil, err
 	}
+	c := &connection{Topic: t, producer: producer, compacts: settings[t.readings].compacts(), written: map[string]bool{}}
+	err = c.resume(ctx, from, initial)
 	if err != nil {
 		c.Close(ctx)
 		return nil, nil, err
@@ -113,24 +137,45 @@ func (c *connection) Close(context.Context) { c.producer.Close() }
 // Reopened implements forward.StoreConn. A topic with no cursors counts as new.
 func (*connection) Reopened() bool { return false }
 
-// transact writes records, all or none. The last is for the cursors' topic.
-func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error {
+// transact commits all that write produces, or none.
+func (c *connection) transact(ctx context.Context, write func() error) error {
 	// A record that is in flight ignores its context, and would wait for a lost broker without end.
 	defer context.AfterFunc(ctx, c.producer.Close)()
 	if err := c.producer.BeginTransaction(); err != nil {
 		return err
 	}
-	if err := c.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
+	if err := write(); err != nil {
 		return err
 	}
-	if err := c.noteEnds(ctx, records); err != nil {
-		return err // and no position passes over the readings that were lost
+	return c.producer.EndTransaction(ctx, kgo.TryCommit)
+}
+
+// produce writes records of one topic, and gives each its partition and offset.
+func (c *connection) produce(ctx context.Context, records ...*kgo.Record) error {
+	if err := c.producer.ProduceSync(ctx, records...).FirstErr(); err != nil || len(records) == 0 {
+		return err
 	}
 	if topic := records[0].Topic; !c.written[topic] {
 		c.written[topic] = true
 		c.awaitPartitions()
 	}
-	return c.producer.EndTransaction(ctx, kgo.TryCommit)
+	return nil
+}
+
+// store commits readings, and then the position that marks their end.
+func (c *connection) store(ctx context.Context, readings ...*kgo.Record) error {
+	return c.transact(ctx, func() error {
+		if err := c.produce(ctx, readings...); err != nil {
+			return err
+		}
+		for _, r := range readings {
+			if r.Offset < c.position.Marks[r.Partition].Next {
+				return errReadingsLost // and no position passes over them
+			}
+			c.position.Marks[r.Partition] = markAfter(r)
+		}
+		return c.producePosition(ctx)
+	})
 }
 
 // awaitPartitions follows a topic's first records, which franz-go sends before it stores the topic's partitions. A transaction
@@ -148,7 +193,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	for i, batch := range batches {
 		encoding.Go(func() {
 			for n, r := range batch.Readings {
-				if !r.Erased {
+				if !r.Erased && !c.survivors.has(batch.Shard, r.Offset) {
 					encoded[i] = append(encoded[i], c.record(batch.Shard, r, batch.TypeOf(n)))
 				}
 			}
@@ -163,7 +208,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	if !slices.ContainsFunc(batches, func(b *api.ReadingBatch) bool { return len(b.Readings) > 0 }) {
 		return 0, nil
 	}
-	return len(records), c.transact(ctx, append(records, c.positionRecord())...)
+	return len(records), c.store(ctx, records...)
 }
 
 // reading is a record's value. Its fields are the columns that the forwarder fills in a PostgreSQL table.

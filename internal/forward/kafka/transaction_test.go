@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,29 +17,18 @@ import (
 	"fernmoor.example/reweave/internal/forward"
 )
 
-type onBuffered func(*kgo.Record)
-
-func (f onBuffered) OnProduceRecordBuffered(r *kgo.Record) { f(r) }
-
 // A decoy waits for the topic's partitions behind the first reading. The partitioner dwells on it and then
 // fails it, which holds the library between sending the reading and storing the partitions.
 func TestEveryTransactionNamesThePartitionOfItsReadings(t *testing.T) {
-	broker := kfake.MustCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "meters", "meters.cursors"), kfake.MaxVersions(kversion.V3_5_0()))
+	broker := kfake.MustCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "meters"), kfake.MaxVersions(kversion.V3_5_0()))
 	defer broker.Close()
-	var c *connection
 	var named atomic.Int32
-	decoyWaits, letMetadataCome := context.WithCancel(t.Context())
-	defer letMetadataCome()
 	committed, noteCommit := context.WithCancel(t.Context())
 	defer noteCommit()
 	decoy := &kgo.Record{Topic: "meters"}
 	topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
-	topic.options = append(topic.options, kgo.WithHooks(onBuffered(func(r *kgo.Record) {
-		if string(r.Key) == positionKey && decoyWaits.Err() == nil {
-			c.producer.Produce(t.Context(), decoy, nil)
-			letMetadataCome()
-		}
-	})), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(func(string) func(*kgo.Record, int) int {
+	topic.Replicas = 1
+	topic.options = append(topic.options, kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(func(string) func(*kgo.Record, int) int {
 		return func(r *kgo.Record, _ int) int {
 			if r != decoy {
 				return 0
@@ -55,9 +45,11 @@ func TestEveryTransactionNamesThePartitionOfItsReadings(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close(t.Context())
-	c = conn.(*connection)
-	broker.ControlKey(int16(kmsg.Metadata), func(kmsg.Request) (kmsg.Response, error, bool) {
-		<-decoyWaits.Done()
+	sendDecoy := sync.OnceFunc(func() { conn.(*connection).producer.Produce(t.Context(), decoy, nil) })
+	broker.ControlKey(int16(kmsg.Metadata), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		if slices.ContainsFunc(r.(*kmsg.MetadataRequest).Topics, func(asked kmsg.MetadataRequestTopic) bool { return asked.Topic != nil && *asked.Topic == "meters" }) {
+			sendDecoy()
+		}
 		return nil, nil, false
 	})
 	broker.ControlKey(int16(kmsg.AddPartitionsToTxn), func(r kmsg.Request) (kmsg.Response, error, bool) {
