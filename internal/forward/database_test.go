@@ -4,7 +4,6 @@ package forward_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,7 +19,6 @@ import (
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // connectTable returns a new forwarder's way to commit a batch of shard 0.
@@ -217,20 +215,6 @@ func TestARestoreReadsTheHostThatTheForwarderWritesTo(t *testing.T) {
 	}
 }
 
-func TestAJobLoadsNoRowAgainAfterAFailover(t *testing.T) {
-	t.Parallel()
-	db := startPostgres(t)
-	check(connectTable(t, db.url)(batchAt(0)))
-	db.exec("CREATE TABLE loaded AS TABLE reweave_readings; UPDATE reweave_readings_cursors SET next_offset = 0, inserted_at = NULL; DELETE FROM reweave_readings")
-	check(connectTable(t, db.url)(batchAt(0)))
-	knownbug.Expect(t, "job-loads-twice-after-failover", func() error {
-		if n := db.count("SELECT count(*) FROM reweave_readings WHERE inserted_at > (SELECT max(inserted_at) FROM loaded)"); n > 0 {
-			return fmt.Errorf("the job loads %d again", n)
-		}
-		return nil
-	})
-}
-
 func TestABacklogClearsUnderAStatementTimeout(t *testing.T) {
 	t.Parallel()
 	c, db := startCluster(t), startPostgres(t)
@@ -305,34 +289,6 @@ func TestAForwarderThatReconnectsDoesNotWaitForTheSameQueriesAgain(t *testing.T)
 	}); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAJobThatIsSlowToPlanMissesNoRowOfANewPartition(t *testing.T) {
-	t.Parallel()
-	db := startPostgres(t)
-	commit := connectTable(t, db.url)
-	check(commit(batchAt(0)))
-	// The planner calls seen, which polls, since the forwarder would outwait a query that waits for a lock.
-	db.exec(`CREATE TABLE gate AS SELECT max(inserted_at) AS seen FROM reweave_readings;
-		CREATE FUNCTION seen() RETURNS timestamptz STABLE LANGUAGE plpgsql AS $$BEGIN
-			WHILE NOT pg_try_advisory_xact_lock(7) LOOP PERFORM pg_sleep(0.05); END LOOP;
-			RETURN (SELECT seen FROM gate);
-		END$$`)
-	loaded := make(chan int, 1)
-	check(db.with(func(ctx context.Context, keeper *pgx.Conn) error {
-		must(keeper.Exec(ctx, "SELECT pg_advisory_lock(7)"))
-		go func() { loaded <- db.count("SELECT count(*) FROM reweave_readings WHERE inserted_at > seen()") }()
-		db.awaitCount(t, 1, "pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()")
-		late := readingAt(1)
-		late.TimeUnixMs -= 50 * 3600_000
-		return commit(&api.ReadingBatch{Readings: []*api.Reading{late, readingAt(2)}})
-	}))
-	knownbug.Expect(t, "job-misses-new-partition", func() error {
-		if <-loaded == 1 {
-			return errors.New("the job saw one of the transaction's two rows, and will never ask for the other")
-		}
-		return nil
-	})
 }
 
 // A prepared query keeps its list of partitions until its transaction ends.

@@ -20,20 +20,13 @@ import (
 )
 
 const (
-	// A transaction takes between these numbers of readings: more after a quick one, and fewer after a slow one.
-	leastCommit, mostCommit = 256, 16384
-	quickCommit, slowCommit = 3 * time.Second, 8 * time.Second
-	uncommittedBatches      = 256
-	// A large transaction that fails may have met a timeout of the store's own. The next ones are half as large, for smallerFor.
-	smallerFor = time.Minute
+	uncommittedBatches = 256
 	// commitEvery spares the store a transaction for each small batch.
 	commitEvery        = 20 * time.Millisecond
 	confirmStoredEvery = time.Second
 	confirmPatience    = 10 * time.Second
 	// checkIdleEvery is how often a store is asked whether it has lost commits, while no reading would show that.
 	checkIdleEvery = 5 * time.Second
-	// StorePatience ends a wait on a store that has vanished without a reset.
-	StorePatience = 30 * time.Second
 )
 
 // Store is a system that commits cursors together with readings, and so gets each exactly once.
@@ -133,11 +126,10 @@ type storeError struct{ error }
 
 type storer struct {
 	Source
-	store          Store
-	lost           *api.Span // or nil
-	gapAcceptedAt  time.Time
-	commitReadings int
-	smallerUntil   time.Time
+	store         Store
+	lost          *api.Span // or nil
+	gapAcceptedAt time.Time
+	budget        budget
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the store
@@ -146,7 +138,7 @@ type storer struct {
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
 // for a failed store without end. If the store waits at a span of lost readings, which may be nil, it is moved past them.
 func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) error {
-	f := &storer{Source: from, store: store, lost: lost, commitReadings: 8 * leastCommit, unconfirmed: client.Cursors{}}
+	f := &storer{Source: from, store: store, lost: lost, budget: newBudget(), unconfirmed: client.Cursors{}}
 	if err := f.CheckNew(ctx, func() error {
 		f.unused = true
 		conn, _, err := f.open(ctx, nil)
@@ -209,9 +201,12 @@ func cursorsOf(consumer *api.Consumer) client.Cursors {
 
 // open connects, and returns the store's cursors.
 func (f *storer) open(ctx context.Context, initial Initial) (StoreConn, client.Cursors, error) {
-	ctx, cancel := context.WithTimeout(ctx, StorePatience)
+	ctx, cancel := context.WithTimeout(ctx, f.budget.patience)
 	defer cancel()
 	conn, cursors, err := f.store.Open(ctx, f.Source, initial)
+	if err != nil && ctx.Err() != nil {
+		f.budget.waitLonger()
+	}
 	if err == nil && conn.Reopened() {
 		f.gapAcceptedAt = time.Now()
 	}
@@ -276,7 +271,7 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
 	began := time.Now()
 	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share, WithTypes: true}, func(b *api.ReadingBatch) error {
-		for _, piece := range piecesOf(b) {
+		for _, piece := range piecesOf(b, leastCommit) {
 			select {
 			case into <- piece:
 			case <-ctx.Done():
@@ -295,32 +290,54 @@ func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *
 	return fmt.Errorf("the cursors of %s are from an old backup, of a history that the cluster gave up, or in need of --skip: %w", f.store, err)
 }
 
-// piecesOf divides a batch so that each piece fits the smallest transaction. The batch itself becomes the last.
-func piecesOf(b *api.ReadingBatch) (pieces []*api.ReadingBatch) {
-	for len(b.Readings) > leastCommit {
-		typed := min(len(b.Types), leastCommit)
-		pieces = append(pieces, &api.ReadingBatch{Shard: b.Shard, Readings: b.Readings[:leastCommit], Types: b.Types[:typed], NextOffset: b.Readings[leastCommit].Offset})
-		b.Readings, b.Types = b.Readings[leastCommit:], b.Types[typed:]
+// piecesOf divides a batch so that no piece has more than so many readings. The batch itself becomes the last.
+func piecesOf(b *api.ReadingBatch, most int) (pieces []*api.ReadingBatch) {
+	for len(b.Readings) > most {
+		typed := min(len(b.Types), most)
+		pieces = append(pieces, &api.ReadingBatch{Shard: b.Shard, Readings: b.Readings[:most], Types: b.Types[:typed], NextOffset: b.Readings[most].Offset})
+		b.Readings, b.Types = b.Readings[most:], b.Types[typed:]
 	}
 	return append(pieces, b)
 }
 
+// uncommitted has the batches that wait for a transaction.
+type uncommitted struct {
+	received <-chan *api.ReadingBatch
+	pieces   []*api.ReadingBatch // of one that was too large, and they come first
+}
+
+// next returns a transaction's batches, or none after a quiet while.
+func (u *uncommitted) next(ctx context.Context, readings int) (group []*api.ReadingBatch, _ error) {
+	if len(u.pieces) == 0 {
+		select {
+		case first := <-u.received:
+			if readings >= leastCommit {
+				return Gather(first, u.received, readings), nil
+			}
+			u.pieces = piecesOf(first, readings)
+		case <-time.After(checkIdleEvery):
+			return nil, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	group, u.pieces = u.pieces[:1], u.pieces[1:]
+	return group, nil
+}
+
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
 	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
+	waiting := uncommitted{received: received}
 	for pace := time.Tick(commitEvery); ; {
-		var group []*api.ReadingBatch
-		select {
-		case first := <-received:
-			group = Gather(first, received, f.commitReadings)
-		case <-time.After(checkIdleEvery):
-		case <-ctx.Done():
-			return ctx.Err()
+		group, err := waiting.next(ctx, f.budget.readings)
+		if err != nil {
+			return err
 		}
-		storing, cancel := context.WithTimeout(ctx, StorePatience)
 		began := time.Now()
+		storing, cancel := context.WithTimeout(ctx, f.budget.patience)
 		count, err := conn.Commit(storing, read, group)
 		cancel()
-		f.resize(group, time.Since(began), err != nil)
+		f.budget.note(group, time.Since(began), err)
 		if err != nil {
 			return storeError{err}
 		}
@@ -333,40 +350,10 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		if hole.reached(group) {
 			return storeError{errors.New("it has come to the span that is to be skipped")} // which the next session does
 		}
-		if len(received) < uncommittedBatches/2 && count < f.commitReadings/2 {
+		if len(received) < uncommittedBatches/2 && count < f.budget.readings/2 {
 			<-pace
 		}
 	}
-}
-
-// resize sets the limit on the next transaction's readings.
-func (f *storer) resize(last []*api.ReadingBatch, took time.Duration, failed bool) {
-	next := nextCommit(f.commitReadings, last, took)
-	switch half := f.commitReadings / 2; {
-	case failed && sizeOf(last) > half:
-		next, f.smallerUntil = min(next, max(half, leastCommit)), time.Now().Add(smallerFor)
-	case failed, time.Now().Before(f.smallerUntil):
-		next = min(next, f.commitReadings)
-	}
-	f.commitReadings = next
-}
-
-func sizeOf(batches []*api.ReadingBatch) (readings int) {
-	for _, b := range batches {
-		readings += len(b.Readings)
-	}
-	return readings
-}
-
-// nextCommit returns the limit on a transaction's readings. With a fixed one, a slow store would time out on each transaction of a backlog.
-func nextCommit(limit int, last []*api.ReadingBatch, took time.Duration) int {
-	switch readings := sizeOf(last); {
-	case took > slowCommit:
-		return max(leastCommit, min(limit, int(time.Duration(readings)*quickCommit/took)))
-	case took < quickCommit && readings >= limit:
-		return min(2*limit, mostCommit)
-	}
-	return limit
 }
 
 // confirm lets the cluster delete what the store has.

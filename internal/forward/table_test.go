@@ -20,9 +20,13 @@ import (
 )
 
 // openTable returns a forwarder's way to commit batches of shard 0 and its children, and the transaction of a rival that has the cursors.
-func openTable(t *testing.T) (db *database, commit func(...*api.ReadingBatch) (int, error), rival pgx.Tx) {
+func openTable(t *testing.T, ownersSettings ...string) (db *database, commit func(...*api.ReadingBatch) (int, error), rival pgx.Tx) {
 	t.Parallel()
 	db = startPostgres(t)
+	for _, setting := range ownersSettings {
+		db.exec("CREATE ROLE metering; GRANT ALL ON SCHEMA public TO metering; CREATE ROLE writer LOGIN IN ROLE metering; ALTER ROLE writer SET %s", setting)
+		db.url = db.writerURL()
+	}
 	conn, cursors, err := must(postgres.New(db.url, "reweave_readings")).Open(t.Context(), forward.Source{Cluster: "c", Log: slog.New(slog.DiscardHandler)}, forward.Initial{0: {0: 0}})
 	check(err)
 	other := must(pgx.Connect(t.Context(), db.url))
@@ -55,18 +59,22 @@ func TestAForwarderSeesTheChildsCursorThatItWaitedFor(t *testing.T) {
 }
 
 func TestAForwarderThatFreezesInACopyIsCutOff(t *testing.T) {
-	_, commit, rival := openTable(t)
-	rows, frozen := io.Pipe()
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		_, _ = rival.Conn().PgConn().CopyFrom(t.Context(), rows, "COPY reweave_readings FROM STDIN") // until it is cut off
-	}()
-	if n, err := commit(&api.ReadingBatch{Readings: []*api.Reading{readingAt(0)}}); n != 1 {
-		t.Error(err)
+	for _, settings := range [][]string{nil, {"role = metering"}, {"statement_timeout = '2s'"}, {"track_activities = off"}} {
+		t.Run(strings.Join(settings, ""), func(t *testing.T) {
+			_, commit, rival := openTable(t, settings...)
+			rows, frozen := io.Pipe()
+			ended := make(chan struct{})
+			go func() {
+				defer close(ended)
+				_, _ = rival.Conn().PgConn().CopyFrom(t.Context(), rows, "COPY reweave_readings FROM STDIN") // until it is cut off
+			}()
+			if n, err := commit(&api.ReadingBatch{Readings: []*api.Reading{readingAt(0)}}); n != 1 {
+				t.Error(err)
+			}
+			frozen.Close()
+			<-ended
+		})
 	}
-	frozen.Close()
-	<-ended
 }
 
 func TestAnErasedReadingNeedsNoPartition(t *testing.T) {

@@ -76,7 +76,7 @@ func TestTheLastPieceOfABatchNamesTheChildren(t *testing.T) {
 		whole.Readings, whole.Types = append(whole.Readings, &api.Reading{Offset: whole.NextOffset}), append(whole.Types, fmt.Sprint(whole.NextOffset))
 	}
 	var next uint64
-	for n, b := range piecesOf(whole) {
+	for n, b := range piecesOf(whole, leastCommit) {
 		for i, r := range b.Readings {
 			if r.Offset != next || b.TypeOf(i) != fmt.Sprint(next) {
 				t.Fatalf("in place of %d came %d, of type %s", next, r.Offset, b.TypeOf(i))

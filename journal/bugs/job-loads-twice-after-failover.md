@@ -1,4 +1,4 @@
-# A job loads rows again after a failover of PostgreSQL (open)
+# A job loads rows again after a failover of PostgreSQL
 
 **Found** by a tester, which was a model, while it tested the clients and forwarders on 001dc447.
 
@@ -8,3 +8,5 @@
 Only their first value suits both, and that is lost with the rows. A forwarder that has restarted, or a second one, never knew it. A later value repeats rows where an earlier one would lose them, so it is the safe choice.
 
 **Test.** `TestAJobLoadsNoRowAgainAfterAFailover` is expected to fail.
+
+**Fixed since.** The manual's job now [goes by offsets](../postgres-owners-and-jobs.md#jobs). The test has the same staging, runs that job, and passes. A job that still goes by `inserted_at` must be changed.

@@ -22,3 +22,5 @@ It does so only if today's has its own form of name, since an owner may want oth
 
 We tried waiting for every older transaction that has read the table to end. One idle session then stopped all storage, until `TestAForwarderThatReconnectsDoesNotWaitForTheSameQueriesAgain` gave up after a minute.
 A session that will repeat its prepared query looks the same as one that never will, and 94be405 stores readings beside the latter. No wait on the primary would cover a standby's queries either.
+
+**Fixed since.** The manual's job now [goes by offsets](../postgres-owners-and-jobs.md#jobs). The test has the same staging, runs that job, and passes. A job that still goes by `inserted_at` must be changed.

@@ -171,18 +171,3 @@ func (c *connection) findColumns(ctx context.Context) (missing []column, _ error
 	}
 	return missing, err
 }
-
-func (c *connection) copyRows(ctx context.Context, tx pgx.Tx, rows []row, stamp time.Time) error {
-	names, values := make([]string, len(c.filled)), make([]any, len(c.filled))
-	for i, col := range c.filled {
-		names[i] = col.name
-	}
-	_, err := tx.CopyFrom(ctx, c.readings, names, pgx.CopyFromSlice(len(rows), func(n int) ([]any, error) {
-		rows[n].stamp = stamp
-		for i, col := range c.filled {
-			values[i] = col.value(rows[n])
-		}
-		return values, nil
-	}))
-	return err
-}

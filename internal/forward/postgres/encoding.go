@@ -2,12 +2,9 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 	"unicode"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"fernmoor.example/reweave/api"
 )
@@ -15,7 +12,6 @@ import (
 // spellTypes finds how the database can store the batches' types. One that its encoding cannot
 // hold would fail every transaction, so it is stored with escapes. No transaction may be open.
 func (c *connection) spellTypes(ctx context.Context, batches []*api.ReadingBatch) error {
-	const untranslatableCharacter = "22P05"
 	for _, batch := range batches {
 		for _, name := range batch.Types {
 			if _, known := c.spellings[name]; known {
@@ -26,7 +22,7 @@ func (c *connection) spellTypes(ctx context.Context, batches []*api.ReadingBatch
 				_, err = c.conn.Exec(ctx, "SELECT $1::text", name)
 			}
 			spelling := name
-			if refusal, is := errors.AsType[*pgconn.PgError](err); is && refusal.Code == untranslatableCharacter {
+			if hasCode(err, untranslatableCharacter) {
 				quoted := strconv.QuoteToASCII(name)
 				spelling = quoted[1 : len(quoted)-1]
 				c.log.Warn("the database's encoding cannot hold a meter's type, so it is stored with escapes", "type", name, "stored", spelling)

@@ -2,14 +2,12 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"fernmoor.example/reweave/api"
 )
@@ -23,10 +21,7 @@ const (
 )
 
 // mayLackPartition knows the code check_violation, which is also that of an owner's CHECK.
-func mayLackPartition(err error) bool {
-	refusal, is := errors.AsType[*pgconn.PgError](err)
-	return is && refusal.Code == "23514"
-}
+func mayLackPartition(err error) bool { return hasCode(err, checkViolation) }
 
 // span is the times that a partition takes: from its start, and up to its end.
 type span struct{ Start, End time.Time }
@@ -94,15 +89,23 @@ func (c *connection) addPartitions(ctx context.Context, options pgx.TxOptions, t
 	})
 }
 
+// placeQuery gives a new partition the table's tablespace, and its owner, who could not drop it otherwise. Each takes a right that may be lacking.
+const placeQuery = `SELECT coalesce((SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace AND has_tablespace_privilege(oid, 'CREATE')), ''),
+CASE WHEN has_schema_privilege(relowner, relnamespace, 'CREATE') THEN relowner::regrole::text ELSE 'CURRENT_USER' END FROM pg_class WHERE oid = to_regclass($1)`
+
 func (c *connection) addPartition(ctx context.Context, tx pgx.Tx, gap span) error {
 	name, err := c.freeName(ctx, tx, gap.Start)
 	if err != nil {
 		return err
 	}
 	bounds := fmt.Sprintf("FOR VALUES FROM ('%s') TO ('%s')", gap.Start.Format(time.RFC3339Nano), gap.End.Format(time.RFC3339Nano))
-	// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table.
-	_, err = tx.Exec(ctx, fmt.Sprintf("CREATE TABLE %[1]s (LIKE %[2]s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED); ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s",
-		name.Sanitize(), c.readings.Sanitize(), bounds))
+	var tablespace, owner string
+	if err := tx.QueryRow(ctx, placeQuery, c.readings.Sanitize()).Scan(&tablespace, &owner); err != nil {
+		return err
+	}
+	// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table. It adds the indexes.
+	_, err = tx.Exec(ctx, fmt.Sprintf(`CREATE TABLE %[1]s (LIKE %[2]s INCLUDING ALL EXCLUDING INDEXES EXCLUDING IDENTITY) %[4]s;
+		ALTER TABLE %[1]s OWNER TO %[5]s; ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s`, name.Sanitize(), c.readings.Sanitize(), bounds, tablespace, owner))
 	if err != nil {
 		return fmt.Errorf("a partition is missing, and the forwarder cannot make it: %w. The table's owner can run: CREATE TABLE %s PARTITION OF %s %s; readings wait until then",
 			err, strings.Join(name, "."), c.Table, bounds)

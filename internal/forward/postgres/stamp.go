@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,7 +35,10 @@ func (c *connection) moveCursors(ctx context.Context, tx pgx.Tx, moved client.Cu
 	if c.keepsStamps {
 		changes, args = changes+", inserted_at = $3", append(args, stamp)
 	}
-	_, err := tx.Exec(ctx, "UPDATE "+c.cursors.Sanitize()+" SET "+changes+" FROM unnest($1::integer[], $2::bigint[]) AS moved(number, next) WHERE shard = moved.number", args...)
+	done, err := tx.Exec(ctx, "UPDATE "+c.cursors.Sanitize()+" SET "+changes+" FROM unnest($1::integer[], $2::bigint[]) AS moved(number, next) WHERE shard = moved.number", args...)
+	if err == nil && done.RowsAffected() != int64(len(moved)) { // and the same readings would be stored again
+		return fmt.Errorf("a trigger, rule or policy keeps the forwarder from updating %s", c.cursors.Sanitize())
+	}
 	return err
 }
 

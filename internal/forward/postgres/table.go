@@ -42,6 +42,7 @@ COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
 // confirmed, so a commit must be durable whatever the database's default; a
 // stronger setting stays. The timeout frees the cursors from a frozen forwarder.
 var begin = pgx.TxOptions{BeginQuery: `BEGIN ISOLATION LEVEL READ COMMITTED;
+SET LOCAL row_security = on;
 SET LOCAL idle_in_transaction_session_timeout = '10s';
 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`}
 
@@ -254,7 +255,7 @@ func (t *Table) addCursors(ctx context.Context, tx pgx.Tx, cluster string, initi
 	}
 	shards, offsets := columnsOf(initial)
 	_, err := tx.Exec(ctx, "INSERT INTO "+t.cursors.Sanitize()+
-		" SELECT *, $3::text FROM unnest($1::integer[], $2::bigint[]) ORDER BY 1 ON CONFLICT (shard) DO NOTHING", shards, offsets, cluster)
+		" (shard, next_offset, cluster) SELECT *, $3::text FROM unnest($1::integer[], $2::bigint[]) ORDER BY 1 ON CONFLICT (shard) DO NOTHING", shards, offsets, cluster)
 	return err
 }
 
@@ -292,6 +293,8 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 		} else if finished {
 			return c.place(ctx, read, batches)
 		}
+	} else if hasCode(err, queryCanceled, transactionTimeout) {
+		return 0, fmt.Errorf("%w: %w", forward.ErrTimedOut, err)
 	} else if err == nil {
 		c.lookAhead(ctx)
 	}
@@ -374,7 +377,7 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if err != nil {
 			return err
 		}
-		if err := c.copyRows(ctx, tx, rows, stamp); err != nil {
+		if err := c.addRows(ctx, tx, rows, stamp); err != nil {
 			return err
 		}
 		if err := c.awaitEarlierQueries(ctx, tx); err != nil {

@@ -1,0 +1,75 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+)
+
+func trigger(when, table, body string) string {
+	return fmt.Sprintf("CREATE FUNCTION owners() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s END$$; CREATE TRIGGER owners %s ON %s FOR EACH ROW EXECUTE FUNCTION owners();", body, when, table)
+}
+
+func TestUnderItsOwnersSettingsATableGetsEveryReadingOrNone(t *testing.T) {
+	t.Parallel()
+	const readings, policy = 600, "ALTER TABLE reweave_readings ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON reweave_readings TO writer "
+	const unpartitioned = "ALTER TABLE reweave_readings RENAME TO old; CREATE TABLE reweave_readings (LIKE old);"
+	db := startPostgres(t)
+	db.exec("CREATE ROLE writer LOGIN; ALTER ROLE writer SET row_security = off")
+	for settings, refusal := range map[string]string{
+		policy + "USING (true)":              "",
+		policy + "USING (feed_offset < 500)": "row-level security",
+		"ALTER TABLE reweave_readings RENAME TO old; CREATE VIEW reweave_readings AS TABLE old":                                                                             "",
+		"ALTER TABLE reweave_readings ADD bytes integer GENERATED ALWAYS AS (length(payload)) STORED, ADD tenant text NOT NULL DEFAULT 'a'":                                                     "",
+		unpartitioned + "CREATE TABLE child () INHERITS (reweave_readings);" + trigger("BEFORE INSERT", "reweave_readings", "INSERT INTO child SELECT NEW.*; RETURN NULL;"): "",
+		trigger("BEFORE INSERT", "reweave_readings", "IF NEW.feed_offset = 7 THEN RETURN NULL; END IF; RETURN NEW;"):                                                        "only 599 of 600",
+		trigger("BEFORE UPDATE", "reweave_readings_cursors", "RETURN NULL;"):                                                                                                "from updating",
+		"ALTER TABLE reweave_readings_cursors ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON reweave_readings_cursors FOR SELECT USING (true)":                               "from updating",
+		"ALTER TABLE rest SET UNLOGGED":                             "rest SET LOGGED",
+		unpartitioned + "ALTER TABLE reweave_readings SET UNLOGGED": "reweave_readings SET LOGGED",
+	} {
+		db.exec("DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO writer")
+		connectTable(t, db.url)
+		db.exec("CREATE TABLE rest PARTITION OF reweave_readings DEFAULT; %s; GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO writer", settings)
+		batch := new(api.ReadingBatch)
+		for offset := range uint64(readings) {
+			batch.Readings = append(batch.Readings, readingAt(offset))
+		}
+		err, want := connectTable(t, db.writerURL())(batch), readings
+		if refusal != "" {
+			want = 0
+		}
+		if rows := db.count("SELECT count(*) FROM reweave_readings WHERE payload = '\\x01'"); !strings.Contains(fmt.Sprint(err), refusal) || rows != want || db.stored() != want {
+			t.Errorf("%s: it has %d rows, and its cursor is at %d: %v", settings, rows, db.stored(), err)
+		}
+	}
+}
+
+func TestANewPartitionHasItsTablesOwnerAndPlace(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t, "-c", "allow_in_place_tablespaces=on")
+	db.exec("CREATE ROLE metering; GRANT ALL ON SCHEMA public TO metering; CREATE ROLE writer LOGIN IN ROLE metering")
+	db.exec("CREATE TABLESPACE large OWNER metering LOCATION ''")
+	db.exec("SET ROLE metering;" + secondTables + "ALTER TABLE reweave_readings SET TABLESPACE large, ALTER payload SET STORAGE MAIN")
+	check(connectTable(t, db.writerURL())(batchAt(0)))
+	if db.count(`SELECT count(*) FROM reweave_readings r JOIN pg_class c ON c.oid = r.tableoid JOIN pg_attribute ON attrelid = c.oid
+		WHERE relowner = 'metering'::regrole AND reltablespace <> 0 AND attname = 'payload' AND attstorage = 'm'`) != 1 {
+		t.Error("it has another owner, tablespace or storage")
+	}
+}
+
+func TestABacklogClearsUnderATimeoutThatOnlyAFewRowsMeet(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	check(c.forward("postgres", db.url).Stop(t.Context()))
+	db.exec(`CREATE FUNCTION time_out() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			IF count(*) > 20 FROM added THEN RAISE query_canceled; END IF; RETURN NULL; END$$;
+		CREATE TRIGGER slow AFTER INSERT ON reweave_readings REFERENCING NEW TABLE AS added EXECUTE FUNCTION time_out()`)
+	c.backlogOfOneMeter(100)
+	c.forward("postgres", db.url)
+	db.awaitCount(t, 100, "reweave_readings")
+}
