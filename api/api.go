@@ -14,6 +14,8 @@ const (
 	MaxBatchBytes     = 512 << 10
 	MaxMetersPerCall  = 50_000
 	MaxStationsRead   = 32_768
+	MaxReadingsFound  = 256
+	MaxCopiesFound    = 16
 	SubscriptionAhead = 4096 // readings a shard that may be sent and not confirmed
 	BacklogAfterMs    = 10_000
 )

@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 		serverBytes, log := a.SpoolBytes/4, a.Log.With("for", "network server")
 		clusterBytes -= serverBytes
 		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
-		a.relay = newRelay(ctx, a.NetworkServer, a.Forwarder, toServer, &a.counts, a.Log)
+		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
 		tasks.Go(func() error {
 			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), serverBytes, 0, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
 		})

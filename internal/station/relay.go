@@ -30,43 +30,73 @@ type relay struct {
 	stop     chan struct{}
 	mu       sync.Mutex
 	token    uint16
-	pushes   []push // oldest first
+	pushes   []push             // oldest first
+	pull     []semtech.Datagram // the last PULL_DATA, if any
 	expiry   sync.WaitGroup
 }
 
 // push is a PUSH_DATA that the server has yet to acknowledge.
 type push struct {
-	token uint16
+	semtech.Datagram
 	heard
 }
 
-func newRelay(ctx context.Context, server string, local *net.UDPConn, toResend inlet, counts *counters, log *slog.Logger) *relay {
+func newRelay(ctx context.Context, server semtech.LookUp, local *net.UDPConn, toResend inlet, counts *counters, log *slog.Logger) *relay {
 	complaint := newComplaint()
 	r := &relay{toResend: toResend, stop: make(chan struct{}), silent: func() {
-		complaint.log(log, slog.LevelWarn, "the network server does not answer, so meters cannot join or be acknowledged", "address", server)
+		complaint.log(log, slog.LevelWarn, "the network server does not answer, so meters cannot join or be acknowledged")
 	}}
 	// The server's acknowledgements stop here, since the agent has given its own.
-	r.up = semtech.Dial(ctx, server, log, func(d semtech.Datagram) {
+	r.up = semtech.Dial(ctx, server, log, semtech.Listener{Moved: r.unacknowledged, Receive: func(d semtech.Datagram) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.pushes = slices.DeleteFunc(r.pushes, func(p push) bool { return d.Kind == semtech.PushAck && p.token == d.Token })
-	})
-	r.down = semtech.Dial(ctx, server, log, func(d semtech.Datagram) {
+		r.pushes = slices.DeleteFunc(r.pushes, func(p push) bool { return d.Kind == semtech.PushAck && p.Token == d.Token })
+	}})
+	r.down = semtech.Dial(ctx, server, log, semtech.Listener{Moved: r.lastPull, Receive: func(d semtech.Datagram) {
 		r.unanswered.Store(0)
 		if to := r.puller.Load(); to != nil && d.Kind == semtech.PullResp {
 			counts.downlinks.Add(1)
 			_, _ = local.WriteToUDPAddrPort(d.Bytes(), *to) // UDP promises no more
 		}
+	}})
+	r.expiry.Go(func() {
+		// The keep-alives show that a link is slow before its first frame does.
+		each(time.Tick(tick), r.stop, func() { r.expire(r.up.Patience(r.down.Patience(serverPatience))) })
 	})
-	r.expiry.Go(func() { each(time.Tick(tick), r.stop, func() { r.expire(serverPatience) }) })
 	return r
+}
+
+// unacknowledged leaves out what is so old that a join in it could do harm.
+func (r *relay) unacknowledged() (all []semtech.Datagram) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.pushes {
+		if time.Since(p.at) < semtech.LongestRoundTrip {
+			all = append(all, p.Datagram)
+		}
+	}
+	return all
+}
+
+func (r *relay) lastPull() []semtech.Datagram {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pull
 }
 
 // push sends on the part of a PUSH_DATA that is for the server, if there is any.
 func (r *relay) push(d semtech.Datagram, uplinks []semtech.Uplink, stat string) {
-	if r == nil || len(uplinks) == 0 && stat == "" {
-		return
+	for ; r != nil && (len(uplinks) > 0 || stat != ""); stat = "" {
+		together := len(uplinks)
+		if odd := slices.IndexFunc(uplinks, func(u semtech.Uplink) bool { return !semtech.IsUsual(u.RXPK) }); odd >= 0 {
+			together = max(odd, 1)
+		}
+		r.pushTogether(d, uplinks[:together], stat)
+		uplinks = uplinks[together:]
 	}
+}
+
+func (r *relay) pushTogether(d semtech.Datagram, uplinks []semtech.Uplink, stat string) {
 	kept := heard{at: time.Now()}
 	var rxpks []string
 	for _, u := range uplinks {
@@ -76,11 +106,9 @@ func (r *relay) push(d semtech.Datagram, uplinks []semtech.Uplink, stat string) 
 		}
 	}
 	r.mu.Lock()
-	r.token++ // the forwarder's tokens are random, and may repeat
+	r.token = semtech.NextToken(r.token) // the forwarder's tokens are random, and may repeat
 	d.Token, d.JSON = r.token, semtech.PushJSON(rxpks, stat)
-	if len(kept.reports) > 0 {
-		r.pushes = append(r.pushes, push{r.token, kept})
-	}
+	r.pushes = append(r.pushes, push{d, kept})
 	r.mu.Unlock()
 	r.up.Send(d)
 }
@@ -90,7 +118,9 @@ func (r *relay) expire(patience time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ; len(r.pushes) > 0 && time.Since(r.pushes[0].at) >= patience; r.pushes = r.pushes[1:] {
-		r.toResend.put(r.pushes[0].heard)
+		if len(r.pushes[0].reports) > 0 {
+			r.toResend.put(r.pushes[0].heard)
+		}
 	}
 }
 
@@ -110,6 +140,10 @@ func (r *relay) pass(d semtech.Datagram, from netip.AddrPort) {
 	case r == nil:
 	case d.Kind == semtech.PullData:
 		r.puller.Store(&from)
+		d.JSON = slices.Clone(d.JSON) // which is only lent
+		r.mu.Lock()
+		r.pull = []semtech.Datagram{d}
+		r.mu.Unlock()
 		if r.unanswered.Add(1) > 3 {
 			r.silent()
 		}

@@ -15,7 +15,7 @@ import (
 // server leaves unacknowledged goes through a second outbox. Each report there
 // holds, as its frame, a PUSH_DATA header and one rxpk as the forwarder wrote it.
 
-// serverPatience is how long the network server has to acknowledge.
+// serverPatience is how long the network server has to acknowledge, unless it has been slow.
 const serverPatience = 2 * time.Second
 
 // toResend gives nil for a frame that must not come late. A server would take an
@@ -45,7 +45,7 @@ var errServerSilent = errors.New("the network server does not answer")
 // Offer waits for a sign of life, lest a server whose answers are being lost
 // get each frame again and again.
 func (r resender) Offer(report *api.Report, _ time.Time) error {
-	if !r.AnsweredSince(time.Now().Add(-serverPatience)) {
+	if !r.AnsweredSince(time.Now().Add(-r.Patience())) {
 		r.Probe()
 		return errServerSilent
 	}

@@ -49,7 +49,7 @@ func TestFramesOfAnOutageReachTheNetworkServerLater(t *testing.T) {
 func TestAcknowledgedFramesAreNotKept(t *testing.T) {
 	server := semtechtest.NewNetworkServer(t)
 	out := inlet{make(chan heard, 1), new(outboxCounters)}
-	r := newRelay(t.Context(), server.Address(), nil, out, new(counters), slog.New(slog.DiscardHandler))
+	r := newRelay(t.Context(), semtech.ByName(server.Address()), nil, out, new(counters), slog.New(slog.DiscardHandler))
 	r.push(semtech.Datagram{Version: semtech.Version}, []semtech.Uplink{{Report: &api.Report{Frame: []byte{0x40}}, RXPK: `{"stat":1,"data":"QA=="}`}}, "")
 	await.Until(t, "the acknowledgement", func() bool {
 		r.mu.Lock()

@@ -14,3 +14,7 @@ Ending the round was rejected: with many gateways most readings have been tried 
 **What is left.** A reading can still go up to 5 s after its erasure. It also goes if the cluster cannot be asked within 3 s, or no longer has it, since it would otherwise hold up its gateway's readings of every shard. That breaks no promise, since an erasure does not reach what a consumer has already received.
 
 **Test.** `TestAReadingThatIsErasedWhileItWaitsIsNotSent`.
+
+**The end.** A reading no longer goes when its shard cannot be asked. All of that shard's readings are taken out of their gateways' queues, so that they hold up no others, and return in the feed's order once it answers.
+To withhold only the aged ones was rejected: a meter's next reading would overtake them, and the server would drop them as too old.
+A span of which only the start had expired also counted as unreadable whole, which hid the erasures in the rest. It is now halved. The test is `TestReadingsWaitInOrderWhileTheirShardCannotBeAskedAboutErasures`.

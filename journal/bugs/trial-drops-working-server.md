@@ -11,3 +11,5 @@
 **The cost.** If a first address drops datagrams in silence, downlinks begin with the third keep-alive, and what the agent passes straight on during the trial is lost. The release never left such an address.
 
 **The test.** `semtech.TestATrialOutlastsALostDatagramAndASlowAnswer`.
+
+**The end.** Trials are gone, and that cost with them. [The link](../link-to-a-network-server.md) now moves only to an address that has answered, and repeats what was lost.

@@ -2,6 +2,7 @@ package netserver
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -28,13 +29,14 @@ type delivery struct {
 	firstSent time.Time // the pusher's goroutine owns it
 
 	// The server's fates guards the rest.
-	stations  []uint64  // in whose names it goes
-	tried     int       // copies that have not been refused
-	hopeful   int       // those of them that are neither ignored nor delayed
-	complete  bool      // no more copies are to be looked for
-	late      []heard   // copies that came after it was sent, and go only if the others are not likely to be taken
-	readAt    time.Time // when the reading last came from the cluster
+	copies    []*outbound // one for each gateway in whose name it goes
+	tried     int         // copies that have not been refused
+	hopeful   int         // those of them that are neither ignored nor delayed
+	complete  bool        // no more copies are to be looked for
+	late      []heard     // copies that came after it was sent, and go only if the others are not likely to be taken
+	readAt    time.Time   // when the reading last came from the cluster
 	rereading bool
+	withheld  bool // from the pusher, until its shard can be asked about erasures
 }
 
 // outbound is one copy, and a semtech.Outbound.
@@ -43,6 +45,7 @@ type outbound struct {
 	gateway        uint64
 	rxpk           string
 	sent, unlikely bool
+	recalled       atomic.Bool // it is not to go, though another may take its place
 }
 
 func (s *Server) push(t transmission, now time.Time) {
@@ -54,6 +57,9 @@ func (s *Server) push(t transmission, now time.Time) {
 	defer s.fates.Unlock()
 	if t.item != nil {
 		s.undelivered[uplinkOf(t.item.Reading)] = d
+		if _, waiting := s.withheld[t.item.Shard]; waiting {
+			d.withhold()
+		}
 	}
 	d.push(t.phyPayload, t.copies)
 }
@@ -72,13 +78,20 @@ func (s *Server) noteLate(verdicts []*api.Verdict) {
 	}
 }
 
-// push needs the server's fates, as do the next two.
+// push needs the server's fates, as do the next three.
 func (d *delivery) push(phyPayload []byte, copies []heard) {
 	for _, c := range copies {
-		if !slices.Contains(d.stations, c.station) {
-			d.stations, d.tried, d.hopeful = append(d.stations, c.station), d.tried+1, d.hopeful+1
-			d.server.pusher.Push(c.station, &outbound{delivery: d, gateway: c.station, rxpk: semtech.RXPKOf(phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report)})
+		if !slices.ContainsFunc(d.copies, func(f *outbound) bool { return f.gateway == c.station }) {
+			d.pushCopy(c.station, semtech.RXPKOf(phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report))
 		}
+	}
+}
+
+func (d *delivery) pushCopy(gateway uint64, rxpk string) {
+	f := &outbound{delivery: d, gateway: gateway, rxpk: rxpk}
+	if d.copies = append(d.copies, f); !d.withheld {
+		d.tried, d.hopeful = d.tried+1, d.hopeful+1
+		d.server.pusher.Push(gateway, f)
 	}
 }
 
@@ -98,7 +111,7 @@ func (d *delivery) setFate(fate forward.Fate) {
 // review stops a reading from holding up others, if none of its copies is likely to be taken.
 func (d *delivery) review() {
 	s, fate := d.server, d.item.Fate()
-	if d.hopeful > 0 || !d.expires.IsZero() || fate == forward.Delivered || fate == forward.Unsure {
+	if d.hopeful > 0 || d.withheld || !d.expires.IsZero() || fate == forward.Delivered || fate == forward.Unsure {
 		return
 	}
 	d.push(d.item.Reading.PhyPayload, d.late)
@@ -122,11 +135,11 @@ func (d *delivery) review() {
 func (f *outbound) RXPK() string { return f.rxpk }
 
 func (f *outbound) Wanted(now time.Time) bool {
-	switch f.item.Fate() {
-	case forward.Delivered:
-		return !f.sent && now.Sub(f.firstSent) < copiesSpread
-	case forward.Unsure:
+	switch fate := f.item.Fate(); {
+	case fate == forward.Unsure || f.recalled.Load():
 		return false
+	case fate == forward.Delivered:
+		return !f.sent && now.Sub(f.firstSent) < copiesSpread
 	default:
 		return f.expires.IsZero() || now.Before(f.expires)
 	}
@@ -142,7 +155,7 @@ func (f *outbound) Sent(now time.Time) {
 		f.setFate(forward.Sent)
 	}
 	f.server.fates.Unlock()
-	if s := f.server; now.Sub(f.firstSent) > time.Second && !s.pusher.AnsweredSince(now.Add(-probeFor)) {
+	if s := f.server; now.Sub(f.firstSent) > time.Second && !s.pusher.AnsweredSince(now.Add(-max(probeFor, s.pusher.Patience()))) {
 		s.downNote.Do(func() { s.log.Warn("the network server does not answer; trying again", "address", s.pusher.Address) })
 	}
 }
@@ -177,7 +190,7 @@ func (f *outbound) Delayed() {
 func (f *outbound) stopHoping() {
 	f.server.fates.Lock()
 	defer f.server.fates.Unlock()
-	if !f.unlikely {
+	if !f.unlikely && !f.recalled.Load() {
 		f.unlikely = true
 		f.hopeful--
 		f.review()
@@ -192,6 +205,9 @@ func (f *outbound) Refused() {
 	})
 	s.fates.Lock()
 	defer s.fates.Unlock()
+	if f.recalled.Load() {
+		return
+	}
 	if f.tried--; !f.unlikely {
 		f.hopeful--
 	}

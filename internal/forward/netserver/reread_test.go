@@ -2,13 +2,17 @@ package netserver
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/lab/long"
 )
 
 func TestAReadingThatIsErasedWhileItWaitsIsNotSent(t *testing.T) {
@@ -17,8 +21,8 @@ func TestAReadingThatIsErasedWhileItWaitsIsNotSent(t *testing.T) {
 	isErased := func(offset uint64) bool { return offset < count && offset%7 == 0 }
 	s, mock := start(t)
 	defer s.rereadIn(func(_ context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
-		if span.Shard == lostShard {
-			return errors.New("no longer kept")
+		if span.Shard == lostShard || span.From <= 3 && 3 < span.To { // which must not hide the erasures beside it
+			return status.Error(codes.OutOfRange, "no longer kept")
 		}
 		b := new(api.ReadingBatch)
 		for offset := span.From; offset < span.To; offset++ {
@@ -49,5 +53,44 @@ func TestAReadingThatIsErasedWhileItWaitsIsNotSent(t *testing.T) {
 		if slices.Contains(got, offset) == isErased(offset) {
 			t.Fatalf("whether reading %d is erased, and whether it came: both %t", offset, isErased(offset))
 		}
+	}
+}
+
+func TestReadingsWaitInOrderWhileTheirShardCannotBeAskedAboutErasures(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	const downShard, erased = 1, 2
+	s, mock := start(t)
+	var back atomic.Bool
+	defer s.rereadIn(func(ctx context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
+		if span.Shard == downShard && !back.Load() {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return handle(&api.ReadingBatch{Readings: []*api.Reading{{Offset: erased, Erased: span.Shard == downShard}}})
+	})()
+	hear := func(shard, offset uint32) *forward.Item {
+		p := item(time.Now().Add(-time.Hour), reception(1, offset, 1, 0))
+		p.Shard, p.Reading.Offset, p.Reading.PhyPayload[1] = shard, uint64(offset), byte(offset)
+		send(t, s, p)
+		return p
+	}
+	mock.SetDeaf(true)
+	waiting, other := []*forward.Item{hear(downShard, 1), hear(downShard, erased), hear(downShard, 3)}, hear(0, 0)
+	time.Sleep(trustedFor + time.Second)
+	mock.SetDeaf(false)
+	awaitFate(t, forward.Delivered, other)
+	waiting = append(waiting, hear(downShard, 4))
+	back.Store(true)
+	awaitFate(t, forward.Delivered, waiting...)
+	awaitFate(t, forward.Delivered, hear(downShard, 5))
+	var got []uint32
+	for _, u := range mock.Record().Uplinks {
+		if !u.Resent {
+			got = append(got, u.Tmst)
+		}
+	}
+	if !slices.Equal(got, []uint32{0, 1, 3, 4, 5}) {
+		t.Errorf("the server got the readings %v", got)
 	}
 }

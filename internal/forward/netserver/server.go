@@ -27,8 +27,6 @@ const (
 	resendAfter = 300 * time.Millisecond
 	probeFor    = 8 * resendAfter
 	flushEvery  = 10 * time.Millisecond
-	// connectFor outlasts the trial of a silent address, and a slow answer from the next.
-	connectFor = 2*semtech.LongestRoundTrip + time.Second
 	// probeGateway is a locally administered EUI, "REWEAVE", so that no real gateway seems to be up.
 	probeGateway = 0x02_52_45_57_45_41_56_45
 )
@@ -41,6 +39,7 @@ type Server struct {
 	refusedNote, delayedNote, searchNote rate.Sometimes
 	rereadNote                           rate.Sometimes
 	rereaders                            chan struct{} // holds one for each that is at work
+	firstAnswer                          sync.Once
 	alive                                context.Context
 	stop                                 context.CancelFunc
 
@@ -49,6 +48,9 @@ type Server struct {
 	setAside    int      // readings
 	stranded    *errands // nil if there is no audit feed to search
 	aged        *errands // nil if there is no feed to read again
+	// withheld has the deliveries of each shard that cannot be asked about erasures.
+	withheld map[uint32][]*delivery
+	searches int // stranded deliveries whose copies are being looked up
 
 	mu       sync.Mutex
 	gatherer *gatherer
@@ -60,7 +62,7 @@ func New(address string, log *slog.Logger) (*Server, error) {
 	if err := semtech.CheckAddress(address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
-	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{},
+	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, withheld: map[uint32][]*delivery{},
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
@@ -87,13 +89,19 @@ func (s *Server) Alive() context.Context { return s.alive }
 // retransmissions are no deliveries: they come from the newest end of the audit
 // feed, and are never stored or replayed.
 func (s *Server) Run(ctx context.Context, from forward.Source) error {
-	defer s.searchIn(from.Client.ReadVerdicts)()
+	if err := from.CheckNew(ctx, func() error { return s.checkAddress(ctx, from.Client.ReadVerdicts) }); err != nil {
+		return err
+	}
+	defer s.searchIn(from.Client.FindCopies)()
 	defer s.rereadIn(from.Client.Replay)()
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return (&forward.Subscriber{Source: from, Target: s, Behind: s.behind}).Run(ctx) })
 	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
 	return both.Wait()
 }
+
+// auditFeed is client.Client.ReadVerdicts.
+type auditFeed func(context.Context, client.ReadOptions, func(*api.VerdictBatch) error) error
 
 // followCopies goes back to the newest verdicts whenever those at its place are no longer kept.
 func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.Share) error {
@@ -112,7 +120,8 @@ func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.
 
 // Replay is forward.Subscriber.Replay to this server.
 func (s *Server) Replay(ctx context.Context, from forward.Source) error {
-	defer s.searchIn(from.Client.ReadVerdicts)()
+	defer s.searchIn(from.Client.FindCopies)()
+	defer s.rereadIn(from.Client.Replay)()
 	return (&forward.Subscriber{Source: from, Target: s}).Replay(ctx)
 }
 
@@ -141,17 +150,11 @@ func (s *Server) consider(b *api.VerdictBatch) {
 	}
 }
 
-// Connect implements forward.Target. UDP has nothing to set up, so it sees
-// whether a server is there: one acknowledges every PUSH_DATA, even an empty one
-// from a gateway that it does not know.
-func (s *Server) Connect(ctx context.Context) (forward.Conn, error) {
-	for began := time.Now(); !s.pusher.AnsweredSince(began); time.Sleep(flushEvery) {
-		if ctx.Err() != nil || time.Since(began) > connectFor {
-			return nil, fmt.Errorf("no network server answers at %s", s.pusher.Address)
-		}
-		s.pusher.Probe()
-	}
-	return s, nil
+// Busy reports whether a reading that is under way may be waiting for something other than a silent server.
+func (s *Server) Busy() bool {
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	return s.searches > 0 || s.pusher.AnsweredSince(time.Now().Add(-semtech.LongestRoundTrip))
 }
 
 // Send implements forward.Conn, and returns at once. A frame whose PUSH_ACK was

@@ -69,22 +69,6 @@ func TestTheServerGetsTheStandardFrameInTheGatewaysName(t *testing.T) {
 	}
 }
 
-func TestConnectNeedsAnAnswer(t *testing.T) {
-	t.Parallel()
-	s, mock := start(t)
-	if _, err := s.Connect(t.Context()); err != nil {
-		t.Error(err)
-	}
-	if record := mock.Record(); len(record.Uplinks)+record.Routes+record.Statuses > 0 {
-		t.Errorf("the probe left its mark: %+v", record)
-	}
-	s, mock = start(t)
-	mock.SetDeaf(true)
-	if _, err := s.Connect(t.Context()); err == nil {
-		t.Error("a server that never answers was reached")
-	}
-}
-
 func TestFramesOutwaitAServerThatIsDown(t *testing.T) {
 	t.Parallel()
 	s, mock := start(t)

@@ -1,82 +1,100 @@
 package semtech
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"slices"
-	"strings"
 	"time"
 )
 
-// An address is on trial until it first answers. It is judged at intervals, which grow with each round.
-const firstTrial, longestTrial = 500 * time.Millisecond, 8 * time.Second
-
-// LongestRoundTrip is how long an answer may take on a satellite link or a congested one.
-const LongestRoundTrip = 4 * time.Second
-
-// trial judges the silence of an address. To leave one that works loses the downlinks that
-// the server sends until the next keep-alive, so neither a slow answer nor one lost datagram is enough.
-type trial struct{ sentTwiceBy time.Time }
-
-func (t *trial) tooSilent(sent int64, now time.Time) bool {
-	if sent < 2 {
-		return false
-	}
-	if t.sentTwiceBy.IsZero() {
-		t.sentTwiceBy = now
-	}
-	return now.Sub(t.sentTwiceBy) >= LongestRoundTrip
+// CheckAddress refuses what can never be a server's host:port. It looks no name
+// up, since that may fail only for now.
+func CheckAddress(address string) error {
+	_, _, err := splitAddress(address)
+	return err
 }
 
-// addresses chooses among those of a server's name. A UDP dial succeeds whether or not anyone listens, so only a refusal or silence shows a wrong one.
-type addresses struct {
-	lookUp  func(context.Context) ([]string, error)
-	current string
-	silent  []string // in this round
-	trial   time.Duration
-	several bool
+func splitAddress(address string) (host string, port int, _ error) {
+	host, service, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = net.LookupPort("udp", service)
+	}
+	if net.ParseIP(host).IsUnspecified() { // no answer would come from that address
+		host = ""
+	}
+	return cmp.Or(host, "localhost"), port, err
 }
 
-// resolve returns each host:port that an address stands for.
-func resolve(ctx context.Context, address string) (all []string, _ error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil || host == "" {
-		return []string{address}, err
+// LookUp returns a server's addresses: at least one, or an error.
+type LookUp func(context.Context) ([]netip.AddrPort, error)
+
+// ByName looks up a host:port.
+func ByName(address string) LookUp {
+	return func(ctx context.Context) ([]netip.AddrPort, error) { return resolve(ctx, address) }
+}
+
+func resolve(ctx context.Context, address string) (all []netip.AddrPort, _ error) {
+	host, port, err := splitAddress(address)
+	if err != nil {
+		return nil, err
 	}
-	found, err := net.DefaultResolver.LookupHost(ctx, host)
+	found, err := net.DefaultResolver.LookupIPAddr(ctx, host)
 	for _, ip := range found {
-		all = append(all, net.JoinHostPort(ip, port))
+		all = append(all, unmapped((&net.UDPAddr{IP: ip.IP, Zone: ip.Zone, Port: port}).AddrPort()))
 	}
 	return all, err
 }
 
-// dial passes over addresses that have no route.
-func (a *addresses) dial(ctx context.Context) (conn net.Conn, _ error) {
-	all, err := a.lookUp(ctx)
-	if err != nil {
-		return nil, err
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
+
+// answersToWin is more than one, so that a single lost datagram moves nothing.
+const answersToWin = 2
+
+// addresses chooses among those of a server's name. Silence alone never ends the use of one, since the
+// link may be slow or idle. It is left only for another that answers while it does not.
+type addresses struct {
+	named     []netip.AddrPort       // by the last look-up that succeeded
+	current   netip.AddrPort         // invalid before that, and perhaps no longer named
+	owedSince time.Time              // when the first datagram went since its last answer, or zero
+	rivals    map[netip.AddrPort]int // the others' answers since then
+}
+
+// learn takes the result of a look-up, and reports whether it gave the first address.
+func (a *addresses) learn(named []netip.AddrPort) (moved bool) {
+	a.named = named
+	if a.current.IsValid() {
+		return false
 	}
-	a.several = len(all) > 1
-	for tries := 1; ; tries++ {
-		if conn, err = new(net.Dialer).DialContext(ctx, "udp", a.choose(all)); err == nil || tries >= 2*len(all) {
-			return conn, err
+	a.current = named[0]
+	return true
+}
+
+func (a *addresses) has(address netip.AddrPort) bool {
+	return address == a.current || slices.Contains(a.named, address)
+}
+
+func (a *addresses) others() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(a.named), func(address netip.AddrPort) bool { return address == a.current })
+}
+
+func (a *addresses) asked(now time.Time) { a.owedSince = cmp.Or(a.owedSince, now) }
+
+// silence is how long an answer has been owed.
+func (a *addresses) silence(now time.Time) time.Duration { return now.Sub(cmp.Or(a.owedSince, now)) }
+
+// answered reports whether an answer has made its source the current address.
+func (a *addresses) answered(from netip.AddrPort) (moved bool) {
+	if moved = from != a.current; moved {
+		if a.owedSince.IsZero() {
+			return false
 		}
-		a.giveUp()
+		if a.rivals[from]++; a.rivals[from] < answersToWin {
+			return false
+		}
 	}
+	a.current, a.owedSince = from, time.Time{}
+	clear(a.rivals)
+	return moved
 }
-
-// choose keeps the current address unless that is given up. It then prefers the other version of IP, since a server often listens on only one.
-func (a *addresses) choose(all []string) string {
-	left := slices.DeleteFunc(slices.Clone(all), func(address string) bool { return slices.Contains(a.silent, address) })
-	if len(left) == 0 {
-		left, a.silent, a.current, a.trial = all, nil, "", min(2*a.trial, longestTrial)
-	}
-	if len(left) > 0 && !slices.Contains(left, a.current) {
-		a.current = left[max(0, slices.IndexFunc(left, func(address string) bool {
-			return a.current != "" && strings.HasPrefix(address, "[") != strings.HasPrefix(a.current, "[")
-		}))]
-	}
-	return a.current
-}
-
-func (a *addresses) giveUp() { a.silent = append(a.silent, a.current) }

@@ -1,66 +1,48 @@
 package semtech
 
 import (
-	"context"
-	"log/slog"
-	"net"
-	"sync/atomic"
+	"net/netip"
 	"testing"
 	"time"
-
-	"fernmoor.example/reweave/internal/lab/await"
 )
 
-func TestALinkFindsTheAddressThatAnswers(t *testing.T) {
-	var all []string
-	var server net.PacketConn
-	for range 2 {
-		conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
+func TestAnAddressIsLeftOnlyForOneThatAnswersWhileItDoesNot(t *testing.T) {
+	first, second := netip.MustParseAddrPort("[2001:db8::1]:1700"), netip.MustParseAddrPort("192.0.2.1:1700")
+	a, now := addresses{rivals: map[netip.AddrPort]int{}}, time.Now()
+	a.learn([]netip.AddrPort{first, second})
+	for range 3 {
+		a.asked(now)
+		if a.answered(second) || a.answered(first) || a.answered(second) || a.answered(second) {
+			t.Fatal("it left an address that was only slower")
 		}
-		defer conn.Close()
-		all, server = append(all, conn.LocalAddr().String()), conn
 	}
-	go func() {
-		for buf := make([]byte, MaxDatagram); ; {
-			_, from, err := server.ReadFrom(buf)
-			if err != nil {
-				return
-			}
-			_, _ = server.WriteTo(Datagram{Version: Version, Kind: PushAck}.Bytes(), from) // fails once the test is over
-		}
-	}()
-	var answered atomic.Bool
-	link := dialAny(t.Context(), func(context.Context) ([]string, error) { return all, nil }, slog.New(slog.DiscardHandler), func(Datagram) { answered.Store(true) })
-	t.Cleanup(link.Wait)
-	await.Until(t, "an answer", func() bool {
-		link.Send(Datagram{Version, 1, PushData, 1, PushJSON(nil, "")})
-		return answered.Load()
-	})
-}
-
-func TestAddressesAreTriedInTurnAndKeptUntilGivenUp(t *testing.T) {
-	a, all := addresses{trial: firstTrial}, []string{"[a]:1", "[b]:1", "c:1"}
-	for _, want := range []string{"[a]:1", "c:1", "[b]:1", "[a]:1"} {
-		if got := a.choose(all); got != want || a.choose(all) != want {
-			t.Fatalf("it chose %s, or did not keep to %s", got, want)
-		}
-		a.giveUp()
+	if a.learn([]netip.AddrPort{second}) || !a.has(first) {
+		t.Error("it left an address that works")
 	}
-	if a.trial != 2*firstTrial {
-		t.Errorf("the second round's trials last %v", a.trial)
+	if a.asked(now); a.answered(second) || !a.answered(second) || a.current != second || a.has(first) {
+		t.Errorf("it has %+v", a)
 	}
 }
 
-func TestATrialOutlastsALostDatagramAndASlowAnswer(t *testing.T) {
-	var evidence trial
-	for _, step := range []struct {
-		second, sent int64
-		want         bool
-	}{{0, 1, false}, {9, 1, false}, {10, 2, false}, {13, 50, false}, {14, 50, true}} {
-		if got := evidence.tooSilent(step.sent, time.Unix(step.second, 0)); got != step.want {
-			t.Errorf("%+v gave %v", step, got)
+func TestLossAndRepeatedProbesDoNotMisleadTheRoundTrip(t *testing.T) {
+	const trip = 1200 * time.Millisecond
+	var r roundTrips
+	now := time.Now()
+	for i := range time.Duration(40) { // a probe and an answer in each 100 ms
+		if now = now.Add(100 * time.Millisecond); i*100*time.Millisecond >= trip {
+			r.answered(probeToken, now)
 		}
+		r.sent(probeToken, now)
+	}
+	for token := uint16(1); token < 20; token++ {
+		if r.usual != trip {
+			t.Fatalf("before datagram %d it is %v", token, r.usual)
+		}
+		if r.sent(token, now); token%3 == 0 {
+			now = now.Add(2 * trip)
+			r.sent(token, now)
+		}
+		now = now.Add(trip)
+		r.answered(token, now)
 	}
 }

@@ -5,131 +5,223 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
-	"sync/atomic"
+	"net/netip"
+	"sync"
 	"time"
 )
 
 const (
-	// A server answers each keep-alive, and those come every 5 to 30 s.
-	redialAfterSilence = 90 * time.Second
-	dialRetry          = 2 * time.Second
+	// Once an answer is overdue, every address of the server gets an empty datagram so often, and so many times for each real one.
+	rivalEvery, rivalRounds = 250 * time.Millisecond, 4
+	// While an answer has been owed for lookUpAfter, the name is looked up again after each lookUpEvery.
+	lookUpAfter, lookUpEvery = 2 * time.Second, 10 * time.Second
+	// A NAT may hold on to a dead path for as long as its port is in use. So a datagram goes from a new port if an answer has been owed for so long.
+	newPortAfter = 20 * time.Second
+	// probeToken is that of the empty datagrams which only ask for a sign of life.
+	probeToken = 0
 )
 
-// Link is a socket to a network server that outlives outages. It looks the
-// server's name up again after a silence, since a gateway often starts before
-// its uplink does, and both ends' addresses change.
+func probe(gateway uint64) Datagram {
+	return Datagram{Version, probeToken, PushData, gateway, PushJSON(nil, "")}
+}
+
+// NextToken returns the token to use after another.
+func NextToken(last uint16) uint16 { return max(last+1, probeToken+1) }
+
+// Listener is told what happens on a Link. Its functions may be called at the same time.
+type Listener struct {
+	// Receive gets each datagram from the server. The JSON is only lent.
+	Receive func(Datagram)
+	// Moved, if set, returns what to send again because it went to an address that does not answer, or to none.
+	Moved func() []Datagram
+}
+
+// Link is the way to a network server. It outlives outages, failures of DNS and changes of either end's address.
+//
+// Its socket is not connected, so each datagram goes from the address that the gateway has then. Nothing
+// is closed for being idle, since the server sends downlinks to the port of the last PULL_DATA, however old.
 type Link struct {
-	conn atomic.Pointer[net.Conn]
-	sent atomic.Int64 // datagrams, on conn
-	done chan struct{}
+	Listener
+	lookUp  LookUp
+	log     *slog.Logger
+	running sync.WaitGroup
+
+	mu             sync.Mutex
+	closed         bool
+	socket, former *net.UDPConn // the second is still read
+	openedAt       time.Time
+	server         addresses
+	trips          roundTrips
+	askedAt        time.Time
+	gateway        uint64 // in whose name other addresses are tried
+	roundsLeft     int    // of that
 }
 
-// CheckAddress refuses what can never be a server's host:port. It looks no name
-// up, since that may fail only for now.
-func CheckAddress(address string) error {
-	_, port, err := net.SplitHostPort(address)
-	if err == nil {
-		_, err = net.LookupPort("udp", port)
-	}
-	return err
-}
-
-// Dial opens a link that lasts until ctx ends. It calls receive, on one
-// goroutine, with each datagram from the server; the JSON is only lent.
-func Dial(ctx context.Context, address string, log *slog.Logger, receive func(Datagram)) *Link {
-	return dialAny(ctx, func(ctx context.Context) ([]string, error) { return resolve(ctx, address) }, log, receive)
-}
-
-func dialAny(ctx context.Context, lookUp func(context.Context) ([]string, error), log *slog.Logger, receive func(Datagram)) *Link {
-	l, server := &Link{done: make(chan struct{})}, &addresses{lookUp: lookUp, trial: firstTrial}
-	firstTry, stop := context.WithTimeout(ctx, dialRetry)
+// Dial opens a link that lasts until ctx ends.
+func Dial(ctx context.Context, lookUp LookUp, log *slog.Logger, listener Listener) *Link {
+	l := &Link{Listener: listener, lookUp: lookUp, log: log, server: addresses{rivals: map[netip.AddrPort]int{}}}
+	firstTry, stop := context.WithTimeout(ctx, lookUpAfter)
 	defer stop()
-	conn, _ := l.dial(firstTry, server) // so that the first Send has a socket; the loop reports failure
-	go func() {
-		defer close(l.done)
-		for warned := false; ctx.Err() == nil; {
-			if conn != nil {
-				l.read(ctx, conn, server, receive)
-				warned = false
-			}
-			var err error
-			conn, err = l.dial(ctx, server)
-			if err != nil && ctx.Err() == nil {
-				if !warned {
-					log.Warn("cannot reach the network server; still trying", "error", err)
-				}
-				warned = true
-				select {
-				case <-ctx.Done():
-				case <-time.After(dialRetry):
-				}
-			}
+	if named, err := lookUp(firstTry); err == nil { // so that the first Send has an address; followName reports failure
+		l.server.learn(named)
+	}
+	l.running.Go(func() { l.followName(ctx) })
+	l.running.Go(func() {
+		defer l.close()
+		for pause(ctx, rivalEvery) {
+			l.tryRivals(time.Now())
 		}
-		if conn != nil {
-			conn.Close()
-		}
-	}()
+	})
 	return l
 }
 
-func (l *Link) dial(ctx context.Context, server *addresses) (net.Conn, error) {
-	conn, err := server.dial(ctx)
-	if err == nil {
-		l.sent.Store(0)
-		l.conn.Store(&conn)
+// pause reports false if ctx ends first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
 	}
-	return conn, err
+	return ctx.Err() == nil
 }
 
-// read receives until a long silence, a failed trial or the end of ctx, and closes conn.
-func (l *Link) read(ctx context.Context, conn net.Conn, server *addresses, receive func(Datagram)) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	buf := make([]byte, MaxDatagram)
-	onTrial, evidence := server.several, trial{}
-	for heard := time.Now(); time.Since(heard) < redialAfterSilence || onTrial && l.sent.Load() > 0; {
-		deadline := heard.Add(redialAfterSilence)
-		if onTrial {
-			deadline = time.Now().Add(server.trial)
+// followName looks the server up while it has no address, or does not answer what is sent. A failure changes nothing.
+func (l *Link) followName(ctx context.Context) {
+	var lookedAt time.Time
+	for warned := false; pause(ctx, lookUpAfter); {
+		l.mu.Lock()
+		due := !l.server.current.IsValid() || l.server.silence(time.Now()) >= lookUpAfter && l.askedAt.Sub(lookedAt) >= lookUpEvery
+		l.mu.Unlock()
+		if !due {
+			continue
 		}
-		_ = conn.SetReadDeadline(deadline) // fails only if closed, as Read then does
-		d, refused, err := nextDatagram(conn, buf)
-		switch {
-		case err == nil:
-			heard, onTrial, server.silent = time.Now(), false, nil
-			receive(d)
-		case errors.Is(err, net.ErrClosed):
-			return
-		case onTrial && (refused || evidence.tooSilent(l.sent.Load(), time.Now())):
-			server.giveUp()
-			return
+		lookedAt = time.Now()
+		named, err := l.lookUp(ctx)
+		if err != nil && !warned && ctx.Err() == nil {
+			l.log.Warn("cannot reach the network server; still trying", "error", err)
+		}
+		warned = err != nil
+		l.mu.Lock()
+		moved := err == nil && l.server.learn(named)
+		l.mu.Unlock()
+		if moved {
+			l.sendAgain()
 		}
 	}
 }
 
-// nextDatagram also says whether the network has refused a datagram meanwhile.
-func nextDatagram(conn net.Conn, buf []byte) (_ Datagram, refused bool, _ error) {
-	for {
-		n, err := conn.Read(buf)
-		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
-			return Datagram{}, refused, err
+// tryRivals sends no frame, since two addresses may well be one server's.
+func (l *Link) tryRivals(now time.Time) {
+	overdueAfter := l.Patience(rivalEvery)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.roundsLeft == 0 || l.server.silence(now) < overdueAfter {
+		return
+	}
+	if others := l.server.others(); len(others) > 0 {
+		l.roundsLeft--
+		l.write(probe(l.gateway), l.server.current)
+		for _, address := range others {
+			l.write(probe(l.gateway), address)
 		}
-		// Any other error is the ICMP answer to an earlier send, and passes.
-		refused = refused || err != nil
-		if d, bad := Parse(buf[:n]); err == nil && bad == nil {
-			return d, refused, nil
+	}
+}
+
+func (l *Link) sendAgain() {
+	if l.Moved != nil {
+		for _, d := range l.Moved() {
+			l.Send(d)
 		}
 	}
 }
 
 // Send sends a datagram, or loses it as the network might.
-func (l *Link) Send(d Datagram) {
-	if conn := l.conn.Load(); conn != nil {
-		l.sent.Add(1)
-		_, _ = (*conn).Write(d.Bytes())
+func (l *Link) Send(d Datagram) { l.send(d, time.Now()) }
+
+func (l *Link) send(d Datagram, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	if d.Kind != TxAck { // which gets no answer
+		if l.socket == nil || min(l.server.silence(now), now.Sub(l.openedAt)) >= newPortAfter {
+			l.open(now)
+		}
+		if d.Token != probeToken || l.gateway == 0 { // a server may answer only the gateways that it knows
+			l.gateway = d.Gateway
+		}
+		l.askedAt, l.roundsLeft = now, rivalRounds
+		l.server.asked(now)
+		l.trips.sent(d.Token, now)
+	}
+	l.write(d, l.server.current)
+}
+
+// write needs mu, as does open.
+func (l *Link) write(d Datagram, to netip.AddrPort) {
+	if l.socket != nil && to.IsValid() {
+		_, _ = l.socket.WriteToUDPAddrPort(d.Bytes(), to) // a failure is one more way of getting no answer
 	}
 }
 
-// Wait returns once the link's context has ended and its socket is closed.
-func (l *Link) Wait() { <-l.done }
+func (l *Link) open(now time.Time) {
+	socket, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return // the next datagram tries again, and the caller reports the silence
+	}
+	if l.former != nil {
+		l.former.Close()
+	}
+	l.socket, l.former, l.openedAt = socket, l.socket, now
+	l.running.Go(func() {
+		for buf := make([]byte, MaxDatagram); ; {
+			n, from, err := socket.ReadFromUDPAddrPort(buf)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if d, bad := Parse(buf[:max(n, 0)]); err == nil && bad == nil {
+				l.take(d, unmapped(from))
+			}
+		}
+	})
+}
+
+// take drops whatever is not from the server, since the gateway would transmit it.
+func (l *Link) take(d Datagram, from netip.AddrPort) {
+	l.mu.Lock()
+	known := l.server.has(from)
+	moved := known && l.server.answered(from)
+	if moved {
+		l.trips = roundTrips{}
+	} else if from == l.server.current && d.Kind != PullResp {
+		l.trips.answered(d.Token, time.Now())
+	}
+	l.mu.Unlock()
+	if known {
+		l.Receive(d)
+	}
+	if moved {
+		l.sendAgain()
+	}
+}
+
+// Patience returns how long to wait for an answer: a given time, or longer if the server has been slow.
+func (l *Link) Patience(least time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(least, 2*l.trips.usual)
+}
+
+func (l *Link) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	for _, socket := range []*net.UDPConn{l.socket, l.former} {
+		if socket != nil {
+			socket.Close()
+		}
+	}
+}
+
+// Wait returns once the link's context has ended and its sockets are closed.
+func (l *Link) Wait() { l.running.Wait() }

@@ -35,9 +35,8 @@ const (
 	// maxSuspects keeps a gateway whose frames are all refused from taking every token.
 	maxSuspects = 64
 	// askAhead frames behind one that is not ready are asked too.
-	askAhead   = 1024
-	probeToken = 0
-	tokens     = 1<<16 - 1
+	askAhead = 1024
+	tokens   = 1<<16 - 1
 )
 
 // Outbound is a frame on its way through a Pusher, which calls its methods on
@@ -63,9 +62,10 @@ type Outbound interface {
 
 // PusherConfig says where and how a Pusher sends.
 type PusherConfig struct {
-	Address     string
+	Address string
+	// ResendAfter is the least wait for an answer. A slow server gets longer.
 	ResendAfter time.Duration
-	// ProbeAs is the gateway whose empty PUSH_DATA shows whether the server is there.
+	// ProbeAs is a gateway whose empty PUSH_DATA may show that the server is there.
 	ProbeAs uint64
 	Log     *slog.Logger
 }
@@ -74,7 +74,7 @@ type PusherConfig struct {
 // acknowledged. Every gateway has a queue of its own, so one that gets no
 // answer holds up no other. A server does not answer a datagram that it cannot
 // parse. That holds up nothing either: its frames are tried singly, and then
-// without their optional members.
+// without their optional members. An unusual frame always goes alone.
 //
 // It never sends PULL_DATA. Servers send a gateway's downlinks to wherever its
 // last PULL_DATA came from, and that must stay the agent's relay.
@@ -90,6 +90,7 @@ type Pusher struct {
 	mu       sync.Mutex
 	inbox    []queued
 	probedAt time.Time
+	welcome  uint64 // the gateway that was answered last
 
 	// The rest belongs to run.
 	gateways   map[uint64]*gateway
@@ -145,10 +146,10 @@ type flight struct {
 // NewPusher starts a pusher. Close it after use.
 func NewPusher(config PusherConfig) *Pusher {
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Pusher{PusherConfig: config, stop: stop, done: make(chan struct{}), acks: make(chan uint16, window), wake: make(chan struct{}, 1),
+	p := &Pusher{PusherConfig: config, welcome: config.ProbeAs, stop: stop, done: make(chan struct{}), acks: make(chan uint16, window), wake: make(chan struct{}, 1),
 		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}, oddNote: rate.Sometimes{Interval: time.Minute}}
 	p.lastAck.Store(new(time.Time))
-	p.link = Dial(ctx, config.Address, config.Log, func(d Datagram) {
+	p.link = Dial(ctx, ByName(config.Address), config.Log, Listener{Receive: func(d Datagram) {
 		if d.Kind == PushAck {
 			p.lastAck.Store(new(time.Now()))
 			select {
@@ -156,7 +157,7 @@ func NewPusher(config PusherConfig) *Pusher {
 			case <-ctx.Done():
 			}
 		}
-	})
+	}})
 	go p.run(ctx)
 	return p
 }
@@ -179,15 +180,21 @@ func (p *Pusher) Push(gateway uint64, f Outbound) {
 	}
 }
 
-// Probe asks the server for a sign of life, unless it was asked a moment ago.
-func (p *Pusher) Probe() {
+// Probe asks the server for a sign of life, unless it was asked a moment ago. It may ignore
+// ProbeAs, so it is also asked in the name of the gateway that it answered last, and of any others.
+func (p *Pusher) Probe(others ...uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.probedAt) >= p.ResendAfter/2 {
 		p.probedAt = time.Now()
-		p.link.Send(Datagram{Version, probeToken, PushData, p.ProbeAs, PushJSON(nil, "")})
+		for _, gateway := range slices.Compact(append([]uint64{p.ProbeAs, p.welcome}, others...)) {
+			p.link.Send(probe(gateway))
+		}
 	}
 }
+
+// Patience is how long a datagram now waits for its answer.
+func (p *Pusher) Patience() time.Duration { return p.link.Patience(p.ResendAfter) }
 
 // AnsweredSince reports whether the server has acknowledged anything since a time.
 func (p *Pusher) AnsweredSince(t time.Time) bool { return p.lastAck.Load().After(t) }
@@ -285,7 +292,9 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 				g.askQueue(now)
 				break
 			}
-			bytes += len(f.RXPK())
+			if bytes += len(f.RXPK()); !IsUsual(f.RXPK()) {
+				bytes += datagramBytes
+			}
 			if bytes > datagramBytes && len(d.frames) > 0 {
 				break
 			}
@@ -329,8 +338,8 @@ func allReady(frames []queued, now time.Time) bool {
 
 // enrol gives a datagram its token, of which one must be free.
 func (p *Pusher) enrol(d *flight, now time.Time) {
-	for p.token++; p.token == probeToken || p.unanswered[p.token] != nil; {
-		p.token++
+	for p.token = NextToken(p.token); p.unanswered[p.token] != nil; {
+		p.token = NextToken(p.token)
 	}
 	d.token, d.firstAt, d.trialAt, p.unanswered[p.token] = p.token, now, now, d
 }
@@ -356,6 +365,9 @@ func (p *Pusher) acked(token uint16) {
 		f.Acked()
 	}
 	p.noteForm(d)
+	p.mu.Lock()
+	p.welcome = d.gateway.eui
+	p.mu.Unlock()
 	p.passed, d.gateway.late, d.gateway.passOver = max(p.passed, d.number), false, 0
 	if d.firstAt.After(d.gateway.heardAt) {
 		d.gateway.heardAt = d.firstAt
@@ -382,8 +394,9 @@ func (p *Pusher) retire(d *flight) {
 
 func (p *Pusher) resendOverdue(now time.Time) {
 	var overdue []*flight
+	patience := p.Patience()
 	for _, d := range p.unanswered {
-		if waited := now.Sub(d.sentAt); d != d.gateway.probe && waited >= p.ResendAfter && (d.tries < quickTries || waited >= slowResend || d.passedOver()) {
+		if waited := now.Sub(d.sentAt); d != d.gateway.probe && waited >= patience && (d.tries < quickTries || waited >= slowResend || d.passedOver()) {
 			overdue = append(overdue, d)
 		}
 	}

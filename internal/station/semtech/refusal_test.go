@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -104,5 +105,30 @@ func TestAnOddGatewaysFramesAreStrippedAtOnce(t *testing.T) {
 	triesFor(oddAfter)
 	if tries := triesFor(200); tries >= 200*stripAfter {
 		t.Errorf("200 frames took %d tries", tries)
+	}
+}
+
+func TestAFrameThatTheServerCannotConvertTakesNoOtherWithIt(t *testing.T) {
+	t.Parallel()
+	const sound = 40
+	p, server := startPusher(t)
+	var frames []*testFrame
+	for tmst := range uint32(sound) {
+		if frames = append(frames, frameAt(tmst, `"chan":1`)); tmst%7 == 0 {
+			frames = append(frames, &testFrame{rxpk: strings.Replace(frames[0].rxpk, "4/5", semtechtest.OddCodingRate, 1)})
+		}
+	}
+	for _, f := range frames {
+		p.Push(7, f)
+	}
+	await.Until(t, "every answer", func() bool {
+		return !slices.ContainsFunc(frames, func(f *testFrame) bool { return f.acked.Load() == 0 })
+	})
+	got := map[uint32]bool{}
+	for _, u := range server.Record().Uplinks {
+		got[u.Tmst] = true
+	}
+	if len(got) != sound {
+		t.Errorf("%d of %d sound frames got through", len(got), sound)
 	}
 }

@@ -80,6 +80,14 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 	return report, nil
 }
 
+// IsUsual reports whether an rxpk may share a datagram with others. A server acknowledges a datagram that it can parse, and
+// drops all its frames if it cannot convert one. ChirpStack's Gateway Bridge does so for a data rate or a
+// coding rate that it does not know, and The Things Stack for another alphabet of base64.
+func IsUsual(rxpk string) bool {
+	_, isLoRa := dataRates[gjson.Get(rxpk, "datr").Str]
+	return isLoRa && gjson.Get(rxpk, "codr").Str == "4/5" && !strings.ContainsAny(gjson.Get(rxpk, "data").Str, "-_")
+}
+
 // within rounds x, or gives 0 if it is out of range or not a number.
 func within(x, lowest, highest float64) int64 {
 	if x >= lowest && x <= highest {

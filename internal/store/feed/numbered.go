@@ -1,6 +1,10 @@
 package feed
 
-import "fernmoor.example/reweave/internal/store/numbering"
+import (
+	"context"
+
+	"fernmoor.example/reweave/internal/store/numbering"
+)
 
 // Numbered is a feed as consumers see it. The rest of this package counts
 // records from 0 with no gap, which package numbering calls their positions.
@@ -24,6 +28,11 @@ func (n Numbered) Forks() numbering.Forks {
 func (n Numbered) End() uint64 {
 	end := n.feed.End()
 	return n.Forks().Offset(end)
+}
+
+// Search is Feed.Search, whose records have consumers' offsets.
+func (n Numbered) Search(ctx context.Context, q Query) (found []Record, complete bool, err error) {
+	return n.feed.Search(ctx, q)
 }
 
 // Oldest returns the first offset that is kept.

@@ -145,6 +145,9 @@ const (
 	OddTmst   = 0xfffffffe
 )
 
+// OddCodingRate makes a NetworkServer drop all the frames of a datagram that it has acknowledged, as ChirpStack's gateway bridge does.
+const OddCodingRate = "2/3"
+
 // NetworkServer behaves as ChirpStack's gateway bridge and The Things Stack do:
 // it takes PUSH_DATA from any address, and sends a gateway's downlinks to the
 // source of its last PULL_DATA. It answers each join request and confirmed
@@ -152,13 +155,15 @@ const (
 type NetworkServer struct {
 	conn *net.UDPConn
 
-	mu       sync.Mutex
-	record   Record
-	routes   map[uint64]*net.UDPAddr
-	answered map[string]time.Time
-	pushed   map[string]bool
-	deaf     bool
-	ignored  map[uint64]bool
+	mu         sync.Mutex
+	record     Record
+	routes     map[uint64]*net.UDPAddr
+	answered   map[string]time.Time
+	pushed     map[string]bool
+	deaf       bool
+	ignored    map[uint64]bool
+	registered []uint64
+	delay      time.Duration
 }
 
 // NewNetworkServer starts a server that lasts as long as the test.
@@ -198,6 +203,20 @@ func (s *NetworkServer) Ignore(gateways ...uint64) {
 	}
 }
 
+// Register makes the server deaf to all other gateways, as The Things Stack is.
+func (s *NetworkServer) Register(gateways ...uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.registered = gateways
+}
+
+// SetDelay holds back all that the server sends.
+func (s *NetworkServer) SetDelay(delay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.delay = delay
+}
+
 // Record returns what has come so far.
 func (s *NetworkServer) Record() Record {
 	s.mu.Lock()
@@ -216,7 +235,12 @@ func (s *NetworkServer) TakeUplinks() (uplinks []Uplink) {
 }
 
 func (s *NetworkServer) send(b []byte, to *net.UDPAddr) {
-	_, _ = s.conn.WriteToUDP(b, to) // fails once the test is over
+	write := func() { _, _ = s.conn.WriteToUDP(b, to) } // fails once the test is over
+	if s.delay > 0 {
+		time.AfterFunc(s.delay, write)
+	} else {
+		write()
+	}
 }
 
 func (s *NetworkServer) handle(d []byte, from *net.UDPAddr) error {
@@ -226,7 +250,7 @@ func (s *NetworkServer) handle(d []byte, from *net.UDPAddr) error {
 		return fmt.Errorf("a bad header")
 	}
 	switch gateway := binary.BigEndian.Uint64(d[4:]); {
-	case s.deaf || s.ignored[gateway]:
+	case s.deaf || s.ignored[gateway] || s.registered != nil && !slices.Contains(s.registered, gateway):
 		s.record.Unheard++
 	case d[3] == 0:
 		return s.push(d, gateway, from)
@@ -258,6 +282,9 @@ func (s *NetworkServer) push(d []byte, gateway uint64, from *net.UDPAddr) error 
 	s.send([]byte{2, d[1], d[2], 1}, from)
 	if body.Stat != nil {
 		s.record.Statuses++
+	}
+	if slices.ContainsFunc(body.Rxpk, func(p Packet) bool { return p.Codr == OddCodingRate }) {
+		return nil
 	}
 	for _, p := range body.Rxpk {
 		pushed := from.String() + string(d[:12]) + string(p.Data)

@@ -1,0 +1,58 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+// Three readings came by a gateway that the server ignores. A sound gateway's backlog brings a copy
+// of the first after much newer traffic, and one of the second after the shard has been split.
+func TestAnOldReadingGoesByACopyFromAStationsBacklog(t *testing.T) {
+	t.Parallel()
+	const ignored, sound, newer = 1, 2, 100
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	server.Ignore(ignored)
+	c.register(1)
+	c.reweave("consumers", "register", consumerName+"/network-server")
+	hear := func(eui uint64, at time.Time, first, count uint32) {
+		want := c.acked.Load() + int64(count)
+		station := must(client.NewStation(must(c.Issue(pki.StationIdentity(eui))), client.StationOptions{OnAck: func(ids []uint64) { c.acked.Add(int64(len(ids))) }}))
+		defer station.Close()
+		for fcnt := first; fcnt < first+count; fcnt++ {
+			check(station.Offer(&api.Report{Id: uint64(fcnt), Frame: onAir(0, fcnt), FrequencyHz: 868_100_000, DataRate: 7, Tmst: fcnt}, at))
+		}
+		await.Until(t, "the acknowledgements", func() bool { return c.acked.Load() == want })
+	}
+	then := time.Now().Add(-2 * time.Hour)
+	hear(ignored, then, 1, 3)
+	hear(sound, time.Now(), 4, newer)
+	hear(sound, then, 1, 1)
+	spans := c.consumer("network-server").Unconfirmed
+	shard := spans[slices.IndexFunc(spans, func(s *api.Span) bool { return s.To > 0 })].Shard
+	c.reweave("cluster", "split", strconv.Itoa(int(shard)))
+	hear(sound, then, 2, 1)
+
+	c.forward("network-server", server.Address())
+	await.Until(t, "all but the reading that no other gateway heard", func() bool {
+		return framesAt(server) == 2+newer && c.unconfirmed("network-server") == 0 && len(c.inDoubt("network-server")) == 1
+	})
+
+	readings := c.readings(3)[:3]
+	if copies := must(c.admin.FindCopies(t.Context(), shard, readings)); len(copies) != 5 {
+		t.Errorf("the copies are %v", copies)
+	}
+	c.reweave("meters", "erase", fleet.EUI(0).String())
+	if copies := must(c.admin.FindCopies(t.Context(), shard, readings)); len(copies) > 0 {
+		t.Errorf("an erased meter's copies are %v", copies)
+	}
+}
