@@ -12,9 +12,9 @@ import (
 )
 
 // Subscribe calls each with the topic of every message that matches a filter, until the
-// connection ends. It calls ready once it listens. For a day after that, the broker
-// keeps messages of QoS 1 and 2 for the same client id.
-func (b *Broker) Subscribe(ctx context.Context, clientID string, filters []string, ready func(), each func(topic string)) error {
+// connection ends. It calls ready once it listens, with an error if the broker has refused some of
+// the filters. For a day after that, the broker keeps messages of QoS 1 and 2 for the same client id.
+func (b *Broker) Subscribe(ctx context.Context, clientID string, filters []string, ready func(leftOut error), each func(topic string)) error {
 	socket, err := b.dial(ctx)
 	if err != nil {
 		return fmt.Errorf("the broker at %s: %w", b.address, err)
@@ -38,16 +38,33 @@ func (b *Broker) Subscribe(ctx context.Context, clientID string, filters []strin
 	if err != nil && answer != nil {
 		err = errors.New((&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
 	}
+	var leftOut error
 	if err == nil {
-		request := new(paho.Subscribe)
-		for _, filter := range filters {
-			request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: filter, QoS: 1})
-		}
-		_, err = client.Subscribe(alive, request)
+		leftOut, err = subscribeToAny(alive, client, filters)
 	}
 	if err == nil {
-		ready()
+		ready(leftOut)
 		<-alive.Done()
 	}
 	return fmt.Errorf("the broker at %s: %w", b.address, cmp.Or(err, context.Cause(alive)))
+}
+
+// subscribeToAny fails only if no filter is granted.
+func subscribeToAny(ctx context.Context, client *paho.Client, filters []string) (leftOut, _ error) {
+	request := new(paho.Subscribe)
+	for _, filter := range filters {
+		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: filter, QoS: 1})
+	}
+	answer, err := client.Subscribe(ctx, request)
+	if err == nil || answer == nil || len(answer.Reasons) != len(filters) {
+		return nil, err
+	}
+	for i, reason := range answer.Reasons {
+		if reason < packets.SubackUnspecifiederror {
+			err = nil
+		} else {
+			leftOut = errors.Join(leftOut, fmt.Errorf("the broker refused the subscription to %s, with reason 0x%02x", filters[i], reason))
+		}
+	}
+	return leftOut, err
 }

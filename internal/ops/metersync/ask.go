@@ -70,10 +70,23 @@ func mayBeOneDevices(err error) bool {
 // get gives up on a device only if it fails while the server works. One whose database is down gives the same error for all.
 func (s *Syncer) get(ctx context.Context, device Device, by cause) (found meterlist.Device, err error) {
 	try := func() error {
+		othersAnswered := 0 // times in a row, between its failures
 		return s.call(ctx, by, question{application: device.Application}, func(err error, failures int) bool {
-			return errors.Is(err, ErrUnavailable) || mayBeOneDevices(err) && failures < 1
+			switch {
+			case !errors.Is(err, ErrUnavailable):
+				return mayBeOneDevices(err) && failures < 1
+			case othersAnswered == aloneAfter:
+				return false
+			case s.witnesses.answer(ctx, s.Server):
+				othersAnswered++
+			default:
+				othersAnswered = 0
+			}
+			return true
 		}, func() (err error) {
-			found, err = s.Server.Get(ctx, device)
+			if found, err = s.Server.Get(ctx, device); err == nil {
+				s.witnesses.note(device, found)
+			}
 			return err
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os/exec"
 	"os/user"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -148,7 +149,12 @@ func (c *chirpStack) answer(method string, request []byte) (string, error) {
 	switch {
 	case method == "/api.DeviceService/List" && texts[4] == chirpStackApplication && counts[6] == 1:
 		var page strings.Builder
-		for _, m := range c.page(counts[2], counts[1]) {
+		meters := c.page(counts[2], counts[1])
+		if counts[7] == 1 { // from the end, which is asked only of the first page
+			meters = c.page(max(0, int(c.size.Load())-counts[1]), counts[1])
+			slices.Reverse(meters)
+		}
+		for _, m := range meters {
 			page.WriteString(message(2, message(1, fmt.Sprintf("%016x", m.eui()), 2, message(1, 1700000000), 5, "a name", 7, m.profileID(), 8, "acme/"+m.model)+m.tags(10)))
 		}
 		return message(1, int(c.size.Load())) + page.String(), nil

@@ -29,19 +29,18 @@ func (s *Syncer) goRound(ctx context.Context) error {
 // round asks about every device. It begins where the last one was interrupted, and
 // goes all the way round to there, since any device may have joined in between.
 func (s *Syncer) round(ctx context.Context) (*tally, error) {
-	const toTheEnd = -1
 	from, began, found := s.Bookmark.at, time.Now(), new(tally)
 	first := slices.Index(s.Applications, from.Application)
 	if first < 0 {
 		first, from = 0, position{s.Applications[0], 0}
 	}
 	s.Log.Info("going round the server's devices", "application", from.Application, "offset", from.Offset)
-	err := s.walk(ctx, from, toTheEnd, found)
+	firstPage, err := s.walk(ctx, from, trail{}, found)
 	for i := 1; i < len(s.Applications) && err == nil; i++ {
-		err = s.walk(ctx, position{s.Applications[(first+i)%len(s.Applications)], 0}, toTheEnd, found)
+		_, err = s.walk(ctx, position{s.Applications[(first+i)%len(s.Applications)], 0}, trail{}, found)
 	}
-	if err == nil {
-		err = s.walk(ctx, position{from.Application, 0}, from.Offset, found)
+	if err == nil && from.Offset > 0 { // not up to that offset, since new devices push others past it
+		_, err = s.walk(ctx, position{from.Application, 0}, firstPage, found)
 	}
 	if err != nil {
 		return nil, err
@@ -51,31 +50,34 @@ func (s *Syncer) round(ctx context.Context) (*tally, error) {
 	return found, nil
 }
 
-// walk stores an application's devices from a position, up to an offset unless that is negative.
-func (s *Syncer) walk(ctx context.Context, at position, end int, found *tally) error {
+// walk stores an application's devices from a position, up to the first that is in until. It returns those of its first page.
+func (s *Syncer) walk(ctx context.Context, at position, until trail, found *tally) (firstPage trail, _ error) {
 	var handled trail
-	for end < 0 || at.Offset < end {
+	for end := -1; end < 0; {
 		page, err := s.listAfter(ctx, &at, &handled)
 		if errors.Is(err, ErrRefused) { // the other applications go on
 			s.Log.Error("an application was left out of this round", "error", err)
 			found.applicationsLeftOut++
-			return nil
+			return firstPage, nil
 		}
 		if err != nil || len(page) == 0 {
-			return err
+			return firstPage, err
 		}
-		if end >= 0 {
-			page = page[:min(len(page), end-at.Offset)]
+		if len(firstPage.order) == 0 {
+			firstPage.add(page)
+		}
+		if end = slices.IndexFunc(page, until.has); end >= 0 {
+			page = page[:end]
 		}
 		at.Offset += len(page)
 		for devices := range s.inTurns(slices.DeleteFunc(page, handled.has)) {
 			if err := s.storeListed(ctx, devices, found); err != nil {
-				return err
+				return firstPage, err
 			}
 			handled.add(devices)
 		}
 	}
-	return nil
+	return firstPage, nil
 }
 
 // listAfter returns a page before which every device has been handled. When devices are

@@ -17,8 +17,8 @@ type Server interface {
 	// Get returns a device as it is now. One that has been deleted has no session. With an error, it returns what it has learnt.
 	Get(ctx context.Context, device Device) (meterlist.Device, error)
 	// Watch calls changed for each device that may have a new session, until it fails.
-	// It calls ready once it is listening. Neither blocks.
-	Watch(ctx context.Context, applications []string, ready func(), changed func(Device)) error
+	// It calls ready once it is listening, with an error if it has been refused some of the applications. Neither blocks.
+	Watch(ctx context.Context, applications []string, ready func(leftOut error), changed func(Device)) error
 }
 
 // Device is a server's name for a device.

@@ -66,6 +66,7 @@ type Syncer struct {
 	events chan Device
 	owed   chan struct{} // has a value if a round is due now
 
+	witnesses witnesses
 	following bool // it was started by Run
 
 	putting sync.Mutex
@@ -144,9 +145,12 @@ func (s *Syncer) oweRound() {
 func (s *Syncer) watch(ctx context.Context) error {
 	for tries, failures := 0, 0; ; tries++ {
 		began, listened := time.Now(), false
-		err := s.Server.Watch(ctx, s.Applications, func() {
-			listened = true
-			s.report(eventsPart, nil)
+		watching, stop := context.WithCancel(ctx)
+		err := s.Server.Watch(watching, s.Applications, func(leftOut error) {
+			if listened = true; leftOut != nil {
+				time.AfterFunc(s.Every, stop) // to ask for them again, when a round is due anyway
+			}
+			s.report(eventsPart, leftOut)
 			s.oweRound()
 		}, func(device Device) {
 			select {
@@ -155,7 +159,7 @@ func (s *Syncer) watch(ctx context.Context) error {
 				s.oweRound()
 			}
 		})
-		if ctx.Err() != nil {
+		if stop(); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		s.report(eventsPart, err)

@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/metersync"
 )
@@ -69,8 +70,8 @@ func (d *direct) Get(_ context.Context, device metersync.Device) (meterlist.Devi
 }
 
 // Watch fails at an event with no id.
-func (d *direct) Watch(ctx context.Context, _ []string, ready func(), changed func(metersync.Device)) error {
-	for ready(); ; {
+func (d *direct) Watch(ctx context.Context, _ []string, ready func(error), changed func(metersync.Device)) error {
+	for ready(nil); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -217,4 +218,45 @@ func BenchmarkRound(b *testing.B) {
 	}
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.Sys>>20), "MiB")
+}
+
+func TestADeviceForWhichTheServerIsAlwaysUnavailableStopsNoOther(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	d := newDirect(40)
+	d.answered = func(device metersync.Device) error {
+		if device.ID == "1" {
+			return metersync.ErrUnavailable
+		}
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), await.Patience)
+	defer cancel()
+	if err := d.syncer(t.TempDir(), "a", "b").Once(ctx); err == nil || len(d.addrs) != 39 {
+		t.Errorf("%d devices were stored, and the round gave %v", len(d.addrs), err)
+	}
+}
+
+// growing is a server whose first devices are made only once a list has been read to its end.
+type growing struct {
+	*direct
+	unmade int
+}
+
+func (g *growing) List(ctx context.Context, application string, offset int) ([]metersync.Device, error) {
+	page, err := g.direct.List(ctx, application, offset+g.unmade)
+	if len(page) == 0 {
+		g.unmade = 0
+	}
+	return page, err
+}
+
+func TestNewDevicesHideNoOtherFromARoundThatWasResumed(t *testing.T) {
+	d, dir := newDirect(100), t.TempDir()
+	check(os.WriteFile(filepath.Join(dir, "state"), []byte(`{"version":1,"id":"x","application":"a","offset":20}`), 0o600))
+	s := d.syncer(dir, "a")
+	s.Server = &growing{d, 5}
+	if err := s.Once(t.Context()); err != nil || len(d.addrs) != 50 {
+		t.Errorf("%d devices were stored, and the round gave %v", len(d.addrs), err)
+	}
 }

@@ -28,8 +28,9 @@ type ListRequest struct {
 	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	ApplicationId string                 `protobuf:"bytes,4,opt,name=application_id,json=applicationId,proto3" json:"application_id,omitempty"`
-	// 1 is by EUI.
+	// 1 is by EUI. Releases before 4.12 ignore these two.
 	OrderBy       uint32 `protobuf:"varint,6,opt,name=order_by,json=orderBy,proto3" json:"order_by,omitempty"`
+	OrderByDesc   bool   `protobuf:"varint,7,opt,name=order_by_desc,json=orderByDesc,proto3" json:"order_by_desc,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,9 +93,18 @@ func (x *ListRequest) GetOrderBy() uint32 {
 	return 0
 }
 
+func (x *ListRequest) GetOrderByDesc() bool {
+	if x != nil {
+		return x.OrderByDesc
+	}
+	return false
+}
+
 type ListResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        []*ListResponse_Item   `protobuf:"bytes,2,rep,name=result,proto3" json:"result,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts a device once for each of its multicast groups.
+	TotalCount    uint32               `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	Result        []*ListResponse_Item `protobuf:"bytes,2,rep,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +137,13 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
 	return file_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListResponse) GetTotalCount() uint32 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
 }
 
 func (x *ListResponse) GetResult() []*ListResponse_Item {
@@ -553,13 +570,16 @@ var File_api_proto protoreflect.FileDescriptor
 
 const file_api_proto_rawDesc = "" +
 	"\n" +
-	"\tapi.proto\x12\x12reweave.chirpstack\"}\n" +
+	"\tapi.proto\x12\x12reweave.chirpstack\"\xa1\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12%\n" +
 	"\x0eapplication_id\x18\x04 \x01(\tR\rapplicationId\x12\x19\n" +
-	"\border_by\x18\x06 \x01(\rR\aorderBy\"n\n" +
-	"\fListResponse\x12=\n" +
+	"\border_by\x18\x06 \x01(\rR\aorderBy\x12\"\n" +
+	"\rorder_by_desc\x18\a \x01(\bR\vorderByDesc\"\x8f\x01\n" +
+	"\fListResponse\x12\x1f\n" +
+	"\vtotal_count\x18\x01 \x01(\rR\n" +
+	"totalCount\x12=\n" +
 	"\x06result\x18\x02 \x03(\v2%.reweave.chirpstack.ListResponse.ItemR\x06result\x1a\x1f\n" +
 	"\x04Item\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\tR\x06devEui\"\x1c\n" +

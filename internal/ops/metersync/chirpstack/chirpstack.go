@@ -41,6 +41,7 @@ type Server struct {
 	config   Config
 	conn     *grpc.ClientConn
 	profiles sync.Map // of profile, by id
+	listings sync.Map // of listing, by application
 }
 
 type profile struct {
@@ -49,14 +50,10 @@ type profile struct {
 }
 
 const (
-	// pageSize is large because the server counts and sorts the whole application for each page.
-	pageSize      = 10_000
-	mostPageBytes = 64 << 20
-	profileLasts  = time.Minute
+	profileLasts = time.Minute
 	// pingAfter ends a connection that has gone silent under a call, as one through a load balancer may.
 	pingAfter = 15 * time.Second
 	keyDigits = 32
-	byEUI     = 1
 	lorawan11 = 5
 )
 
@@ -74,7 +71,7 @@ func New(config Config) (*Server, error) {
 	redial.MaxDelay = 5 * time.Second
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), grpc.WithTransportCredentials(security),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingAfter}),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 20 * time.Second}), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(mostPageBytes)))
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 20 * time.Second}), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(mostAnswerBytes)))
 	return &Server{config: config, conn: conn}, err
 }
 
@@ -94,18 +91,6 @@ func (s *Server) call(ctx context.Context, method string, request, response prot
 		return fmt.Errorf("%w %s: %w", metersync.ErrRefused, method, err)
 	}
 	return err
-}
-
-// List implements metersync.Server.
-func (s *Server) List(ctx context.Context, application string, offset int) (devices []metersync.Device, err error) {
-	page := new(ListResponse)
-	if err := s.call(ctx, "DeviceService/List", &ListRequest{Limit: pageSize, Offset: uint32(offset), ApplicationId: application, OrderBy: byEUI}, page); err != nil {
-		return nil, err
-	}
-	for _, item := range page.Result {
-		devices = append(devices, metersync.Device{Application: application, ID: item.DevEui})
-	}
-	return devices, nil
 }
 
 func (s *Server) profile(ctx context.Context, id string) (*ProfileResponse_Profile, error) {
@@ -167,7 +152,7 @@ func (s *Server) get(ctx context.Context, d metersync.Device) (device meterlist.
 
 // Watch implements metersync.Server. The server stores a session before it publishes the
 // join, and the topic names the device, so the event's encoding does not matter.
-func (s *Server) Watch(ctx context.Context, applications []string, ready func(), changed func(metersync.Device)) error {
+func (s *Server) Watch(ctx context.Context, applications []string, ready func(leftOut error), changed func(metersync.Device)) error {
 	var filters []string
 	for _, application := range applications {
 		filters = append(filters, "application/"+application+"/device/+/event/join")

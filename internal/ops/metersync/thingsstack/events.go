@@ -21,22 +21,47 @@ var eventNames = []string{"as.up.join.forward", "end_device.update", "ns.end_dev
 // server's queue for the stream, which otherwise drops events beyond 8.
 const tail = 1024
 
-// Watch implements metersync.Server.
-func (s *Server) Watch(ctx context.Context, applications []string, ready func(), changed func(metersync.Device)) error {
+func (s *Server) openEvents(ctx context.Context, applications ...string) (io.ReadCloser, error) {
 	var entities []any
 	for _, application := range applications {
 		entities = append(entities, map[string]any{"application_ids": map[string]string{"application_id": application}})
 	}
 	request, err := json.Marshal(map[string]any{"identifiers": entities, "names": eventNames, "tail": tail})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	stream, err := s.send(ctx, http.MethodPost, s.cluster.JoinPath("events"), bytes.NewReader(request))
+	return s.send(ctx, http.MethodPost, s.cluster.JoinPath("events"), bytes.NewReader(request))
+}
+
+// notRefused tries each application alone, since the server refuses a whole stream for one.
+func (s *Server) notRefused(ctx context.Context, applications []string) (allowed []string, leftOut error) {
+	for _, application := range applications {
+		stream, err := s.openEvents(ctx, application)
+		if errors.Is(err, metersync.ErrRefused) {
+			leftOut = errors.Join(leftOut, fmt.Errorf("the events of application %q: %w", application, err))
+			continue
+		}
+		if allowed = append(allowed, application); err == nil {
+			stream.Close()
+		}
+	}
+	return allowed, leftOut
+}
+
+// Watch implements metersync.Server.
+func (s *Server) Watch(ctx context.Context, applications []string, ready func(leftOut error), changed func(metersync.Device)) error {
+	var leftOut error
+	stream, err := s.openEvents(ctx, applications...)
+	if errors.Is(err, metersync.ErrRefused) && len(applications) > 1 {
+		if applications, leftOut = s.notRefused(ctx, applications); len(applications) > 0 {
+			stream, err = s.openEvents(ctx, applications...)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	ready()
+	ready(leftOut)
 	limited := &io.LimitedReader{R: stream}
 	for events := jsontext.NewDecoder(limited); ; {
 		var message struct {

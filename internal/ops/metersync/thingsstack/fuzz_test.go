@@ -45,7 +45,7 @@ func FuzzAnswers(f *testing.F) {
 				t.Error("a session lacks a key")
 			}
 		}
-		if s.Watch(t.Context(), nil, func() {}, func(metersync.Device) {}) == nil {
+		if s.Watch(t.Context(), nil, func(error) {}, func(metersync.Device) {}) == nil {
 			t.Error("the end of the events passed for no error")
 		}
 	})
