@@ -1,5 +1,3 @@
-//go:build planted
-
 package simulation
 
 // bug is a plausible slip that breaks a promise.
@@ -35,7 +33,7 @@ var bugs = []bug{
 	// These were faults of a release.
 	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/retry/round.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
 	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
-	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.third() && !d.sessions.At(o.Session).Usable() {", "if false {"}}},
+	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", randomRun, []edit{
 		{"replica/consensus/roster.go", "\t\tr.add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
 		{"replica/consensus/roster.go", "c.mark.roster.join(theirs)", "c.mark.roster.join(theirs)\nif m.Trust == Suspect && m.Commit == 0 {\nc.mark.roster.add(admission{from, lifeOf(c.peer(from).boot), c.Term + 1})\n}"},

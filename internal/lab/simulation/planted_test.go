@@ -4,9 +4,7 @@ package simulation
 
 import (
 	"bufio"
-	"cmp"
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -31,30 +29,21 @@ const coresForABug = 4
 // TestPlantedBugsAreCaught builds the simulation again with each of the bugs, and requires it to fail.
 // With -failfast, it gives up the others as soon as one goes unnoticed.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	overlays := map[string]string{}
-	for _, b := range bugs {
-		var err error
-		if overlays[b.name], err = overlay(t.TempDir(), b.edits); err != nil {
-			t.Errorf("%q cannot be planted: %v. Plant it again by its behaviour, in bugs_test.go", b.name, err)
-		}
-	}
 	failFast := flag.Lookup("test.failfast").Value.String() == "true"
-	if t.Failed() && failFast {
-		return
-	}
 	ctx, giveUp := context.WithCancel(context.Background())
 	t.Cleanup(giveUp)
 	places := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/2/coresForABug))
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			if overlays[b.name] == "" {
-				t.Skip("it cannot be planted")
+			planted, err := overlay(t.TempDir(), b.edits)
+			if err != nil {
+				t.Fatal(err)
 			}
 			places <- struct{}{}
 			defer func() { <-places }()
 			began := time.Now()
-			symptoms, err := b.hunt(ctx, t.TempDir(), overlays[b.name])
+			symptoms, err := b.hunt(ctx, t.TempDir(), planted)
 			switch {
 			case len(symptoms) > 0:
 				t.Logf("%d caught it after %v, first %s", len(symptoms), time.Since(began).Round(time.Second), symptoms[0])
@@ -108,25 +97,4 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 func (b bug) passesUnplanted(ctx context.Context, seed string) bool {
 	words := strings.Fields(b.caughtBy)
 	return exec.CommandContext(ctx, must(os.Executable()), append(words[1:], "-test.run", "^("+words[0]+")$", "-seeds", "1", "-first", seed)...).Run() == nil
-}
-
-// overlay writes the edited files into a directory, and returns the file that tells go to use them.
-func overlay(dir string, edits []edit) (path string, err error) {
-	replace := map[string]string{}
-	for i, e := range edits {
-		original := must(filepath.Abs(filepath.Join("../..", e.file)))
-		text, err := os.ReadFile(cmp.Or(replace[original], original))
-		if err != nil {
-			return "", err
-		}
-		if n := strings.Count(string(text), e.sound); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times, and not once", e.file, e.sound, n)
-		}
-		replace[original] = filepath.Join(dir, fmt.Sprintf("%d.go", i))
-		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.sound, e.faulty, 1)), 0o600); err != nil {
-			return "", err
-		}
-	}
-	path = filepath.Join(dir, "overlay.json")
-	return path, os.WriteFile(path, must(json.Marshal(map[string]any{"Replace": replace})), 0o600)
 }
