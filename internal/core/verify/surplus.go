@@ -54,3 +54,13 @@ func (b *Budget) SaveForFar(now time.Duration) {
 	taken := max(0, min(search.spare/2, search.rate/4, search.level-b.opening(searchBucket), mostSurplus-b.surplus.far))
 	search.level, b.surplus.far = search.level-taken, b.surplus.far+taken
 }
+
+// TakeForFar stands in for SaveForFar once that has long given too little. It takes an eighth of
+// the income even if repair wants it all, since a clean copy's reading is promised and a repair is not.
+func (b *Budget) TakeForFar(now time.Duration) {
+	search := &b.tagged[searchBucket]
+	before := b.surplus.far
+	b.SaveForFar(now)
+	taken := max(0, min(search.rate/8-(b.surplus.far-before), search.level, mostSurplus-b.surplus.far))
+	search.level, b.surplus.far = search.level-taken, b.surplus.far+taken
+}

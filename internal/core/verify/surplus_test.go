@@ -22,6 +22,8 @@ func TestTheSurplusAddsNothingToTheCap(t *testing.T) {
 		b.ShareSurplus(now)
 		if now/time.Hour%2 == 0 {
 			b.SaveForFar(now)
+		} else if now/time.Minute%2 == 0 {
+			b.TakeForFar(now)
 		}
 		if now%time.Minute == 0 {
 			taken += b.surplus.far + b.plain.risk[imported].level

@@ -249,3 +249,13 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 		})
 	}
 }
+
+func TestARebuiltFrameThatFindsNoRoomStillWaitsForItsKeys(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.keptBytes = 1000 }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.hearHalves(0, 0)
+		k.awaitVerdicts()
+		k.importKeys(0)
+		k.awaitReadings(len(k.sent))
+	})
+}

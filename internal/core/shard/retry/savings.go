@@ -35,6 +35,8 @@ type savings struct {
 	queues [savingsQueues][]*job
 	begun  []frame.DevAddr // the last that were made due
 	review review
+	// clearAt is when the pressing queue was last empty.
+	clearAt time.Duration
 	// spent names the frames whose last search was from savings, and went all the way.
 	spent map[uint64]bool
 	// stops has the address of each stoppedSearch.
@@ -142,6 +144,9 @@ func (s *savings) forgetStopped() {
 // spend makes as many addresses due as the budget can pay for, once the last ones have had their searches.
 // None overtakes another in its queue, or a long search would never be saved up for.
 func (s *savings) spend() {
+	if len(s.queues[pressingQueue]) == 0 || s.clearAt == 0 {
+		s.clearAt = s.now
+	}
 	if slices.ContainsFunc(s.begun, s.isSpending) {
 		return
 	}
@@ -153,7 +158,7 @@ func (s *savings) spend() {
 			wanted := int((*waiting)[0].wanted[queue])
 			if wanted > saved {
 				if queue == pressingQueue {
-					s.leader.Budget().SaveForFar(s.now)
+					s.saveUp()
 				}
 				return
 			}
@@ -169,6 +174,16 @@ func (s *savings) spend() {
 				s.release(j)
 			}
 		}
+	}
+}
+
+// saveUp leaves repair all that it wants through a storm, but not for so long that frames could expire.
+func (s *savings) saveUp() {
+	const patience = time.Hour
+	if s.now-s.clearAt < patience {
+		s.leader.Budget().SaveForFar(s.now)
+	} else {
+		s.leader.Budget().TakeForFar(s.now)
 	}
 }
 

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// withoutFarBudget returns a shard that cannot pay for a far search, and a meter that it has heard once.
+func withoutFarBudget(t *testing.T) (*rig, meter) {
+	r, m, spender := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(m)
+	r.put(spender)
+	r.offer(r.heard(m, 0, 0))
+	r.spendFarBudget(spender)
+	r.remove(spender)
+	return r, m
+}
+
+func TestAnIntactFrameIsSavedUpForThoughRepairWouldSpendAll(t *testing.T) {
+	r, m := withoutFarBudget(t)
+	r.offer(r.heard(m, 5000, 0))
+	r.run(time.Minute)
+	r.wantCounters(m, 0)
+	r.leader.Budget.SetRate(r.now, 2)
+	wrong, meters := r.heard(neighbourOf(m, 3), 0, 0).Frame, []verify.Meter{{Session: &m.session}}
+	for station := uint64(0); r.now < 18*time.Hour && len(r.readings) < 2; r.wait(time.Second) {
+		for ; r.leader.Budget.Candidate(r.now, station%64, frame.Default().Layout(frame.Lean), wrong, meters, false, 0).Failed > 0; station++ {
+		}
+	}
+	r.wantCounters(m, 0, 5000)
+}
+
+func TestARebuiltFrameGetsItsSavedUpSearchAfterAnElection(t *testing.T) {
+	for _, sendsOn := range []bool{false, true} {
+		r, m := withoutFarBudget(t)
+		r.tryInVain(r.searched(m, 5000, true))
+		r.run(time.Minute)
+		r.elect()
+		r.wantCounters(m, 0)
+		for fcnt := range uint32(16) {
+			if r.idle(time.Hour); sendsOn {
+				r.offer(r.heard(m, 5001+fcnt, 0))
+			}
+		}
+		r.wantRebuilt(5000)
+	}
+}
