@@ -31,6 +31,7 @@ var bugs = []bug{
 	{"a replica answers one record early", randomRun, []edit{answersEarly}},
 
 	// These were faults of a release.
+	{"a copy that comes late meets no sibling", "TestSpooledCopiesOfOneTransmissionMeet", []edit{{"core/shard/apply.go", "if h.Report.Late() &&", "if false &&"}}},
 	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/retry/round.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
 	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
@@ -96,6 +97,8 @@ var bugs = []bug{
 	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted ||", "!belongs ||"}}},
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
 	{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
+	{"a second pass reads no parent's verdicts", "TestAFrameThatRepairIsUnsureOfWaitsForItsKeys", []edit{{"server/secondpass/round.go", "page.Last && split &&", "false && split &&"}}},
+	{"a second pass undoes an erasure", "TestASecondPassUndoesNoErasure", []edit{{"core/shard/leader/checks.go", "if request.AfterErasure &&", "if false &&"}}},
 	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive -seeds 2500", []edit{{"core/shard/retry/queue.go", "taken: first, ownFrom: end, retried: first", "taken: end, ownFrom: end, retried: end"}}},
 	{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
 	{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/upkeep.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},

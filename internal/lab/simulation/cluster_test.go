@@ -411,6 +411,7 @@ func (c *cluster) drain() {
 	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the operator's questions", c.inquire)
+	c.seeSecondPasses()
 	c.do("the feeds afresh", func() {
 		for _, shard := range c.shardMap().All() {
 			for _, id := range c.topology().Shards[shard].Nodes {

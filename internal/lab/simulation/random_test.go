@@ -87,7 +87,7 @@ func randomRuns(t *testing.T, play func(*cluster) error, alsoWanted ...string) {
 	total := forSeeds(t, n, play)
 	t.Logf("what happened:%s", total.table())
 	t.Logf("no seed reached: %q", total.unseen(everyOutcome()...))
-	missed := total.unseen("node: crashes", "meter: rejoins", stationMoved, snapshotInstalled, spanInDoubt, "time: leaps", "operator: makes an upgrade final", shardSplit, backupRestored)
+	missed := total.unseen("node: crashes", "meter: rejoins", stationMoved, snapshotInstalled, spanInDoubt, "time: leaps", "operator: makes an upgrade final", shardSplit, searchedAgain, backupRestored)
 	missed = append(missed, total.unseen(alsoWanted...)...)
 	if *seeds >= 50 && !t.Failed() && (total.recovered == 0 || len(missed) > 0) {
 		t.Errorf("%d readings were recovered, and these never happened: %q", total.recovered, missed)

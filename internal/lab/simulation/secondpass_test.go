@@ -22,6 +22,16 @@ type secondChance struct {
 	solver *repair.Solver
 }
 
+const searchedAgain = "report: is searched a second time"
+
+func (c *cluster) seeSecondPasses() {
+	for _, m := range c.active() {
+		if reports := c.statusOf(m).GetSecondPass().GetReports(); reports > 0 {
+			c.seen[searchedAgain] += int(reports)
+		}
+	}
+}
+
 func quietUndamagedFleet(s *shape) {
 	s.shards, s.fleetSize, s.rate, s.damaged, s.diskBytes = 2, 100, 3, 0, 256<<20
 }
@@ -257,5 +267,16 @@ func TestARebuiltFrameThatFindsNoRoomStillWaitsForItsKeys(t *testing.T) {
 		k.awaitVerdicts()
 		k.importKeys(0)
 		k.awaitReadings(len(k.sent))
+	})
+}
+
+func TestStatusSaysHowFarASecondPassReaches(t *testing.T) {
+	scenario(t, 100, func(s *shape) { threeNodes(s); s.damaged = 0 }, func(c *cluster) {
+		reach := func() time.Duration {
+			return time.Duration(c.statusOf(c.machines[0]).GetSecondPass().GetReachS()) * time.Second
+		}
+		c.await("the whole history's reach", patience, func() bool { return reach() == c.keepHistory })
+		c.rate = 2000
+		c.await("a shorter one, as history gives way", 2*patience, func() bool { c.wait(time.Second); return reach() < c.Now() })
 	})
 }

@@ -43,7 +43,6 @@ func (r *round) search(ctx context.Context, groups []unexplained.Group) error {
 		if err := r.offer(ctx, groups); err != nil {
 			return err
 		}
-		r.Logger.Debug("searched reports a second time", "transmissions", len(groups))
 		loop.Sleep(ctx, r.Process, timing.Hold)
 		after, err := r.survey(ctx)
 		if err != nil || maps.Equal(before.epochs, after.epochs) {

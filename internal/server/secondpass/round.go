@@ -204,7 +204,10 @@ func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (best *co
 	}
 	began := r.Process.Now()
 	defer func() { r.worked += r.Process.Now() - began }()
-	others := slices.DeleteFunc(slices.Clone(r.Layout.Get().Shards[q.Shard].Nodes), func(id uint32) bool { return id == r.ID })
+	var others []uint32
+	if placements := r.Layout.Get().Shards; int(q.Shard) < len(placements) { // an accepted loss may have taken its split back
+		others = slices.DeleteFunc(slices.Clone(placements[q.Shard].GetNodes()), func(id uint32) bool { return id == r.ID })
+	}
 	for _, id := range append([]uint32{r.ID}, others...) {
 		page, failure := peers.Ask(ctx, r.Peers, id, control.PeerClient.FindUnexplained, q)
 		switch {

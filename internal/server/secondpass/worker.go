@@ -59,7 +59,7 @@ type Worker struct {
 
 const (
 	lookEvery = time.Second
-	// A worker that has caught up rests ten times as long as it worked. So where keys come all day, its rounds
+	// A worker that has caught up, or failed, rests ten times as long as it worked. So where keys come all day, its rounds
 	// grow until they take a tenth of its time.
 	restFactor, longestRest = 10, 5 * time.Minute
 )
@@ -75,9 +75,11 @@ func (w *Worker) Run(ctx context.Context) {
 		if r.owed = w.ready(ctx); len(r.owed) == 0 {
 			continue
 		}
-		if err := r.run(ctx); err != nil {
+		err := r.run(ctx)
+		if err != nil {
 			w.Logger.Debug("a second pass waits", "error", err)
-		} else if !slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done }) {
+		}
+		if err != nil || !slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done }) {
 			rest += min(restFactor*r.worked, longestRest)
 		}
 	}
