@@ -100,3 +100,24 @@ func (t *term) wasErased(r table.Row) bool {
 	_, ended := t.shard.Sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
 	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), 0) })
 }
+
+// stalePasses ends the passes that have waited for longer than they can reach, as on a node that never has time for them.
+// Their addresses would otherwise stay in the shard for good, an erased meter's among them.
+type stalePasses struct {
+	lookedAt time.Duration // into the term
+	begun    uint64        // the passes up to this ID had by then
+}
+
+func (s *stalePasses) giveUp(t *term, led time.Duration) {
+	if led-s.lookedAt <= passes.Reach {
+		return
+	}
+	for _, p := range t.shard.Passes.Ready(math.MaxUint64) {
+		if p.ID <= s.begun {
+			t.step(entry.Step{Code: entry.FinishPass, Number: p.ID})
+		}
+	}
+	if s.lookedAt, s.begun = led, t.shard.Passes.LastID(); t.shard.Passes.MayBegin() {
+		t.step(entry.Step{Code: entry.BeginPasses})
+	}
+}

@@ -94,6 +94,9 @@ func (v *View) Ready(oldestHeld uint64) []Pass {
 	return slices.DeleteFunc(slices.Clone(v.begun), func(p Pass) bool { return p.Held > oldestHeld })
 }
 
+// LastID returns that of the last pass that has begun.
+func (v *View) LastID() uint64 { return v.lastID }
+
 // MayBegin reports whether Begin has work.
 func (v *View) MayBegin() bool { return v.mayBegin(NewKeys) || v.mayBegin(LateCopies) }
 
