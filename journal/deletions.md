@@ -20,12 +20,12 @@ Two rules came of it. An error that the system gives, other than "no such file",
 
 | where | what goes | what proves it safe |
 |---|---|---|
-| `Log.Release` | Old segments, which are deleted or used again | No group needs a record in them. A group's need moves only once its checkpoint and its restated entries are durable. One that has not loaded holds the whole log. |
+| `Log.Release` | Old segments, which are deleted or used again | No group needs a record in them. A group's need moves only once its checkpoint and its restated entries are durable, and [a majority of whole replicas holds](checkpoints-wait-for-backing.md) what the checkpoint passes. One that has not loaded holds the whole log. |
 | `Log.Shed`, `Log.remove` | Spare files | They were released, or never used. |
 | `clearHeader` | A header that was read, and fails its checksum | No record of that file can be checked without it. |
 | `Log.probe` | One byte | It lies past the last record of a segment that this process began. |
 | `Core.write` | Entries that a new leader overwrites | Raft. An assertion stops the process if one is committed. |
-| `Stored.rebase`, at a start | A log that does not run through the checkpoint | The checkpoint or the log is missing, old or damaged, so this is the bad disk. Its commit index stays as a floor. |
+| `Stored.rebase`, at a start | A log that does not run through the checkpoint | The checkpoint or the log is missing, old or damaged, so this is the bad disk. Its commit index stays as a floor, and its records [stay on disk](shelved-logs.md) until the group has a leader. |
 | `Stored.rebase`, at a skip or a snapshot | The log before it | A majority of whole replicas holds the gap, or the snapshot is durable. |
 
 ## Feeds
@@ -33,7 +33,7 @@ Two rules came of it. An error that the system gives, other than "no such file",
 | where | what goes | what proves it safe |
 |---|---|---|
 | `Feed.Trim` | The oldest segment | Its last record lies before the first that is needed, by its own checksummed end or the start of a later block. That position is committed, here or on a sibling of the same lineage. It spares what the last checkpoint goes on from, unless the disk is exhausted, and all that is being sent or inherited. |
-| `Image.Saved` | Segments before the feed's start | `Trim` moved the start, or a snapshot did while no sealed record of this replica was needed. |
+| `Image.Saved` | Segments before the feed's start | `Trim` moved the start, or a snapshot did while no sealed record of this replica was needed, and its history had expired or the snapshot brought all that it asked for. |
 | `Feed.RemoveLeftovers`, `overwritePlain`, `retirePacks`, `writePacks` | Blocks past the checkpoint | The log writes them again. `retire` first moves earlier blocks of the same pack to the plain file. |
 | `dropPlain` | A segment's plain file | Every pack is synced, and has been read back against its checksums. |
 | `Feed.replace` | A block that is missing, fails its checksum, or lies on a bad sector | The new one has passed its checksum, and came from the same lineage. |
@@ -62,8 +62,5 @@ Two rules came of it. An error that the system gives, other than "no such file",
 
 ## What is not proved
 
-- If a table file, or the checkpoint, is missing on every node at once, each cuts its log, and putting the files back does not bring back what followed the checkpoint. That is three bad disks.
-- A snapshot from a sender that has lost history makes the receiver drop its own older *history*, since a feed has one start. No unconfirmed reading goes so.
 - The members may have rot that nobody has read yet when a former member drops its copy. A new member has checked every block that it was sent, so that takes more than one bad disk.
-- Tables and checkpoints are not scrubbed. Rot in those of a shard that never changes is found only at a start.
 - After a restart, a disk that had been trimmed past its checkpoint may keep a hole in its history until that ages out.

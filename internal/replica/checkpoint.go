@@ -59,6 +59,7 @@ func (g *Group) erase() error {
 	if err := g.host.removeCheckpoint(g.id); err != nil {
 		return err
 	}
+	g.unsound.Store(false)
 	g.unsaved.Store(false)
 	g.uncarried.Store(0)
 	g.checkpointBytes.Store(0)
@@ -113,6 +114,7 @@ func (g *Group) checkpoint(putOff func() bool) error {
 			err = errStopped
 			return
 		}
+		g.backing.to.Store(g.core.Backed())
 		var carried bool
 		if at, carried, err = g.carryLog(); !carried && err == nil {
 			p, at, err = g.core.Checkpoint()
@@ -130,15 +132,48 @@ func (g *Group) checkpoint(putOff func() bool) error {
 	if err != nil {
 		return err
 	}
-	if image != nil {
-		err = g.save(p, yieldingImage{image, putOff})
-	} else {
+	switch {
+	case image == nil:
 		err = g.host.log.Wait(g.ctx)
+	case g.mayPass(p, backedWithin):
+		err = g.save(p, yieldingImage{image, putOff})
+	default:
+		image.Release(false)
+		err = errPutOff
 	}
 	if err == nil {
 		g.needs.Store(uint64(at))
 	}
 	return err
+}
+
+// carryLog stands in for a checkpoint that would take a Withholder past the entry that began its children, or that only a leader
+// could allow while there is none. It copies the group's part of the log forward, so that the rest can go. A part that is too long
+// for that stays where it is, though the log may then fill the disk. It needs busy, and the group's goroutine.
+func (g *Group) carryLog() (at consensus.Position, carried bool, err error) {
+	var warning string
+	switch leader, _ := g.core.Leader(); {
+	case g.withholds() && g.checkpointed.Index < g.bornAt.Load():
+		warning = "the children of a split have no leader; the log grows until they have"
+	case leader == 0 && !g.unsaved.Load() && !g.mayPass(g.core.Point(), 0):
+		warning = "the group has no leader; the log grows until it has"
+	default:
+		return 0, false, nil
+	}
+	most := g.host.mostCarried()
+	if at, carried, err = g.core.Restate(g.checkpointed, uint64(most)); errors.Is(err, consensus.ErrTooLong) {
+		g.uncarried.Store(most)
+		g.logger.Warn(warning)
+		err = errPutOff
+	}
+	return at, carried, err
+}
+
+func (h *Host) mostCarried() int64 {
+	if h.fullSince.Load() != 0 {
+		return segmentSize(h.cfg.DiskBytes)
+	}
+	return min(64<<20, h.cfg.DiskBytes/6) // one record, and well short of what makes the next copy due
 }
 
 var errPutOff = errors.New("the checkpoint can wait")
@@ -178,6 +213,7 @@ func (g *Group) save(p consensus.Point, image Image) error {
 	image.Release(err == nil)
 	if err == nil {
 		g.checkpointed = p.Applied
+		g.unsound.Store(false)
 		g.unsaved.Store(false)
 		g.uncarried.Store(0)
 		g.checkpointBytes.Store(size)

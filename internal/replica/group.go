@@ -53,14 +53,18 @@ type Group struct {
 	// oldest that a lagging member could use. Both are log positions.
 	needs, retains  atomic.Uint64
 	restated        atomic.Uint64 // bytes of the log, by the last checkpoint
+	uncarried       atomic.Int64  // a number of bytes that its log since then was found to exceed
 	loaded          atomic.Bool
 	urgency         atomic.Int32 // a consensus.Urgency
 	replayed        atomic.Bool  // a replayer is giving it a slice
 	checkpointBytes atomic.Int64
 	sealedBy        atomic.Pointer[seal.KeyID] // the checkpoint's, or nil if it has no usable one
+	shelves         atomic.Bool                // see consensus.Core.Shelves
+	unsound         atomic.Bool                // see SaveAgain
 	checkpointed    consensus.EntryID          // guarded by busy
 	noRoomUntil     time.Duration              // so is this
 
+	backing backing
 	lineal
 
 	// The rest belongs to the group's goroutine.
@@ -206,6 +210,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	opts := consensus.Options{
 		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), Absentee: g.absentee(), KeepVote: g.host.cfg.KeepVote,
 		Process: g.host.log.Writer(),
+		Explain: func(term uint64, cause consensus.Cause) { g.logger.Info("an election", "term", term, "cause", cause) },
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
 	if taken := g.host.cfg.TakenEra; taken != nil {
@@ -215,6 +220,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 		opts.Truncated = func() bool { return !g.spoilt && m.Truncated() }
 	}
 	g.core = consensus.New(opts, world{g}, stored, p)
+	g.backing.awaited.Store(nil)
 	g.replayTo = g.core.Recoverable()
 	if !g.loading {
 		g.core.Loaded()
@@ -298,6 +304,7 @@ func (g *Group) tick() {
 	g.core.Slow(g.host.slow.Load())
 	g.core.Overgrown(g.host.pace.overgrown.Load())
 	g.core.Tick(g.beatDue.Swap(false))
+	g.backing.to.Store(g.core.Backed())
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
 	if at, ok := g.core.Retains(); ok {
 		g.retains.Store(uint64(at))
@@ -310,6 +317,7 @@ func (g *Group) publish() {
 	if last := time.Duration(g.statusAt.Load()); last > 0 && g.process.Awake()-last > timing.StatusLasts {
 		g.core.WasBlocked()
 	}
+	g.shelves.Store(g.core.Shelves())
 	now := g.core.Status()
 	was := g.status.Swap(&now)
 	g.statusAt.Store(int64(g.process.Awake()))

@@ -174,6 +174,7 @@ func Open(cfg Config) (*Host, error) {
 	_, opened := h.log.Bounds()
 	h.tasks.Go(func() { h.renew(opened) })
 	h.every(retryInterval, newResealer(h).look)
+	h.every(scrubEvery, newScrubber(h))
 	return h, nil
 }
 

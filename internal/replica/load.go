@@ -67,7 +67,7 @@ func (g *Group) readPoint(f vfs.File) (*openedCheckpoint, error) {
 	return c, nil
 }
 
-// giveUp takes a checkpoint that fails its checks, or lacks a file, for damaged, and returns nil. The replica then drops its
+// giveUp takes a checkpoint that fails its checks, or lacks a file, for damaged, and returns nil. The replica then shelves its
 // log. If the checkpoint may be sound, it stops the node instead, and changes nothing: the same cause may have hit every replica.
 func (g *Group) giveUp(why error) error {
 	switch path := g.host.checkpointPath(g.id); {

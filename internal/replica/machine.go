@@ -70,7 +70,7 @@ type Image interface {
 	// Save writes a checkpoint for Load, and syncs the side files it refers to.
 	// An empty write to w fails once the checkpoint should be put off.
 	Save(w io.Writer) error
-	// Send writes a snapshot for Receive on a replica that holds have, or nothing if that is empty.
+	// Send writes a snapshot for Receive on a replica that holds have. That is empty for a snapshot that is only set aside.
 	Send(w io.Writer, have []byte) error
 	// Release ends the image's life. saved says that the checkpoint is durable.
 	Release(saved bool)

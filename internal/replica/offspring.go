@@ -33,8 +33,6 @@ type lineal struct {
 	children atomic.Pointer[[]*Group] // that it has begun in this process
 	bornAt   atomic.Uint64            // the index of the entry, if this process has applied it
 	unsaved  atomic.Bool              // it was begun so, and has no checkpoint yet
-	// uncarried is a number of bytes that its log since the last checkpoint was found to exceed.
-	uncarried atomic.Int64
 	// recovered says that it has applied replayTo, which was committed when it started.
 	recovered atomic.Bool
 	replayTo  uint64
@@ -62,7 +60,7 @@ func (g *Group) Beget(id GroupID, era, salt uint64, machineFor func(*Group) Mach
 	}
 	child := newGroup(h, id)
 	child.machine = machineFor(child)
-	loop.Try(child.busy) // until runFrom has said that it has no checkpoint
+	loop.Try(child.busy) // for saveBirth
 	child.unsaved.Store(true)
 	child.grewAt = g.grewAt
 	g.children.Store(new(append(slices.Clone(g.offspring()), child)))
@@ -75,11 +73,11 @@ func (g *Group) Beget(id GroupID, era, salt uint64, machineFor func(*Group) Mach
 // runFrom is run for a machine that has been born, and so has nothing to load.
 func (g *Group) runFrom(birth consensus.Birth, stored consensus.Stored) {
 	defer close(g.done)
+	first := g.machine.Capture()
 	g.begin(stored, birth.Point)
 	g.core.Born(birth)
 	g.checkpointed = consensus.EntryID{}
-	g.busy.Release()
-	g.tasks.Go(g.saveBirth)
+	g.tasks.Go(func() { g.saveBirth(birth.Point, first) })
 	g.mail.open()
 	g.awaitEnd()
 }
@@ -122,29 +120,6 @@ func (g *Group) withholds() bool {
 	return ok && w.Withholds()
 }
 
-// carryLog stands in for a checkpoint that would take a Withholder past the entry. It copies the group's part of the
-// log forward, so that the rest can go. A part that is too long for that stays where it is, though the log may then fill the disk.
-// It needs busy, and the group's goroutine.
-func (g *Group) carryLog() (at consensus.Position, carried bool, err error) {
-	if !g.withholds() || g.checkpointed.Index >= g.bornAt.Load() {
-		return 0, false, nil
-	}
-	most := g.host.mostCarried()
-	if at, carried, err = g.core.Restate(g.checkpointed, uint64(most)); errors.Is(err, consensus.ErrTooLong) {
-		g.uncarried.Store(most)
-		g.logger.Warn("the children of a split have no leader; the log grows until they have")
-		err = errPutOff
-	}
-	return at, carried, err
-}
-
-func (h *Host) mostCarried() int64 {
-	if h.fullSince.Load() != 0 {
-		return segmentSize(h.cfg.DiskBytes)
-	}
-	return min(64<<20, h.cfg.DiskBytes/6) // one record, and well short of what makes the next copy due
-}
-
 // keepsSnapshot is for a member of a Withholder's group that may have the entry, and yet needs a snapshot: it has a gap,
 // or this replica's log no longer reaches back so far. That waits while another member is away. Once all are here, the
 // children can elect only if those that are behind are let past. One with a gap goes last, since it can pass the entry on. It needs busy.
@@ -164,21 +139,25 @@ func (g *Group) keepsSnapshot(from NodeID) bool {
 	return gapped && (away || lacked) || away && g.checkpointed.Index >= born
 }
 
-// saveBirth makes a child's first checkpoint.
-func (g *Group) saveBirth() {
-	for warned := false; g.unsaved.Load() && g.ctx.Err() == nil && g.process.Wait(g.ctx, g.busy, loop.Forever); {
-		err := g.checkpoint(func() bool { return false })
-		g.busy.Release()
-		if err == nil {
-			g.logger.Info("a new group has its first checkpoint")
-			return
-		}
+// saveBirth makes a child's first checkpoint, and releases busy. It saves the first state if it can, since only a leader can allow a later one.
+func (g *Group) saveBirth(p consensus.Point, first Image) {
+	for g.Fosters() && loop.Sleep(g.ctx, g.process, refusalPause) {
+		continue
+	}
+	err := g.save(p, first)
+	g.busy.Release()
+	for warned := false; err != nil; {
 		if !warned && g.ctx.Err() == nil && !errors.Is(err, errPutOff) && !errors.Is(err, consensus.ErrDeferring) {
 			warned = true
 			g.logger.Warn("cannot make a new group's first checkpoint; the log grows until it can", "error", err)
 		}
-		loop.Sleep(g.ctx, g.process, refusalPause)
+		if !loop.Sleep(g.ctx, g.process, refusalPause) || !g.unsaved.Load() || !g.process.Wait(g.ctx, g.busy, loop.Forever) {
+			return
+		}
+		err = g.checkpoint(func() bool { return false })
+		g.busy.Release()
 	}
+	g.logger.Info("a new group has its first checkpoint")
 }
 
 // noteRecovery ends each of the group's turns.

@@ -1,12 +1,10 @@
 package replica_test
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -109,7 +107,9 @@ func splitBesideAGap(t *testing.T, afterGap int) (*cluster, *atomic.Int32) {
 	c.stop(3)
 	c.write(1+afterGap/(8<<10), 8<<10)
 	c.awaitStatus("has a gap", func(s replica.Status) bool { return s.Gap }, 2)
-	c.await("the leader's log is trimmed", func() bool { return c.nodes[1].Health().LogBytes <= smallDisk*3/8 })
+	c.await("the leader has trimmed its log, or refused to", func() bool {
+		return c.nodes[1].Health().LogBytes <= smallDisk*3/8 || c.nodes[1].groups[0].UnbackedFor() > 0
+	})
 	before := c.next
 	c.prepare = func(_ replica.GroupID, g *replica.Group, parent *recorder) {
 		parent.mu.Lock()
@@ -150,10 +150,7 @@ func TestASplitThatFollowsAGapAndACheckpointReachesTwoDisks(t *testing.T) {
 	c.noStreams.Store(false)
 	c.start(3)
 	c.check(1, 2, 3)
-	knownbug.Expect(t, "L16-children-on-one-disk", func() error {
-		if begun.Load() < 2 {
-			return errors.New("only one node has begun the child")
-		}
-		return nil
-	})
+	if begun.Load() < 2 {
+		t.Error("only one node has begun the child")
+	}
 }

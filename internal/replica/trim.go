@@ -118,11 +118,17 @@ func (g *Group) dueBefore(other *Group) bool {
 	return g.needs.Load() < other.needs.Load()
 }
 
-// spares says whether a group's checkpoint should wait for its children. Until they have
-// leaders, its log is the way for a member to get them, so that is kept. When it is in the way, carryLog moves it if it can.
+// spares says whether a group's checkpoint must wait. Until its children have leaders, its log is the way for a member to get them.
+// Until its entries are backed, it is the way to make them again. When that log is in the way, carryLog moves it if it can.
 func (t *trimmer) spares(g *Group, head uint64) bool {
-	inTheWay := g.needs.Load()+uint64(t.cfg.DiskBytes/4) <= head || g.needs.Load() < t.fullSince.Load()
-	return g.Fosters() || g.withholds() && (!inTheWay || g.uncarried.Load() >= t.mostCarried())
+	stays := func(bytes, before uint64) bool {
+		inTheWay := g.needs.Load()+bytes <= head || g.needs.Load() < max(before, t.fullSince.Load())
+		return !inTheWay || g.uncarried.Load() >= t.mostCarried()
+	}
+	if g.Fosters() || g.shelves.Load() || g.withholds() && stays(uint64(t.cfg.DiskBytes/4), 0) {
+		return true
+	}
+	return g.backing.lacking() != nil && (g.Status().Leader != 0 || g.unsaved.Load() || stays(t.target(head)+2*t.restated(), t.log.OutdatedBefore()))
 }
 
 // checkpointOldest says whether it made a checkpoint.

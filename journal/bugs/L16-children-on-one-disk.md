@@ -17,6 +17,8 @@ A member with a gap cannot apply the entry, but can pass it on. It therefore get
 
 **Tests.** `TestAParentKeepsTheEntryThatBeganItsChildrenHoweverMuchIsLogged`, `TestAParentKeepsThatEntryThoughItsOwnLogIsTooLongToCarry` and `TestNoGapIsFilledPastASplitThatOneWholeLogHas`.
 
-**Open, as `L16-children-on-one-disk`.** One follower fails, the other skips, and the leader makes a checkpoint, all between its finding them ready and its applying the entry. Neither follower can then reach the entry through a log.
+**It stayed open, as `L16-children-on-one-disk`.** One follower fails, the other skips, and the leader makes a checkpoint, all between its finding them ready and its applying the entry. Neither follower can then reach the entry through a log.
 The two changes above were tried on that case, and do not help, since the log is cut before the parent knows of any children. Refusing both snapshots leaves the children on one disk for good, as the planted bug "a parent sends no snapshot until its children have leaders" shows.
 Sending the children's checkpoints first would need a new exchange, for groups that have no leader. `TestASplitThatFollowsAGapAndACheckpointReachesTwoDisks` is the expected failure.
+
+**Ending.** It is fixed, since [a leader beside a gap makes no checkpoint](../checkpoints-wait-for-backing.md). The follower that was away gets the entry from the log, and that test is an ordinary one.

@@ -1,6 +1,6 @@
 # A snapshot dropped entries that their replica could not apply
 
-**Found** by a model, as it fixed [the loss of a whole log](snapshot-overwrites-good-log.md) that a tester had shown on 001dc447. **One case is open.**
+**Found** by a model, as it fixed [the loss of a whole log](snapshot-overwrites-good-log.md) that a tester had shown on 001dc447.
 
 **How it showed.** The one feed that had some readings was damaged. Another replica had their entries, and gave them up for a snapshot with a hole.
 
@@ -14,9 +14,11 @@ The absent node gets them on its return, applies them, and mends the others. If 
 
 **Cost.** A checkpoint grows by a few bytes for each election. While a feed cannot be mended, a node's log grows to its limit of 600 MB once in each process.
 
-**What is open.** That limit stands, as do the renewal of the log and the release of it on a full disk. If the sound node returns only after that, it gets a snapshot, and the readings are lost (`damage-after-gap-outlasts-log`).
+**What stayed open.** That limit stands, as do the renewal of the log and the release of it on a full disk. If the sound node returns only after that, it gets a snapshot, and the readings are lost (`damage-after-gap-outlasts-log`).
 Waiting was tried: a damaged leader filled no gap while a member was away. A lost node could then never be replaced in the staged runs, since a change of voters ends only once it is backed. All groups share the log, so it would also fill the disk.
 A file of such entries beside the log would lift the limit of size. It was not built: it would hold erased meters' keys and frames for as long as the node is away, which is what the renewal is there to prevent.
 
 **Tests.** `TestALogIsAppliedToItsVeryEnd`, `TestOverruledEntriesAreNotAppliedBeforeASnapshot`, `TestEntriesAfterAGapAreKeptForASoundReplica`, `TestAFormerMemberAppliesWhatDamagedMembersLack`,
 and `TestReadingsAfterAGapAreMendedByTheNodeThatWasAway` on whole nodes. `TestEntriesAfterAGapOutlastTheLog` is the expected failure. Below level 4, the last entries come under `L12`, and `TestALogIsAppliedToItsVeryEndBeforeTheUpgradeIsFinal` is theirs.
+
+**Ending.** `damage-after-gap-outlasts-log` is fixed. [No checkpoint passes such entries](../checkpoints-wait-for-backing.md), and the leader makes the damaged blocks again from its log. The log grows only while the gap is open, and not for the whole absence, as was feared above.

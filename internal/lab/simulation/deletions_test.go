@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -212,6 +213,68 @@ func TestANodeRegainsTheStartOfItsHistory(t *testing.T) {
 		c.do("its history", func() {
 			c.readVerdictsAfresh(m.id, 0)
 			c.readAfresh(m.id, 0, 0, c.billing.cursors[0])
+		})
+	})
+}
+
+func TestASnapshotTakesAwayNoHistory(t *testing.T) {
+	scenario(t, 50, func(s *shape) { fillsFiles(3)(s); s.keepVote = timing.MarksLast }, func(c *cluster) {
+		var behind *machine
+		c.withoutMajority(func() {
+			var spoilt, sound *machine
+			spoilt, behind, sound = c.trio()
+			c.awaitReadingFiles(behind, 3)
+			behind.shutDown()
+			had := behind.segments(readingsDir)
+			c.awaitReadingFiles(spoilt, len(had)+6)
+			sound.shutDown()
+			spoilt.shutDown()
+			spoilt.lose(spoilt.segments(readingsDir)[:len(had)+1])
+			spoilt.start()
+			behind.start()
+			c.await("a snapshot", patience, func() bool { return c.times(snapshotInstalled) > 0 })
+			c.wait(5 * time.Second)
+			if left := behind.segments(readingsDir); !slices.Contains(left, had[0]) {
+				c.fail("lost: it had %v, and now has %v", had, left)
+			}
+		})
+		c.awaitSound(behind)
+		c.do("its history", func() { c.readAfresh(behind.id, 0, 0, c.billing.cursors[0]) })
+	})
+}
+
+// Another shard goes on meanwhile, so the log turns over. The files come back one node at a time.
+func TestFilesThatEveryNodeLackedCanBePutBack(t *testing.T) {
+	scenario(t, 20, func(s *shape) { s.nodes, s.shards, s.rate, s.logSizedFor = 3, 2, 200, 256<<10 }, func(c *cluster) {
+		c.wait(4*time.Second + c.upTo(time.Second))
+		c.withoutMajority(func() {
+			path := dataDir + pick(c, "/tables/0", "/replicas/checkpoints/0")
+			elsewhere := path + ".mislaid"
+			move := func(m *machine, from, to string) {
+				c.do("a move", func() { c.check(m.disk.Mount(c.clients).Rename(from, to)) })
+			}
+			for _, m := range c.active() {
+				m.kill()
+			}
+			for _, m := range c.active() {
+				move(m, path, elsewhere)
+				m.start()
+			}
+			for range 2 {
+				c.wait(10 * time.Second)
+				m := c.anyMachine()
+				m.kill()
+				m.start()
+			}
+			for _, i := range c.Perm(3) {
+				m := c.active()[i]
+				c.wait(3 * time.Second)
+				m.kill()
+				if len(m.disk.Files(path)) == 0 { // or else a leader has filled it
+					move(m, elsewhere, path)
+				}
+				m.start()
+			}
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -56,9 +57,9 @@ func TestANodeWhoseReadsHangStopsLeading(t *testing.T) {
 const filesRefused = "refuses this node the files"
 
 // refuseOpens has a share of those under a path fail, until the returned function is called.
-func (m *machine) refuseOpens(under string, refused fake.Op, share float64) (mend func()) {
+func (m *machine) refuseOpens(under string, share float64) (mend func()) {
 	m.disk.Fault = func(op fake.Op, path string) error {
-		if op == refused && strings.HasPrefix(path, under) && m.c.chance(share) {
+		if op == fake.Look && strings.HasPrefix(path, under) && m.c.chance(share) {
 			return syscall.EMFILE
 		}
 		return nil
@@ -81,7 +82,7 @@ func (c *cluster) leaveBehind() (leader, behind *machine) {
 func TestANodeThatCannotOpenItsFeedsStopsLeading(t *testing.T) {
 	scenario(t, 50, fillsFiles(3), func(c *cluster) {
 		leader, behind := c.leaveBehind()
-		mend := leader.refuseOpens(dataDir+"/feeds", fake.Look, pick(c, 0.5, 1))
+		mend := leader.refuseOpens(dataDir+"/feeds", pick(c, 0.5, 1))
 		behind.start()
 		c.await("another leader, and a snapshot", timing.Deadline, func() bool {
 			r := c.replicaOn(behind, 0)
@@ -97,7 +98,7 @@ func TestNodesThatAreAllRefusedTheirFeedsKeepALeader(t *testing.T) {
 		c.archive.stalled = true
 		c.awaitReadingFiles(c.leader(), 6)
 		for _, m := range c.active() {
-			defer m.refuseOpens(m.segments(readingsDir)[2], fake.Look, 1)()
+			defer m.refuseOpens(m.segments(readingsDir)[2], 1)()
 		}
 		c.archive.stalled = false
 		c.await("the alerts", patience, func() bool {
@@ -151,7 +152,7 @@ func (c *cluster) holdGapOpen() (leader, gapped, away *machine, mend func()) {
 	c.wait(timing.RetainEntries + 5*time.Second)
 	away.kill()
 	files := leader.segments(readingsDir)
-	mend = leader.refuseOpens(files[len(files)-3], fake.Look, 1)
+	mend = leader.refuseOpens(files[len(files)-3], 1)
 	gapped.start()
 	c.await("a gap", patience, func() bool { return strings.Contains(c.replicaOn(gapped, 0).GetWaiting(), "skipped") })
 	return leader, gapped, away, mend
@@ -182,16 +183,74 @@ func TestAnAcceptedLossJoinsTheSurvivorsLogs(t *testing.T) {
 	})
 }
 
-// fillGapWithAHole ends with two nodes lacking the same readings, which only the third can make again.
+// fillGapWithAHole ends with two nodes lacking the same readings, from before the gap, which only the third has.
 func (c *cluster) fillGapWithAHole() (leader, gapped, away *machine) {
 	leader, gapped, away, mend := c.holdGapOpen()
 	had := len(leader.segments(readingsDir))
 	c.awaitReadingFiles(leader, had+2)
-	leader.lose(leader.segments(readingsDir)[had:][:1])
+	leader.lose(leader.segments(readingsDir)[had-4:][:1])
 	mend()
 	c.await("a snapshot with a hole", patience, func() bool { r := c.replicaOn(gapped, 0); return r.GetReady() && r.Damaged })
 	c.wait(3 * time.Second)
 	return leader, gapped, away
+}
+
+// commitBesideAGap returns a file of readings that the leader alone has, from longer ago than a log usually reaches back.
+func (c *cluster) commitBesideAGap(leader *machine) (segment []string) {
+	had := len(leader.segments(readingsDir))
+	c.awaitReadingFiles(leader, had+2)
+	c.wait(45 * time.Second)
+	return leader.segments(readingsDir)[had:][:1]
+}
+
+func (c *cluster) awaitSound(machines ...*machine) {
+	for _, m := range machines {
+		c.await("a sound replica", patience, func() bool { r := c.replicaOn(m, 0); return r.GetReady() && !r.Damaged })
+	}
+}
+
+const keepsItsLog = "so this node keeps its whole log"
+
+// The node that is away never brings anything back.
+func TestReadingsAfterAGapAreRemadeFromTheLog(t *testing.T) {
+	long.Skip(t)
+	scenario(t, 50, withGaps, func(c *cluster) {
+		c.withoutMajority(func() {
+			leader, gapped, away, mend := c.holdGapOpen()
+			if c.chance(0.5) {
+				gapped.kill()
+				leader.kill()
+				mend()
+				leader.start()
+				c.wait(5 * time.Second)
+				mend = leader.refuseOpens(leader.segments(readingsDir)[2], 1)
+				gapped.start()
+			}
+			alone := c.commitBesideAGap(leader)
+			c.await("an alert", patience, func() bool { return c.alerts(leader, keepsItsLog) })
+			leader.lose(alone)
+			mend()
+			c.awaitSound(gapped, leader)
+			c.await("the end of the alert", patience, func() bool { return !c.alerts(leader, keepsItsLog) })
+			away.restore(fake.Image{})
+		})
+	})
+}
+
+func TestReadingsThatCannotBeRemadeWaitForTheNodeThatIsAway(t *testing.T) {
+	long.Skip(t)
+	scenario(t, 100, withGaps, func(c *cluster) {
+		c.withoutMajority(func() {
+			leader, gapped, away, mend := c.holdGapOpen()
+			leader.lose(append(c.commitBesideAGap(leader), dataDir+"/replicas/checkpoints/0"))
+			mend()
+			if c.wait(20 * time.Second); c.replicaOn(gapped, 0).GetReady() {
+				c.fail("a snapshot with a hole has filled the gap")
+			}
+			away.start()
+			c.awaitSound(gapped, leader)
+		})
+	})
 }
 
 func TestAnAcceptedLossKeepsTheReadingsThatOneSurvivorLacks(t *testing.T) {
@@ -211,7 +270,7 @@ func TestAnAcceptedLossKeepsTheReadingsThatOneSurvivorLacks(t *testing.T) {
 	})
 }
 
-func TestReadingsAfterAGapAreMendedByTheNodeThatWasAway(t *testing.T) {
+func TestAHoleThatFilledAGapIsMendedByTheNodeThatWasAway(t *testing.T) {
 	scenario(t, 100, withGaps, func(c *cluster) {
 		c.withoutMajority(func() {
 			leader, gapped, away := c.fillGapWithAHole()

@@ -20,3 +20,30 @@ func TestRotIsMendedThoughNobodyReadsIt(t *testing.T) {
 		}
 	})
 }
+
+// No checkpoint is due, and the same file is spoilt on every node, so only a scrub can save the shard.
+func TestSavedStateThatRotsIsSavedAgain(t *testing.T) {
+	for _, dir := range []string{"/tables", "/replicas/checkpoints"} {
+		t.Run(dir, func(t *testing.T) {
+			scenario(t, 50, fillsFiles(3), func(c *cluster) {
+				c.wait(4 * time.Second)
+				c.clients.After(0, c.stopFleet)
+				c.wait(10 * time.Second)
+				for _, m := range c.active() {
+					for _, path := range m.disk.Files(dataDir + dir) {
+						pick(c, m.disk.Delete, m.disk.Halve)(path)
+					}
+				}
+				c.wait(15 * time.Second)
+				c.withoutMajority(func() {
+					for _, m := range c.active() {
+						m.unplug()
+					}
+				})
+				if n := c.times("checkpoint is unusable"); n > 0 {
+					c.fail("%d checkpoints were given up", n)
+				}
+			})
+		})
+	}
+}

@@ -121,3 +121,25 @@ func TestANodeThatMissedASplitStandsInAfterAnAcceptedLoss(t *testing.T) {
 		return waits
 	})
 }
+
+func TestEveryShardServesWhileFourOfSixNodesAreUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1)
+	c.nodes, c.shards = 6, 4
+	knownbug.Expect(t, "two-nodes-stop-a-shard", func() (waits error) {
+		if err := c.run(func() {
+			c.withoutMajority(func() {
+				nodes := c.topology().Shards[0].Nodes
+				c.machine(nodes[0]).kill()
+				c.machine(nodes[1]).kill()
+				c.wait(timing.Deadline)
+				if r := c.replicaOn(c.machine(nodes[2]), 0); r.Leader == 0 {
+					waits = errors.New(r.Waiting)
+				}
+			})
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return waits
+	})
+}

@@ -17,6 +17,7 @@
 //  5. A voter is blank only if its disk was lost: none becomes one before it has
 //     stored an entry, or a Floor from its lineage's leader. So an election counts one
 //     blank vote at most. Two are from former members, which would have known better.
+//     A vote is blank too if its replica has shelved a log that is better than the candidate's.
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
 //     nothing: by the operator's Vouch, or by its Mark and the roster of another
 //     voter of that half, who would know if it had lived elsewhere since.
@@ -209,6 +210,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.boot = c.rand.Uint64()<<32 | uint64(opts.Process) | 1
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
+	c.startAt(p)
 	c.resume(p)
 	c.startedBlank, c.soundTo = c.blank(), c.commit
 	c.recall(opts.Mark)

@@ -153,6 +153,7 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 	if m.Log.Before(c.Floor) || c.backlogged() {
 		return
 	}
+	c.peer(from).candidacy = m.Log
 	if m.Term == c.Term && c.Vote != 0 {
 		// Raft would repeat a grant, but the same node may be asking from an older disk.
 		if m.Kind == Vote && c.role == raft.StateCandidate {
@@ -195,6 +196,14 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		// The rival had its pre-votes before this term's first entry, and is unlikely to win against that.
 		c.campaignAt = c.now
 	}
+}
+
+// candidacy returns the end of the log with which a replica stands for election.
+func (c *Core) candidacy(id NodeID) EntryID {
+	if id == c.opts.ID {
+		return c.log.last()
+	}
+	return c.peer(id).candidacy
 }
 
 func (c *Core) onVoteReply(from NodeID, m *Message) {

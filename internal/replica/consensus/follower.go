@@ -36,6 +36,8 @@ type peer struct {
 	// doubts says that its last roster does not reach back to this replica's mark.
 	doubts bool
 
+	// candidacy is the end of the log with which it last asked for a vote.
+	candidacy EntryID
 	// rivalFor is the last term for which it was granted a pre-vote, and ahead says that its log was the longer then.
 	rivalFor uint64
 	ahead    bool

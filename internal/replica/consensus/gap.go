@@ -20,6 +20,7 @@ import (
 //  2. A joint change ends only once it is backed, so that 1 still holds when the old voters are gone.
 //  3. A replica with a gap votes by the end of its log, like any other. If that is the only log that
 //     can win, it leads just long enough to pass the log on. Its machine never leads.
+//  4. No checkpoint passes an entry that is not backed, unless a snapshot brought it. The host sees to that.
 
 const (
 	// skipAfter is how long commits may wait for a follower that is fetching entries. For one that needs a
@@ -121,6 +122,14 @@ func (c *Core) backed() uint64 {
 		}
 	}
 	return c.mark.backed
+}
+
+// Backed returns the last entry that a checkpoint may pass. A group's first entry is the same on every member from the start.
+func (c *Core) Backed() uint64 {
+	if c.gap != nil {
+		return c.gap.Applied.Index
+	}
+	return max(c.backed(), 1)
 }
 
 // orderSkips tells the voters that hold up this leader's commits to skip.

@@ -104,6 +104,17 @@ func (c *Core) Released(oldest Position) {
 	l.forget(min(l.base.Index+uint64(n), max(c.Point().Applied.Index, l.base.Index)))
 }
 
+// Proposals returns about a message's worth of those after one applied entry and up to another, and the index that it has come to.
+func (c *Core) Proposals(after, upTo uint64) (proposals [][]byte, reached uint64, err error) {
+	entries, err := storage{c}.Entries(after+1, upTo+1, maxAppendBytes)
+	for _, e := range entries {
+		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
+			proposals = append(proposals, e.Data)
+		}
+	}
+	return proposals, after + uint64(len(entries)), err
+}
+
 // storage shows the core's log to Raft. Entries count as stored once they are
 // queued for the disk: what waits for the fsync is every promise about them.
 type storage struct{ *Core }

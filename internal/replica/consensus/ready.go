@@ -167,6 +167,7 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 	c.assertWritable(r)
 	c.Newest, c.Writer = c.env.Write(r), c.opts.Process
 	c.log.append(r, c.Newest)
+	c.shelf = c.shelf.after(r)
 	if c.promised != c.Promises {
 		c.promised, c.promisedAt = c.Promises, c.Newest
 	}
@@ -191,7 +192,7 @@ func (c *Core) promising() bool { return len(c.unsynced) > 0 && c.unsynced[0].at
 // pre-vote, and a refusal of entries, vouch only for the term, and so wait for no entries.
 func (c *Core) hold(to NodeID, m Message) {
 	m.Trust, m.Echo = c.trust, c.boot
-	if c.blank() {
+	if c.blank() || m.Kind.testifies() && c.shelf.outranks(c.candidacy(to)) {
 		m.Flags |= flagBlank
 	}
 	if c.gap != nil && m.Kind == AppendReply {

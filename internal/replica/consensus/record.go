@@ -151,11 +151,14 @@ type Stored struct {
 	commit uint64
 	log    entryLog
 	gap    *Point
+	shelf  *shelf
 }
 
 // Replay takes in the next record. If records before it were released or
 // damaged, the log starts afresh where this one begins.
 func (s *Stored) Replay(r *Record, at Position) {
+	s.reach(r.Prev)
+	s.shelf = s.shelf.after(r)
 	s.Promises, s.Dropped, s.commit, s.gap, s.Newest = r.Promises, r.Dropped, r.Commit, r.Gap, at
 	s.Writer = 0
 	s.log.index(r, at)
@@ -185,6 +188,9 @@ func (s *Stored) Replayable() bool {
 
 // Needs returns the position of the oldest record that a start from p would read.
 func (s *Stored) Needs(p Point) Position {
+	if s.shelf != nil {
+		return s.shelf.oldest
+	}
 	if p, _ = s.resumes(p); s.log.holds(p.Applied) && p.Applied != s.log.last() {
 		return s.log.slot(p.Applied.Index + 1).at
 	}

@@ -135,6 +135,9 @@ func (c *Core) waitingForVote() string {
 
 func (c *Core) waitingForLeader() string {
 	m := &c.members
+	if c.shelf != nil {
+		return "this replica is empty, since its checkpoint or tables are missing or damaged: it keeps its log until a leader fills it, or until you put them back and restart the node"
+	}
 	if len(m.all) == 0 {
 		return "this replica is empty and waits for a leader to fill it"
 	}

@@ -180,20 +180,25 @@ func returnToKeptEntries(t *testing.T, restart bool) {
 	})
 }
 
-// A node keeps only so much log for the others.
+// The nodes keep nothing for the one that is away, and may restart. It must still be able to apply what only one of them has.
 func TestEntriesAfterAGapOutlastTheLog(t *testing.T) {
-	knownbug.Expect(t, "damage-after-gap-outlasts-log", func() (lost error) {
-		w := newWorld(1, newToy)
-		w.keepVote = timing.MarksLast
-		if err := w.play(3, trio, func() {
-			w.settle()
-			if b := w.fillGapWithHoles(false); w.returnsBySnapshot(b) {
-				lost = errors.New("the one sound replica got a snapshot with holes")
-			}
-		}); err != nil {
-			t.Fatal(err)
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		a, b, c := w.leaveGap()
+		for _, n := range []*node{a, c}[:w.IntN(3)] {
+			n.kill()
+			n.start()
+			w.wait(w.upTo(300 * ms))
+			w.compact()
+			w.requireService()
 		}
-		return lost
+		w.wait(timing.RetainEntries)
+		w.compact()
+		w.wait(time.Second)
+		owed := a.status().Applied
+		b.start()
+		if !w.until(verdictLimit, func() bool { return b.appliedTo >= owed }) || w.counts.snapshots > 0 {
+			w.fail("lost: node %d cannot apply the entries after the gap", b.id)
+		}
 	})
 }
 

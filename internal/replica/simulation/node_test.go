@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
 )
@@ -387,8 +388,10 @@ func (l *life) Read(at consensus.Position) (consensus.Record, error) {
 }
 
 // save writes a checkpoint once the log so far is durable.
-func (l *life) save(p consensus.Point, then func()) {
-	state, end := l.machine.save(), l.head
+func (l *life) save(p consensus.Point, then func()) { l.saveState(p, l.machine.save(), then) }
+
+func (l *life) saveState(p consensus.Point, state []byte, then func()) {
+	end := l.head
 	var poll func()
 	poll = func() {
 		if len(l.unsynced) > 0 && l.unsynced[0].at < end {
@@ -419,14 +422,27 @@ func (l *life) checkpoint(spare bool) {
 	} else if err != nil {
 		panic(err)
 	}
-	l.save(p, func() {
+	release := func() {
 		if wanted, ok := l.core.Retains(); ok && spare {
 			at = min(at, wanted)
 		}
 		l.busy = false
 		l.release(at)
 		l.later(l.upTo(consensus.TickInterval), func() { l.core.Released(at) })
-	})
+	}
+	state, giveUp := l.machine.save(), l.now+5*timing.Heartbeat
+	var awaitBacking func()
+	awaitBacking = func() {
+		switch {
+		case l.unfinished || l.core.Backed() >= p.Applied.Index:
+			l.saveState(p, state, release)
+		case l.now < giveUp:
+			l.later(10*ms, awaitBacking)
+		default:
+			l.busy = false
+		}
+	}
+	awaitBacking()
 }
 
 func (l *life) Save() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -119,15 +120,22 @@ func (s *Shard) halfDay(clock time.Duration) time.Duration {
 	return (clock + time.Duration(s.number)*time.Minute) / endSegmentsEvery
 }
 
-// endSegments follows an entry, and takes the clock of the one before.
+// endsSegments takes a state after an entry, and its clock before.
+func (s *Shard) endsSegments(state *shard.State, before time.Duration) bool {
+	return s.halfDay(before) != s.halfDay(state.Clock()) && state.Level() >= topology.Third
+}
+
 func (s *Shard) endSegments(before time.Duration) {
-	if s.halfDay(before) != s.halfDay(s.state.Clock()) && s.state.Level() >= topology.Third {
+	if s.endsSegments(s.state, before) {
 		s.Readings.EndSegment()
 		s.Verdicts.EndSegment()
 		s.packsKept.Store(s.state.Level() >= topology.Fourth)
 		s.kept.EndSegment()
 	}
 }
+
+// unexpired returns where history begins, as of the last entry.
+func (s *Shard) unexpired() positions { return s.ages.storedBy(s.state.Clock() - s.env.History) }
 
 // expire stops serving the history that has passed its age. Its files go a step
 // later, so that a consumer which has just begun at the oldest record is not overtaken.

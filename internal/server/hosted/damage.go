@@ -17,11 +17,13 @@ const (
 	mendEvery = 200 * time.Millisecond
 	// mendRetry follows an attempt that left something damaged.
 	mendRetry = 2 * time.Second
+	// Heavy work rests so many times as long as it has taken.
+	rests = 3
 	// scrubAfter spares the segments that consumers are still reading.
 	scrubAfter = time.Hour
 )
 
-// scrub reads a megabyte of tombstones and a segment of a feed each second, of each shard in turn.
+// scrub reads a megabyte of tombstones, one of tables, and a segment of a feed each second, of each shard in turn.
 func scrub(ctx context.Context, set *Set) {
 	env, turn := set.env, int(set.env.Process.Uint64()>>40) // so that frequent restarts leave no shard out
 	loop.Every(ctx, env.Process, time.Second, func() {
@@ -34,6 +36,9 @@ func scrub(ctx context.Context, set *Set) {
 		s.tombstones.Scrub()
 		if feeds := []*feed.Feed{s.Readings, s.kept, s.Readings, s.Verdicts}; !env.Host.Gate().Slow() {
 			feeds[turn/len(shards)%len(feeds)].Scrub(env.Process.Wall().Add(-scrubAfter))
+			if err := s.tables.Scrub(); err != nil {
+				s.Replica.SaveAgain(err)
+			}
 		}
 	})
 }
@@ -114,7 +119,6 @@ func regainHistory(ctx context.Context, set *Set) {
 
 // workAndRest repeats a round of fetching, which says how long it has worked, and whether more may be left.
 func workAndRest(ctx context.Context, p loop.Process, round func() (worked time.Duration, more bool)) {
-	const rests = 3 // times as long as it works
 	for pause := mendEvery; loop.Sleep(ctx, p, pause); {
 		pause = mendEvery
 		if worked, more := round(); more {
@@ -135,7 +139,8 @@ func readsFail(set *Set) bool {
 	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.mender.unreadable.Load() })
 }
 
-func damageAlerts(set *Set) (alerts []string) {
+func damageAlerts(set *Set) []string {
+	alerts := unbackedAlerts(set)
 	if filesWithheld(set) {
 		alerts = append(alerts, "The system refuses this node the files of its feeds. Check its limit on open files, the files' owner, and the disk.")
 	}

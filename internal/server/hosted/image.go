@@ -148,11 +148,17 @@ type holding struct {
 
 // Have implements replica.Machine.
 func (s *Shard) Have() []byte {
-	readings, verdicts := s.env.disk.Load().CopiedHistoryRoom(s.env.HistoryBytes)
+	room := s.copiedRoom()
 	have, _ := binary.Append(nil, binary.LittleEndian, holding{
-		s.Readings.Have(), s.Verdicts.Have(), s.env.shardsPart(readings), s.env.shardsPart(verdicts), s.kept.Have(), s.tombstones.Batches(),
+		s.Readings.Have(), s.Verdicts.Have(), room.readings, room.verdicts, s.kept.Have(), s.tombstones.Batches(),
 	}) // its size is fixed
 	return have
+}
+
+// copiedRoom is the history that the replica asks for in a snapshot.
+func (s *Shard) copiedRoom() historyRoom {
+	readings, verdicts := s.env.disk.Load().CopiedHistoryRoom(s.env.HistoryBytes)
+	return historyRoom{s.env.shardsPart(readings), s.env.shardsPart(verdicts)}
 }
 
 func parseHolding(have []byte) (h holding) {
@@ -164,6 +170,9 @@ func parseHolding(have []byte) (h holding) {
 
 func (im *shardImage) Send(w io.Writer, have []byte) error {
 	h := parseHolding(have)
+	for _, f := range []*feed.Image{&im.readings, &im.verdicts, &im.kept} {
+		f.AwaitsRemaker = len(have) > 0
+	}
 	return inOrder(
 		func() error {
 			return im.readings.Send(w, max(h.ReadingBlocks, im.readings.Start(feed.Retention{Needed: im.needed, MaxBytes: h.ReadingsRoom})))

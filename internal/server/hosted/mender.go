@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -25,6 +26,7 @@ type mender struct {
 	holes atomic.Pointer[[]feed.Hole]
 	// mending says that it was damaged at the last look, and unreadable that it could not then read what it had just mended.
 	mending, unreadable atomic.Bool
+	nextRemake          time.Duration // it belongs to mend
 }
 
 // feedStart is the oldest records of a feed, which may be missing though they are needed.
@@ -90,7 +92,19 @@ func (m *mender) damaged() bool {
 	return m.hasBadFiles() || m.shard.summary.Load().current && (m.readings.lacking() || m.kept.lacking())
 }
 
+// mend asks the other replicas first, which costs far less than remaking.
 func (m *mender) mend(ctx context.Context) error {
+	unfetched := m.fetch(ctx)
+	if unfetched == nil || errors.Is(unfetched, feed.ErrUnreadable) {
+		return unfetched
+	}
+	if some, err := m.remake(); !some {
+		return errors.Join(unfetched, err)
+	}
+	return m.fetch(ctx)
+}
+
+func (m *mender) fetch(ctx context.Context) error {
 	s := m.shard
 	var holes []feed.Hole
 	extending := m.extend(ctx, &m.readings)

@@ -78,8 +78,10 @@ func newShard(h *Group) *Shard {
 	on.Packs, on.Needed = nil, func() uint64 { return s.state.Needed() }
 	on.Packing = pack.KeyedReadings{Packing: pack.ReadingPacking}
 	on.Hurried = func() bool { return env.Strained() && !env.disk.Load().Filling }
+	on.History = func() (from, asked uint64) { return s.unexpired().Readings, s.copiedRoom().readings }
 	s.Readings = feed.New(filepath.Join(dir, "readings"), on)
 	on.Packing, on.Needed = pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: env.Format}, nil
+	on.History = func() (from, asked uint64) { return s.unexpired().Verdicts, s.copiedRoom().verdicts }
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()

@@ -54,6 +54,8 @@ func (b block) end() uint64   { return b.first() + uint64(b.count()) }
 
 func (b block) setCount(n int) { binary.LittleEndian.PutUint16(b[6:], uint16(n)) }
 
+func (b block) fits(record []byte) bool { return len(b)+2+len(record) <= blockBytes }
+
 // add leaves the count to the caller.
 func (b block) add(record []byte) block {
 	b = binary.LittleEndian.AppendUint16(b, uint16(len(record)))

@@ -34,6 +34,8 @@ type Options struct {
 	Hurried func() bool
 	// Needed, if set, returns the first record that a snapshot must not take away. It is called as one is installed.
 	Needed func() uint64
+	// History, if set, is called then too. It returns the first record that has not expired, and how many bytes the sender was asked for.
+	History func() (from, asked uint64)
 }
 
 // Files are written past the page cache, so the feed batches its own writes,
@@ -126,7 +128,7 @@ func (f *Feed) End() uint64 { return f.end.Load() }
 // Append adds a record of at most MaxRecord bytes, which readers and images may
 // not see until Publish. It blocks while the disk is far behind, or full.
 func (f *Feed) Append(record []byte) {
-	if len(f.filling)+2+len(record) > blockBytes {
+	if !f.filling.fits(record) {
 		f.sealOpen()
 	}
 	f.filling = f.filling.add(record)

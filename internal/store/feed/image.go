@@ -23,6 +23,9 @@ import (
 // from there to the last sealed one, come after it. One that is
 // damaged, and that no other replica could mend, is sent as zeros.
 type Image struct {
+	// AwaitsRemaker has Send fail at a damaged block past the last checkpoint, which a Remaker can still mend.
+	AwaitsRemaker bool
+
 	feed   *Feed
 	sealed uint64
 	open   block
@@ -34,7 +37,7 @@ type Image struct {
 func (f *Feed) Capture() Image {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return Image{f, f.sealed, slices.Clone(f.open.block), f.inherited}
+	return Image{feed: f, sealed: f.sealed, open: slices.Clone(f.open.block), inherited: f.inherited}
 }
 
 // awaitWritten returns once the first `blocks` blocks are in their files.
@@ -176,7 +179,7 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	f := im.feed
 	defer f.HoldTrim()()
 	f.mu.Lock()
-	from := min(max(have, f.first), im.sealed)
+	from, checkpointed := min(max(have, f.first), im.sealed), f.checkpointed
 	f.mu.Unlock()
 	if err := binary.Write(w, binary.LittleEndian, from); err != nil {
 		return err
@@ -184,7 +187,8 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	reader := f.copyingReader()
 	for number := from; number < im.sealed; number++ {
 		b, err := reader.block(number)
-		if errors.Is(err, ErrCorrupt) && f.resistsMending(number) { // or else the shard would be lost with it
+		awaited := im.AwaitsRemaker && number >= checkpointed
+		if errors.Is(err, ErrCorrupt) && !awaited && f.resistsMending(number) { // or else the shard would be lost with it
 			b, err = make(block, blockBytes), nil
 		}
 		if err != nil {
@@ -237,8 +241,12 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 		if f.Needed != nil {
 			needed = f.Needed()
 		}
+		unexpired, short := f.sentShort(from, sealed)
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		if gap && short { // a third replica may have the rest
+			needed, f.start = min(needed, unexpired), startUnasked
+		}
 		first := f.first
 		switch {
 		case gap && first < have && f.open.first() > needed: // this may be the last copy of them
@@ -253,6 +261,20 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 			f.noteDamage(number)
 		}
 	}, nil
+}
+
+// sentShort reports whether some blocks that were received are less history than was asked for, and returns where history should begin.
+func (f *Feed) sentShort(from, to uint64) (unexpired uint64, short bool) {
+	if f.History == nil {
+		return 0, false
+	}
+	unexpired, asked := f.History()
+	withOneMore := f.SegmentBlocks * blockBytes
+	for ; from < to; from += f.SegmentBlocks {
+		size, _ := f.files.sizes.get(from)
+		withOneMore += size
+	}
+	return unexpired, withOneMore <= asked
 }
 
 // receiveBlocks returns the numbers of those that the sender lacked. They are stored as damage.

@@ -48,6 +48,10 @@ type File struct {
 	sealedBy seal.KeyID // that of all the file's parts, or 0 if they differ
 	retired  bool
 	bytes    atomic.Int64 // the mark's, or 0 if its file is gone
+
+	published atomic.Pointer[Mark] // for Scrub, or nil if there is no file
+	scrubbed  Mark                 // how far Scrub has come
+	damaged   atomic.Uint64        // the last generation that it has found so
 }
 
 // New returns an empty table file. Read attaches a file that is there already.
@@ -61,9 +65,9 @@ func (l *File) path(generation uint64) string {
 func (l *File) Bytes() int64 { return l.bytes.Load() }
 
 // Limit returns the size at which a file should give way to a whole copy of some size.
-// It bounds the disk and the time to load, and is 0 for a file that is retired, or under an outdated key.
+// It bounds the disk and the time to load, and is 0 for a file that is retired, damaged, or under an outdated key.
 func (l *File) Limit(whole int64) int64 {
-	if l.retired || l.Keys.Outdated(l.sealedBy) {
+	if l.retired || l.mark.Generation != 0 && l.damaged.Load() == l.mark.Generation || l.Keys.Outdated(l.sealedBy) {
 		return 0
 	}
 	if l.Filling != nil && l.Filling() {
@@ -78,6 +82,7 @@ func (l *File) Retire() { l.retired = true }
 func (l *File) moveTo(mark Mark) {
 	l.mark = mark
 	l.bytes.Store(mark.Bytes)
+	l.published.Store(&mark)
 }
 
 func (l *File) notePart(at int64, sealedBy seal.KeyID) {
@@ -203,5 +208,6 @@ func (l *File) Prune() error {
 // Reset empties the table file and deletes its files.
 func (l *File) Reset() error {
 	l.bytes.Store(0)
+	l.published.Store(nil)
 	return l.fs.RemoveAll(l.dir)
 }

@@ -147,3 +147,27 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestScrubFindsRotAnywhereAndNothingElse(t *testing.T) {
+	for seed := range uint64(20) {
+		disk, random := fake.New(seed), rand.New(rand.NewPCG(seed, 0))
+		s, err := open(disk)
+		for range 12 { // the file grows, and is replaced, in the middle of a pass
+			s.state = append(s.state, bytes.Repeat([]byte{byte(seed), 1}, random.IntN(scrubBytes/4))...)
+			err = errors.Join(err, s.checkpoint(random.IntN(4) == 0), s.Scrub())
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		disk.Rot(dir)
+		for range 2 * (s.Bytes()/scrubBytes + 1) {
+			err = s.Scrub()
+		}
+		if !errors.Is(err, ErrCorrupt) || s.Limit(s.Bytes()) != 0 {
+			t.Fatalf("seed %d: two passes over a rotten file gave %v", seed, err)
+		}
+		if err := errors.Join(s.checkpoint(true), s.Scrub()); err != nil || s.Limit(s.Bytes()) == 0 {
+			t.Fatalf("seed %d: a whole copy gave %v", seed, err)
+		}
+	}
+}

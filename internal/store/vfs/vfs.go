@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 )
 
@@ -101,6 +102,9 @@ func Refused(err error) bool {
 	_, ofSystem := errors.AsType[*fs.PathError](err)
 	return ofSystem && !errors.Is(err, fs.ErrNotExist)
 }
+
+// Damaged reports whether an error in reading a file is a reason to write it anew: it is missing, fails its checks, or lies on a bad sector.
+func Damaged(err error) bool { return err != nil && !Refused(err) || errors.Is(err, syscall.EIO) }
 
 // Contents returns a reader of the whole file.
 func Contents(file File) io.Reader { return io.NewSectionReader(file, 0, 1<<62) }
