@@ -15,9 +15,10 @@ import (
 )
 
 // Credential is all that a holder needs to join a cluster. Its file is PEM,
-// after a line that may be edited:
+// after lines that may be edited:
 //
 //	servers: host:port host:port ...
+//	address: host:port   only a node's: its own
 //	CERTIFICATE   the holder's
 //	CERTIFICATE   the authority's
 //	CERTIFICATE   only during a rotation: the authority's other one
@@ -36,11 +37,12 @@ type Credential struct {
 	mu          sync.Mutex
 	pair        *tls.Certificate
 	servers     []string
+	address     string
 	storageKeys []StorageKey
 	text        []byte // the file as last read
 }
 
-const serversLabel = "servers:"
+const serversLabel, addressLabel = "servers:", "address:"
 
 // LoadCredential reads a file that Save wrote.
 func LoadCredential(path string) (*Credential, error) {
@@ -84,6 +86,8 @@ func parseCredential(text []byte) (*Credential, error) {
 	for line := range strings.Lines(string(text)) {
 		if list, ok := strings.CutPrefix(line, serversLabel); ok {
 			c.servers = strings.Fields(strings.ReplaceAll(list, ",", " "))
+		} else if address, ok := strings.CutPrefix(line, addressLabel); ok {
+			c.address = strings.TrimSpace(address)
 		}
 	}
 	return c, c.readStorageKeys(text)
@@ -99,6 +103,9 @@ func (c *Credential) Save(path string) error {
 	}
 	heading := fmt.Sprintf("# The Reweave credential of %s, serial %s, valid until %s. Keep it secret.\n%s %s\n",
 		c.identity, Serial(pair.Leaf), pair.Leaf.NotAfter.Format(time.DateOnly), serversLabel, strings.Join(servers, " "))
+	if address := c.Address(); address != "" {
+		heading += fmt.Sprintln(addressLabel, address)
+	}
 	text, err := appendPair([]byte(heading), chain)
 	if err != nil {
 		return err
@@ -138,6 +145,21 @@ func (c *Credential) Servers() []string {
 	return slices.Clone(servers)
 }
 
+// Address returns where the holder's peers dial it, or "" if the credential does not say.
+func (c *Credential) Address() string {
+	c.current()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.address
+}
+
+// SetAddress is for a node's credential that has yet to be saved.
+func (c *Credential) SetAddress(address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.address = address
+}
+
 // SetServers changes the addresses, also in the file that the credential came from, unless they may be a rehearsal's.
 func (c *Credential) SetServers(servers []string) error {
 	if slices.Equal(c.Servers(), servers) {
@@ -167,7 +189,7 @@ func (c *Credential) current() (*tls.Certificate, []string) {
 	if text, err := os.ReadFile(c.path); err == nil && !bytes.Equal(text, c.text) {
 		c.text = text
 		if next, err := parseCredential(text); err == nil && next.identity == c.identity && sameRoots(next.authorities, c.authorities) {
-			c.pair, c.servers, c.storageKeys = next.pair, next.servers, next.storageKeys
+			c.pair, c.servers, c.address, c.storageKeys = next.pair, next.servers, next.address, next.storageKeys
 		}
 	}
 	return c.pair, c.servers

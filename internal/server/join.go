@@ -24,9 +24,10 @@ const (
 
 // doorman takes a topology from whichever node dials, while this one has none.
 type doorman struct {
-	listener net.Listener
-	running  sync.WaitGroup
-	told     atomic.Pointer[api.Topology]
+	listener    net.Listener
+	running     sync.WaitGroup
+	portUnknown sync.Once
+	told        atomic.Pointer[api.Topology]
 	// A node with an old topology may know none of its peers. seeking says that it has heard none,
 	// and inviting that a stranger has dialled it since, so that the next caller is answered with joinProtocol.
 	seeking, inviting atomic.Bool
@@ -47,9 +48,17 @@ func (s *server) joinAddress() (address string) {
 	if s.Listen != "" {
 		return s.Listen
 	}
-	for _, server := range s.Credential.Servers() {
+	candidates := s.Credential.Servers()
+	if own := s.Credential.Address(); own != "" {
+		candidates = []string{own}
+	}
+	for _, server := range candidates {
 		_, port, err := net.SplitHostPort(server)
 		if err != nil || address != "" && address != ":"+port {
+			s.doorman.portUnknown.Do(func() {
+				s.Logger.Warn("this node's credential does not say which port is its own, so it can join only through the servers that are listed there",
+					"remedy", "if they have all been replaced, start it with --listen, or run `reweave credential renew` on its credential")
+			})
 			return ""
 		}
 		address = ":" + port

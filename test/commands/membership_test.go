@@ -130,16 +130,13 @@ func TestAnEmptyNodeJoinsThoughItKnowsNoPeerNorItsOwnPort(t *testing.T) {
 	n := s.Node(1)
 	n.Kill()
 	s.check(os.RemoveAll(n.Data))
-	issuer := provision.Issuer{Authority: s.Authority, Servers: []string{n.Address, must(localcluster.FreeAddress())}, ValidFor: pki.DefaultValidity}
-	s.check(issuer.Issue(pki.NodeIdentity(1), s.Dir.NodeCredential(1)))
+	s.check(must(pki.LoadCredential(s.Dir.NodeCredential(1))).SetServers([]string{n.Address, must(localcluster.FreeAddress())}))
 	flag := slices.Index(n.Argv, "--listen")
 	n.Argv = slices.Delete(n.Argv, flag, flag+2)
 	s.check(n.Start())
-	knownbug.Expect(t, "wiped-node-knows-no-port", func() error {
-		ctx, cancel := context.WithTimeout(s.ctx, 8*time.Second)
-		defer cancel()
-		return s.WaitReady(ctx)
-	})
+	ctx, cancel := context.WithTimeout(s.ctx, 8*time.Second)
+	defer cancel()
+	s.check(s.WaitReady(ctx))
 }
 
 // The survivor's disk is from before the splits, and it has no replica of some shard.

@@ -90,7 +90,7 @@ func (d Dir) WriteCredentials(authority *pki.Authority, top *api.Topology) error
 	issuer := issuerFor(authority, top)
 	err := issuer.Issue(pki.Identity{Role: pki.Admin, Name: "admin"}, d.Admin())
 	for _, n := range topology.Active(top) {
-		err = errors.Join(err, issuer.Issue(pki.NodeIdentity(n.Id), d.NodeCredential(n.Id)))
+		err = errors.Join(err, issuer.IssueNode(n, d.NodeCredential(n.Id)))
 	}
 	return errors.Join(err, authority.Save(d.Authority()))
 }

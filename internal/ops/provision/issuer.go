@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,7 +25,14 @@ func issuerFor(authority *pki.Authority, top *api.Topology) Issuer {
 }
 
 // Issue writes a new credential, and the directories above it.
-func (i Issuer) Issue(id pki.Identity, path string) error {
+func (i Issuer) Issue(id pki.Identity, path string) error { return i.issue(id, "", path) }
+
+// IssueNode is Issue for a node whose address is known. On an empty disk, nothing else tells it its port.
+func (i Issuer) IssueNode(n *api.Node, path string) error {
+	return i.issue(pki.NodeIdentity(n.Id), n.Address, path)
+}
+
+func (i Issuer) issue(id pki.Identity, address, path string) error {
 	credential, err := i.Authority.Issue(id, i.Servers, i.ValidFor)
 	if err != nil {
 		return err
@@ -32,6 +40,7 @@ func (i Issuer) Issue(id pki.Identity, path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
+	credential.SetAddress(address)
 	return credential.Save(path)
 }
 
@@ -59,5 +68,8 @@ func (i Issuer) Renew(path string, top *api.Topology) error {
 		return err
 	}
 	renewed.Succeed(old)
+	if id := old.Identity(); id.Role == pki.Node {
+		renewed.SetAddress(cmp.Or(topology.Find(top, id.NodeID()).GetAddress(), old.Address()))
+	}
 	return renewed.Save(path)
 }

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -62,4 +63,15 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
+}
+
+func TestARenewalGivesANodeItsAddressAndKeepsItOffline(t *testing.T) {
+	issuer, path := Issuer{must(pki.NewAuthority()), []string{"a:1", "b:2"}, time.Hour}, filepath.Join(t.TempDir(), "node.pem")
+	top := &api.Topology{Nodes: []*api.Node{{Id: 2, Address: "b:2"}}}
+	if err := errors.Join(issuer.Issue(pki.NodeIdentity(2), path), issuer.Renew(path, top), issuer.Renew(path, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if address := must(pki.LoadCredential(path)).Address(); address != "b:2" {
+		t.Errorf("its address is %q", address)
+	}
 }

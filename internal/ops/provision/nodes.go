@@ -181,7 +181,7 @@ func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, 
 		return fmt.Errorf("%s exists and is not this cluster's credential for node %d, so it stays as it is: move it away", path, n.Id)
 	}
 	if absent || after != before {
-		if err := issuerFor(o.Authority, after).Issue(pki.NodeIdentity(n.Id), path); err != nil {
+		if err := issuerFor(o.Authority, after).IssueNode(n, path); err != nil {
 			return err
 		}
 	}
