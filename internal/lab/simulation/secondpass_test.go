@@ -47,12 +47,11 @@ func (c *cluster) newSecondChance(prefix frame.DevAddr) *secondChance {
 	return k
 }
 
-// importKeys gives each meter a counter that is some way past its frame's.
-func (k *secondChance) importKeys(past uint32) {
+func (k *secondChance) importKeys() {
 	request := &api.PutMetersRequest{}
 	for _, m := range k.meters {
 		row := m.listing()
-		row.NextFcnt, request.Meters = m.fcnt+past, append(request.Meters, row)
+		row.NextFcnt, request.Meters = m.fcnt, append(request.Meters, row)
 	}
 	k.do("their keys", func() { k.putMeters(request) })
 }
@@ -169,7 +168,7 @@ func throughUpsets(t *testing.T, prefix frame.DevAddr, script func(*secondChance
 func TestSpooledCopiesOfOneTransmissionMeet(t *testing.T) {
 	throughUpsets(t, sim.AddrPrefix, func(k *secondChance) {
 		const apart = 40 * time.Second // for which the search keeps no copy
-		k.importKeys(0)
+		k.importKeys()
 		k.awaitReadings(0)
 		firstWaits := pick(k.cluster, 0, 6*time.Second)
 		k.hearHalves(firstWaits, firstWaits+apart)
@@ -182,7 +181,7 @@ func TestAFrameThatRepairIsUnsureOfWaitsForItsKeys(t *testing.T) {
 	throughUpsets(t, sim.AddrPrefix, func(k *secondChance) {
 		k.hearUnsure()
 		k.wait(pick(k.cluster, 2*time.Second, 8*time.Second, 35*time.Second)) // while it is held, while the search has it, and later
-		k.importKeys(0)
+		k.importKeys()
 	})
 }
 
@@ -198,28 +197,31 @@ func TestADamagedFrameWaitsForItsKeysThoughItsMeterSendsOn(t *testing.T) {
 			}
 		}
 		k.awaitVerdicts()
-		k.importKeys(0)
+		k.importKeys()
 		k.awaitReadings(len(k.sent))
 	})
 }
 
 func TestFramesOfANewRangeAreRepairedAfterAnOverload(t *testing.T) {
-	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.fleetSize = 3, 1500 }, func(c *cluster) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.fleetSize = 3, 1, 1500 }, func(c *cluster) {
 		k, usual := c.newSecondChance(^frame.DevAddr(sim.AddrPrefix)&sim.AddrPrefixMask), c.rate
 		load := func(rate float64, stepCost time.Duration) {
 			for _, m := range c.active() {
 				c.rate, m.life.StepCost = rate, stepCost
 			}
 		}
-		load(3000, 2*ms)
+		c.wait(4 * time.Second) // a node also counts as pressed for a while after an import
+		leader, stepCost := c.leader(), ms
 		c.await("an overload", patience, func() bool {
-			return !slices.ContainsFunc(c.active(), func(m *machine) bool { return !m.life.node.Pressed() })
+			stepCost += ms / 50
+			load(3000, stepCost)
+			return leader.life.node.Pressed()
 		})
 		k.hearHalves(0, 0)
-		c.wait(2 * time.Second)
+		c.wait(timing.Hold)
 		load(usual, 0)
 		k.awaitVerdicts()
-		k.importKeys(0)
+		k.importKeys()
 		k.awaitReadings(len(k.sent))
 	})
 }
@@ -231,7 +233,7 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 			scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
 				k := c.newSecondChance(sim.AddrPrefix)
 				if registered {
-					k.importKeys(0)
+					k.importKeys()
 					k.hearHalves(0, 45*time.Second)
 				} else {
 					k.hearUnsure()
@@ -253,7 +255,7 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 					c.splitAll()
 				}
 				c.wait(20 * time.Second) // for which a shard doubts every frame whose copies it lacks
-				k.importKeys(0)
+				k.importKeys()
 				k.awaitReadings(len(k.sent) / 2)
 			})
 		})
@@ -265,7 +267,7 @@ func TestARebuiltFrameThatFindsNoRoomStillWaitsForItsKeys(t *testing.T) {
 		k := c.newSecondChance(sim.AddrPrefix)
 		k.hearHalves(0, 0)
 		k.awaitVerdicts()
-		k.importKeys(0)
+		k.importKeys()
 		k.awaitReadings(len(k.sent))
 	})
 }
@@ -278,5 +280,21 @@ func TestStatusSaysHowFarASecondPassReaches(t *testing.T) {
 		c.await("the whole history's reach", patience, func() bool { return reach() == c.keepHistory })
 		c.rate = 2000
 		c.await("a shorter one, as history gives way", 2*patience, func() bool { c.wait(time.Second); return reach() < c.Now() })
+	})
+}
+
+// The reports lie too far back to be searched for any keys but their own.
+func TestKeysFindOldReportsInAShardThatHasBeenSplit(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.fleetSize = 3, 1, 500 }, func(c *cluster) {
+		k, usual := c.newSecondChance(sim.AddrPrefix), c.rate
+		k.awaitReadings(0)
+		k.hearUnsure()
+		k.awaitVerdicts()
+		c.rate = 1500
+		c.wait(4 * time.Second)
+		c.rate, c.splits = usual, 1
+		c.splitAll()
+		k.importKeys()
+		k.awaitReadings(len(k.sent))
 	})
 }
