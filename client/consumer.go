@@ -11,8 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// Cursors holds, by shard, the offset of the next record to read. After each
-// batch, set cursors[batch.Shard] = batch.NextOffset.
+// Cursors holds, by shard, the offset of the next record to read. A reader keeps them in a Place.
 type Cursors map[uint32]uint64
 
 // Register makes retention wait for a consumer's confirmations.
@@ -86,12 +85,12 @@ func (c *Client) ConsumerNames(ctx context.Context) ([]string, error) {
 // Confirm says that a registered consumer has handled every reading before the
 // cursors, so that they may be deleted.
 func (c *Client) Confirm(ctx context.Context, name string, cursors Cursors) error {
-	return c.confirm(ctx, name, cursors, nil)
+	return c.confirm(ctx, name, cursors.list(), nil)
 }
 
-func (c *Client) confirm(ctx context.Context, name string, cursors, began Cursors) error {
+func (c *Client) confirm(ctx context.Context, name string, cursors []*api.Cursor, began Cursors) error {
 	_, err := callOnName[api.ConfirmResponse](ctx, c, api.Feed_Confirm_FullMethodName, func(ticket []byte) api.Message {
-		return &api.ConfirmRequest{Name: name, Cursors: cursors.list(), Began: began.list(), Ticket: ticket}
+		return &api.ConfirmRequest{Name: name, Cursors: cursors, Began: began.list(), Ticket: ticket}
 	})
 	return err
 }
@@ -105,8 +104,12 @@ func (c Cursors) list() (all []*api.Cursor) {
 
 // Settle takes spans off a subscription's in-doubt list.
 func (c *Client) Settle(ctx context.Context, name string, spans ...*api.Span) error {
+	return c.settle(ctx, name, 0, spans...)
+}
+
+func (c *Client) settle(ctx context.Context, name string, history uint64, spans ...*api.Span) error {
 	_, err := callOnName[api.SettleResponse](ctx, c, api.Feed_Settle_FullMethodName, func(ticket []byte) api.Message {
-		return &api.SettleRequest{Name: name, Spans: spans, Ticket: ticket}
+		return &api.SettleRequest{Name: name, Spans: spans, Ticket: ticket, History: history}
 	})
 	return err
 }

@@ -42,14 +42,14 @@ func ExampleClient_ReadReadings() {
 	}
 	defer cluster.Close()
 
-	// Store the cursors in the same transaction as the readings, and each is
+	// Store the place in the same transaction as the readings, and each is
 	// handled exactly once.
-	cursors := client.Cursors{}
-	log.Print(cluster.ReadReadings(context.Background(), client.ReadOptions{Cursors: cursors}, func(b *api.ReadingBatch) error {
+	var place client.Place
+	log.Print(cluster.ReadReadings(context.Background(), client.ReadOptions{Cursors: place.Cursors, Eras: place.Eras}, func(b *api.ReadingBatch) error {
 		for _, r := range b.Readings {
 			fmt.Printf("%016x %d %x\n", r.DevEui, r.Fcnt, r.Payload)
 		}
-		cursors[b.Shard] = b.NextOffset
+		place.Move(b.Shard, b.NextOffset, b.History)
 		return nil
 	}))
 }

@@ -31,9 +31,13 @@ const (
 
 // ReadOptions says what to read. The zero value reads all that is kept.
 type ReadOptions struct {
+	// Cursors and Eras are those of the reader's Place.
 	Cursors Cursors
-	Start   Start
-	Share   Share
+	Eras    Eras
+	// Consumer is the reader's name, if it is a forwarder whose store a restore may have read.
+	Consumer string
+	Start    Start
+	Share    Share
 	// Shards, if any, are read with their descendants in place of the Share.
 	Shards []uint32
 	// ToEnd makes the call return nil once every shard has been read as far as its
@@ -63,17 +67,17 @@ type ReadOptions struct {
 // A reader that begins after the split may get a child's first, empty batch sooner.
 //
 // It returns when ctx ends, handle fails, or a node refuses for good, as with
-// OUT_OF_RANGE for a cursor that is no longer kept. It confirms nothing.
+// OUT_OF_RANGE for a cursor that is no longer kept, or is of another history. It confirms nothing.
 func (c *Client) ReadReadings(ctx context.Context, options ReadOptions, handle func(*api.ReadingBatch) error) error {
-	return read(ctx, c, options, feedOf[api.ReadingBatch]{api.FeedClient.ReadReadings, readingsExtent, func(shard uint32, at uint64) *api.ReadingBatch {
-		return &api.ReadingBatch{Shard: shard, NextOffset: at, EndOffset: at}
+	return read(ctx, c, options, feedOf[api.ReadingBatch]{api.FeedClient.ReadReadings, readingsExtent, func(e extent) *api.ReadingBatch {
+		return &api.ReadingBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
 	}}, handle)
 }
 
 // ReadVerdicts is ReadReadings for the audit feed.
 func (c *Client) ReadVerdicts(ctx context.Context, options ReadOptions, handle func(*api.VerdictBatch) error) error {
-	return read(ctx, c, options, feedOf[api.VerdictBatch]{api.FeedClient.ReadVerdicts, verdictsExtent, func(shard uint32, at uint64) *api.VerdictBatch {
-		return &api.VerdictBatch{Shard: shard, NextOffset: at, EndOffset: at}
+	return read(ctx, c, options, feedOf[api.VerdictBatch]{api.FeedClient.ReadVerdicts, verdictsExtent, func(e extent) *api.VerdictBatch {
+		return &api.VerdictBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
 	}}, handle)
 }
 
@@ -84,25 +88,26 @@ type extent struct {
 	records   int
 	sealed    bool
 	children  []uint32
+	history   uint64
 }
 
 func readingsExtent(b *api.ReadingBatch) extent {
-	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Readings), b.Sealed, b.Children}
+	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Readings), b.Sealed, b.Children, b.History}
 }
 
 func verdictsExtent(b *api.VerdictBatch) extent {
-	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children}
+	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children, b.History}
 }
 
 func (e extent) first() uint64 { return e.next - uint64(e.records) }
 
 // position is how far one shard has been handed over.
 type position struct {
-	shard  uint32
-	next   uint64
-	known  bool // next is set
-	sparse bool // some records are filtered out
-	begun  bool // the handler has had a batch
+	shard         uint32
+	next, history uint64
+	known         bool // next is set
+	sparse        bool // some records are filtered out
+	begun         bool // the handler has had a batch
 }
 
 // advance reports whether a batch is news, and not just a sign of life. One
@@ -114,7 +119,7 @@ func (p *position) advance(e extent) (bool, error) {
 	if e.shard != p.shard || p.known && (e.first() < p.next || e.first() > p.next && !p.sparse && !api.Jumps(p.next, e.first())) {
 		return false, fmt.Errorf("shard %d: offset %d was due, and a node sent offset %d of shard %d", p.shard, p.next, e.first(), e.shard)
 	}
-	p.next, p.known, p.begun = e.next, true, true
+	p.next, p.history, p.known, p.begun = e.next, e.history, true, true
 	return true, nil
 }
 
@@ -122,7 +127,7 @@ func (p *position) advance(e extent) (bool, error) {
 type feedOf[Batch any] struct {
 	open   func(api.FeedClient, context.Context, *api.ReadRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error)
 	locate func(*Batch) extent
-	empty  func(shard uint32, at uint64) *Batch
+	empty  func(extent) *Batch
 }
 
 // errUndone ends a walk whose child has gone, or has lost records. A restored backup may have undone the split that
@@ -132,10 +137,11 @@ var errUndone = errors.New("a split may have been undone")
 // reader is one call of ReadReadings or ReadVerdicts.
 type reader[Batch any] struct {
 	*Client
-	ReadOptions // with cursors of its own, under mu
+	ReadOptions
 	feedOf[Batch]
 	handle func(*Batch) error
 	mu     sync.Mutex
+	place  Place                 // under mu
 	failed atomic.Pointer[error] // the handler's first, which no other shard's may hide
 }
 
@@ -144,8 +150,7 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, feed f
 		handle = oneAtATime(handle)
 	}
 	r := &reader[Batch]{Client: c, ReadOptions: options, feedOf: feed, handle: handle}
-	r.Cursors = Cursors{}
-	maps.Copy(r.Cursors, options.Cursors) // the handler may be updating the original
+	r.place = Place{options.Cursors, options.Eras}.Clone() // the handler may be updating the original
 	for {
 		err := r.walk(ctx)
 		undone := errors.Is(err, errUndone)
@@ -161,7 +166,7 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, feed f
 }
 
 func (r *reader[Batch]) walk(ctx context.Context) error {
-	shards, err := r.shardMap(ctx, slices.AppendSeq(slices.Clone(r.Shards), maps.Keys(r.Cursors))...)
+	shards, err := r.shardMap(ctx, slices.AppendSeq(slices.Clone(r.Shards), maps.Keys(r.place.Cursors))...)
 	if err != nil {
 		return err
 	}
@@ -173,14 +178,15 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 	}
 	w := &walk{read: func(ctx context.Context, l *leg) error {
 		r.mu.Lock()
-		next, known := r.Cursors[l.shard]
+		next, known := r.place.Cursors[l.shard]
+		history := r.place.History(l.shard)
 		known = known || l.placed
-		over := !known && r.Cursors.anyBelow(shards, int(l.shard)) // the reader began after this shard had ended
+		over := !known && r.place.Cursors.anyBelow(shards, int(l.shard)) // the reader began after this shard had ended
 		r.mu.Unlock()
 		if over {
 			return l.handOverFirst(shardmap.Numbers(shards.Children(int(l.shard))), func() error { return nil })
 		}
-		at := &position{shard: l.shard, next: next, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0}
+		at := &position{shard: l.shard, next: next, history: history, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0}
 		return r.follow(ctx, l, at, int(l.shard) >= shards.First())
 	}}
 	ctx, result := w.untilCaughtUp(ctx, r.ToEnd)
@@ -241,7 +247,7 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 // checkEnded returns errUndone unless a parent still ends at its cursor. A restore makes its offsets jump, even with no new record.
 func (r *reader[Batch]) checkEnded(ctx context.Context, parent uint32) error {
 	r.mu.Lock()
-	end := &position{shard: parent, next: r.Cursors[parent], known: true, begun: true}
+	end := &position{shard: parent, next: r.place.Cursors[parent], history: r.place.History(parent), known: true, begun: true}
 	r.mu.Unlock()
 	err := stream[Batch]{
 		shard: parent,
@@ -270,16 +276,16 @@ func (r *reader[Batch]) show(b *Batch, e extent) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Cursors[e.shard] = e.next
+	r.place.Move(e.shard, e.next, e.history)
 	return nil
 }
 
 func (o *ReadOptions) request(at *position) *api.ReadRequest {
-	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, WithTypes: o.WithTypes, FollowsSplits: true}
+	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, WithTypes: o.WithTypes, FollowsSplits: true, Consumer: o.Consumer}
 	request.LeadersEnd = o.ToEnd && !at.begun
 	switch {
 	case at.known:
-		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next}}
+		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next, History: at.history}}
 	case o.Start == Newest:
 		request.ShardsFromNewest = []uint32{at.shard}
 	default:

@@ -62,7 +62,8 @@ func (r *reader[Batch]) showFirst(ctx context.Context, b *Batch, e extent) error
 		return err
 	}
 	for _, shard := range slices.Sorted(maps.Keys(starts)) {
-		if err := r.show(r.empty(shard, starts[shard]), extent{shard: shard, next: starts[shard]}); err != nil {
+		start := extent{shard: shard, next: starts[shard], history: t.HistoryAt(starts[shard])}
+		if err := r.show(r.empty(start), start); err != nil {
 			return err
 		}
 	}

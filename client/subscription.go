@@ -71,6 +71,7 @@ type holding struct {
 	released  bool   // the cluster counts nothing from given on as sent
 	handled   uint64 // all before it has been handled
 	confirmed uint64 // the cluster knows as much
+	history   uint64 // of the last batch. Only a cluster that descends from it takes this holder's word
 	// When a stream breaks below format level 4, or the holder is fenced, any of the offsets from
 	// first up to lapsedTo may fall into doubt. They are settled as handled passes them.
 	first, lapsedTo uint64
@@ -112,7 +113,7 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 	var failed atomic.Pointer[error] // the handler's first, which reaching the end must not hide
 	deliver := func(b *api.ReadingBatch) error {
 		s.mu.Lock()
-		s.shards[b.Shard].given = b.NextOffset
+		s.shards[b.Shard].given, s.shards[b.Shard].history = b.NextOffset, b.History
 		s.mu.Unlock()
 		err := handle(b)
 		if err != nil {
@@ -276,7 +277,7 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver 
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
 			resumed = true
 			return api.NewFeedClient(ch).Subscribe(ctx, &api.SubscribeRequest{
-				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, at.next)}}, Keeps: true, FollowsSplits: true,
+				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, at.next), History: at.history}}, Keeps: true, FollowsSplits: true,
 			})
 		},
 		take: func(b *api.ReadingBatch) error {
@@ -328,7 +329,8 @@ func (s *Subscription) report(ctx context.Context, shard uint32, h *holding) err
 				return err
 			}
 		}
-		if err := s.client.confirm(ctx, s.name, Cursors{shard: was.handled}, Cursors{shard: was.first}); err != nil {
+		handled := []*api.Cursor{{Shard: shard, Offset: was.handled, History: was.history}}
+		if err := s.client.confirm(ctx, s.name, handled, Cursors{shard: was.first}); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -339,7 +341,7 @@ func (s *Subscription) report(ctx context.Context, shard uint32, h *holding) err
 		return nil
 	}
 	if to := min(was.handled, was.lapsedTo); to > was.first {
-		if err := s.client.Settle(ctx, s.name, &api.Span{Shard: shard, From: was.first, To: to}); err != nil {
+		if err := s.client.settle(ctx, s.name, was.history, &api.Span{Shard: shard, From: was.first, To: to}); err != nil {
 			return err
 		}
 	}

@@ -25,3 +25,21 @@ A node that had lost only its `topology` file would have joined like an empty on
 Each history takes an era, and JSON holds only 31 exactly. The command used to force empty replicas every 2 s until they agreed, which would have taken up to 45. It now forces a group once, when all its replicas exist.
 
 **Cost.** A node that was merely down must be emptied, and a loss can no longer be accepted for only some of the groups that wait for a node.
+
+## Cursors
+
+Each batch gives the name of the history that its era belongs to, and a cursor must bring that back. `client.Place` keeps the cursors, and for each shard the eras that the reader has been in.
+
+| considered | why not |
+|---|---|
+| One name for all of a consumer's cursors, as the review proposed | A reader that only looked at a wrong restore would have its untouched cursors renamed, and then refused by the right one |
+| Refuse every reader that is no witness | One backup that is restored twice would again stop `tail`, which was a fixed bug. With the end of each era it can go back instead, and a property test shows that it then gets each record exactly once |
+| Let the forwarders go back in the same way, and delete the forks that a restore admits | A table's cursors must never fall: several forwarders share them, and jobs load by them |
+| Admit a witness by its exact cursor | Every reader that had caught up has the same one |
+| Accept a cursor with no name | Programs that store one number would still skip a newer backup's readings in silence |
+
+The end of each era is also what a restore lacked for counting a witness's readings, so one record serves both.
+
+Cursors that an earlier release stored have no names. The tools take them to be of the cluster that they first meet, once. So does a forwarder that may not add columns to its cursor table, at each start.
+
+**Cost.** A program that stores only offsets stops at its first reconnection after a restore or an accepted loss, until it stores the names too.

@@ -52,10 +52,15 @@ func (s Source) firstOffset(ctx context.Context, shard uint32, from client.Curso
 	return b.GetNextOffset() - uint64(len(b.GetReadings())), err
 }
 
-// FirstBatch returns what a reader of a shard would get first.
+// FirstBatch returns what a reader of a shard would get first. It takes a cursor to be of this cluster.
 func (s Source) FirstBatch(ctx context.Context, shard uint32, from client.Cursors) (first *api.ReadingBatch, err error) {
-	found := errors.New("found")
-	err = s.Client.ReadReadings(ctx, client.ReadOptions{Shards: []uint32{shard}, Cursors: from}, func(b *api.ReadingBatch) error {
+	topology, err := s.Client.Topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	place, found := client.Place{Cursors: from}, errors.New("found")
+	place.Adopt(topology)
+	err = s.Client.ReadReadings(ctx, client.ReadOptions{Shards: []uint32{shard}, Cursors: from, Eras: place.Eras}, func(b *api.ReadingBatch) error {
 		if b.Shard != shard {
 			return nil
 		}

@@ -4,12 +4,17 @@ package forward_test
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
 func TestAReaderThatIsNoWitnessGetsANewerBackupsReadings(t *testing.T) {
@@ -44,9 +49,130 @@ func TestAReaderThatIsNoWitnessGetsANewerBackupsReadings(t *testing.T) {
 		n.Kill()
 	}
 	c.restore(newer, "--postgres", db.url)
-	knownbug.Expect(t, "reader-skips-newer-backup", func() error {
-		if got := read(); got < meters {
-			return fmt.Errorf("the reader got %d of the %d readings that only the newer backup holds", got, meters)
+	if got := read(); got != meters {
+		t.Errorf("the reader got %d readings, and %d are only in the newer backup", got, meters)
+	}
+	store(4)
+}
+
+func TestATableThatIsNoWitnessSkipsNoneOfANewerBackupsReadings(t *testing.T) {
+	t.Parallel()
+	const meters = 100
+	c, db, dir := startCluster(t), startPostgres(t), t.TempDir()
+	older, newer := filepath.Join(dir, "older"), filepath.Join(dir, "newer")
+	forward := func(table string) *localcluster.Process {
+		return c.forward("postgres", db.url, "--table", table, "--name", consumerName+"/"+table)
+	}
+	fill := func(table string, rounds int) {
+		defer forward(table).Kill()
+		await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM "+table) == rounds*meters })
+	}
+	c.register(meters)
+	c.reweave("consumers", "register", consumerName+"/other")
+	c.sendRound(meters, 1)
+	fill("witness", 1)
+	fill("other", 1)
+	c.reweave("backup", older)
+	c.sendRound(meters, 2)
+	fill("witness", 2)
+	c.reweave("backup", newer)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	_, nodes := c.restore(older, "--postgres", db.url, "--table", "witness")
+	c.sendRound(meters, 3)
+	fill("witness", 3)
+	fill("other", 2)
+	for _, n := range nodes {
+		n.Kill()
+	}
+	c.restore(newer, "--postgres", db.url, "--table", "witness")
+	refused := forward("other")
+	await.Until(t, "the forwarder's end", func() bool { return !refused.Running() })
+	if err := refused.Crash(); !strings.Contains(err.Error(), "is of a history that") {
+		t.Fatal(err)
+	}
+	db.exec("DELETE FROM other_cursors")
+	c.sendRound(meters, 4)
+	fill("other", 4)
+	fill("witness", 4)
+
+	db.exec("DELETE FROM witness WHERE (shard, feed_offset) = (SELECT shard, feed_offset FROM witness WHERE fcnt = 2 ORDER BY 2 DESC LIMIT 1)")
+	said, _ := exec.CommandContext(t.Context(), binary, "restore", older, filepath.Join(dir, "refused"), "--postgres", db.url, "--table", "witness").CombinedOutput()
+	if !strings.Contains(string(said), "lacks 1 of") {
+		t.Errorf("with an era's last reading deleted, restore said: %s", said)
+	}
+}
+
+func TestAHolderConfirmsNothingInAHistoryThatItHasNotRead(t *testing.T) {
+	t.Parallel()
+	const meters, name = 100, consumerName + "/holder"
+	c, db, dir := startCluster(t), startPostgres(t), t.TempDir()
+	older, newer := filepath.Join(dir, "older"), filepath.Join(dir, "newer")
+	store := func(fcnt uint32) {
+		c.sendRound(meters, fcnt)
+		defer c.forward("postgres", db.url).Kill()
+		await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM reweave_readings") == int(fcnt)*meters })
+	}
+	c.register(meters)
+	c.reweave("consumers", "register", name)
+	store(1)
+	c.reweave("backup", older)
+	store(2)
+	c.reweave("backup", newer)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	_, nodes := c.restore(older, "--postgres", db.url)
+	store(3)
+	ended := make(chan error, 1)
+	go func() {
+		ended <- c.admin.NewSubscription(name, client.SubscribeOptions{}).Run(t.Context(), func(*api.ReadingBatch) error { return nil })
+	}()
+	await.Until(t, "the holder's confirmations", func() bool {
+		return !slices.ContainsFunc(c.consumer("holder").Unconfirmed, func(s *api.Span) bool { return s.From < s.To })
+	})
+	for _, n := range nodes {
+		n.Kill()
+	}
+	c.restore(newer, "--postgres", db.url)
+	await.Until(t, "the holder's end", func() bool { return len(ended) > 0 })
+	check(c.admin.NewSubscription(name, client.SubscribeOptions{ToEnd: true}).Run(t.Context(), func(*api.ReadingBatch) error { return nil }))
+	var doubted uint64
+	for _, span := range c.consumer("holder").InDoubt {
+		doubted += span.To - span.From
+	}
+	if err := <-ended; doubted != 2*meters || !strings.Contains(err.Error(), "start it again") {
+		t.Errorf("%d readings are in doubt, and the holder ended with %v", doubted, err)
+	}
+}
+
+// The forwarder is down, so only the reader has had the second round when the site is lost.
+func TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore(t *testing.T) {
+	t.Parallel()
+	const meters = 20
+	c, db, dir := startCluster(t), startPostgres(t), t.TempDir()
+	read := func() int {
+		return strings.Count(c.reweave("tail", "--no-follow", "--cursors", filepath.Join(dir, "cursors")), `"dev_eui"`)
+	}
+	c.register(meters)
+	c.sendRound(meters, 1)
+	forwarder := c.forward("postgres", db.url)
+	await.Until(t, "the readings", func() bool { return db.count("SELECT count(*) FROM reweave_readings") == meters })
+	forwarder.Kill()
+	c.reweave("backup", filepath.Join(dir, "backup"))
+	c.sendRound(meters, 2)
+	if got := read(); got != 2*meters {
+		t.Fatalf("the reader has had %d readings", got)
+	}
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.restore(filepath.Join(dir, "backup"), "--postgres", db.url)
+	c.sendRound(meters, 2) // from the spool of a station that had been cut off
+	knownbug.Expect(t, "restore-repeats-unwitnessed", func() error {
+		if got := read(); got > 0 {
+			return fmt.Errorf("the reader got %d readings again", got)
 		}
 		return nil
 	})

@@ -81,6 +81,8 @@ type StoreConn interface {
 	Skip(ctx context.Context, lost *api.Span) error
 	// Reopened reports whether Open found readings whose cursors had been deleted, and gave them new ones.
 	Reopened() bool
+	// Eras returns those of the cursors that Open returned.
+	Eras() client.Eras
 	Close(ctx context.Context)
 }
 
@@ -119,7 +121,17 @@ func (s Source) Own(initial Initial) Initial {
 }
 
 // Undone reports whether the cluster lacks a shard that a restore may have undone. The restore of a newer backup would bring it back.
-func (s Source) Undone(shard uint32) bool { return s.restored && !slices.Contains(s.shards, shard) }
+func (s Source) Undone(shard uint32) bool {
+	return pki.RestoreIn(s.topology.GetRevoked()) != 0 && !slices.Contains(s.shards, shard)
+}
+
+// Adopt gives the cluster's histories to the cursors that have none, as those of an earlier release.
+func (s Source) Adopt(place *client.Place) { place.Adopt(s.topology) }
+
+// Begin gives a store a cursor in a shard of which it has had no reading.
+func (s Source) Begin(place *client.Place, shard uint32, cursor uint64) {
+	place.Move(shard, cursor, s.topology.HistoryAt(cursor))
+}
 
 // storeError marks a failure that is worth waiting out.
 type storeError struct{ error }
@@ -185,9 +197,10 @@ func (f *storer) register(ctx context.Context, call func(context.Context, string
 		return nil, err
 	}
 	f.unused = f.unused || consumer.Unused
+	f.topology = topology
 	shards := shardmap.Of(topology)
 	f.first = f.Share.Of(shards.First())
-	f.shards, f.restored = shardmap.Numbers(shards.All()), pki.RestoreIn(topology.Revoked) != 0
+	f.shards = shardmap.Numbers(shards.All())
 	return initialOf(consumer, shards), nil
 }
 
@@ -246,7 +259,9 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
-	all.Go(func() error { return f.read(ctx, cursors, received) })
+	place := client.Place{Cursors: cursors, Eras: conn.Eras()}.Clone()
+	f.Adopt(&place) // a skip may have crossed a jump
+	all.Go(func() error { return f.read(ctx, place, received) })
 	all.Go(func() error { return f.write(ctx, conn, maps.Clone(cursors), received) })
 	all.Go(func() error {
 		for ticks := time.Tick(confirmStoredEvery); ; {
@@ -268,9 +283,10 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	return all.Wait()
 }
 
-func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
+func (f *storer) read(ctx context.Context, from client.Place, into chan<- *api.ReadingBatch) error {
 	began := time.Now()
-	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share, WithTypes: true}, func(b *api.ReadingBatch) error {
+	options := client.ReadOptions{Cursors: from.Cursors, Eras: from.Eras, Consumer: f.Name, Share: f.Share, WithTypes: true}
+	err := f.Client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
 		for _, piece := range piecesOf(b, leastCommit) {
 			select {
 			case into <- piece:
@@ -294,7 +310,7 @@ func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *
 func piecesOf(b *api.ReadingBatch, most int) (pieces []*api.ReadingBatch) {
 	for len(b.Readings) > most {
 		typed := min(len(b.Types), most)
-		pieces = append(pieces, &api.ReadingBatch{Shard: b.Shard, Readings: b.Readings[:most], Types: b.Types[:typed], NextOffset: b.Readings[most].Offset})
+		pieces = append(pieces, &api.ReadingBatch{Shard: b.Shard, Readings: b.Readings[:most], Types: b.Types[:typed], NextOffset: b.Readings[most].Offset, History: b.History})
 		b.Readings, b.Types = b.Readings[most:], b.Types[typed:]
 	}
 	return append(pieces, b)

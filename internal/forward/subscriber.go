@@ -39,8 +39,8 @@ type Source struct {
 	begun  bool     // this process has had cursors in its store
 	first  []uint32 // the share's part of the shards that the cluster began with
 
-	shards   []uint32 // all that are live or sealed
-	restored bool     // the cluster comes from a backup
+	shards   []uint32      // all that are live or sealed
+	topology *api.Topology // as of the last registration
 }
 
 // CheckNew must come before the name is registered. A new name has to reach its

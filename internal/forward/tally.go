@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -19,39 +21,57 @@ type baseTally struct{ first, end, found uint64 }
 
 // Add counts a reading. They may come in any order.
 func (t Tally) Add(offset uint64) {
-	base := numbering.BaseNear(offset)
-	near, seen := t[base]
-	if !seen {
-		near.first = offset
-	}
-	t[base] = baseTally{min(near.first, offset), max(near.end, offset+1), near.found + 1}
+	near := t.near(offset)
+	t[numbering.BaseNear(offset)] = baseTally{min(near.first, offset), max(near.end, offset+1), near.found + 1}
 }
 
-// CheckComplete fails if readings are missing between an offset, before which none was added, and the store's cursor.
-// Nothing says where a history before the cursor's ended, so the loss of its last readings does not show.
-func (t Tally) CheckComplete(store string, from, cursor uint64) error {
+// CheckComplete fails if readings may be missing between an offset, before which none was added, and the store's cursor.
+// Only the store's eras say where those before the cursor's ended. It changes the tally.
+func (t Tally) CheckComplete(store string, from, cursor uint64, eras []client.Era) error {
 	if cursor <= from {
 		return nil
 	}
+	t.expectUpTo(cursor)
+	recorded := map[uint64]bool{} // the eras that the store entered from a known place
+	for i := 1; i < len(eras); i++ {
+		if end := eras[i-1].Cursor; end > from {
+			t.expectUpTo(end)
+		}
+		recorded[eras[i].Cursor>>api.EraShift] = true
+	}
 	var missing uint64
-	pass := func(near baseTally) {
+	var unknown bool
+	for _, base := range slices.Sorted(maps.Keys(t)) {
+		near := t[base]
+		if base > cursor { // a running forwarder has stored these since its cursor was read
+			break
+		}
 		if numbering.BeginsAnew(from, near.first) {
-			from = numbering.BaseNear(near.first)
+			endsEra := api.Jumps(from, from+1)
+			unknown = unknown || !endsEra && !recorded[near.first>>api.EraShift]
+			from = base
 		}
 		missing += near.end - min(from+near.found, near.end)
 		from = near.end
 	}
-	for _, base := range slices.Sorted(maps.Keys(t)) {
-		if base < numbering.BaseNear(cursor) {
-			pass(t[base])
-		}
-	}
-	last, seen := t[numbering.BaseNear(cursor)]
-	if !seen {
-		last.first = cursor
-	}
-	if pass(baseTally{last.first, cursor, last.found}); missing > 0 {
+	switch {
+	case missing > 0:
 		return fmt.Errorf("the %s lacks %d of the readings after the backup: %w", store, missing, ErrIncomplete)
+	case unknown:
+		return fmt.Errorf("the %s does not say which were its last readings before an earlier restore or accepted loss, so it may be that %w", store, ErrIncomplete)
 	}
 	return nil
+}
+
+func (t Tally) expectUpTo(cursor uint64) {
+	near := t.near(cursor)
+	near.end = max(near.end, cursor)
+	t[numbering.BaseNear(cursor)] = near
+}
+
+func (t Tally) near(offset uint64) baseTally {
+	if near, seen := t[numbering.BaseNear(offset)]; seen {
+		return near
+	}
+	return baseTally{first: offset}
 }

@@ -3,10 +3,11 @@ package forward
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -34,7 +35,7 @@ func TestMissingReadingsShowEvenWhereOffsetsJump(t *testing.T) {
 		for _, offset := range c.stored {
 			tally.Add(offset)
 		}
-		err := tally.CheckComplete("table", 10, c.cursor)
+		err := tally.CheckComplete("table", 10, c.cursor, []client.Era{{}, {Cursor: one}, {Cursor: two}})
 		if (err == nil) != (c.lacking == 0) || err != nil && !strings.Contains(err.Error(), fmt.Sprint("lacks ", c.lacking, " ")) {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -42,13 +43,36 @@ func TestMissingReadingsShowEvenWhereOffsetsJump(t *testing.T) {
 }
 
 func TestTheLossOfAnEarlierErasLastReadingsShows(t *testing.T) {
-	next, tally := numbering.Base(1, 77), Tally{}
-	tally.Add(10) // and 11 has been deleted
-	tally.Add(next)
-	knownbug.Expect(t, "U6-end-of-an-era-deleted", func() error {
-		if tally.CheckComplete("table", 10, next+1) == nil {
-			return errors.New("the table passes for whole")
+	next := numbering.Base(1, 77)
+	for want, eras := range map[string][]client.Era{"lacks 1 ": {{Cursor: 12}, {Cursor: next}}, "does not say": nil} {
+		tally := Tally{}
+		tally.Add(10) // and 11 has been deleted
+		tally.Add(next)
+		if err := tally.CheckComplete("table", 10, next+1, eras); !errors.Is(err, ErrIncomplete) || !strings.Contains(err.Error(), want) {
+			t.Errorf("with the eras %v: %v", eras, err)
 		}
-		return nil
-	})
+	}
+}
+
+func TestEveryDeletedReadingIsCounted(t *testing.T) {
+	for seed := range uint64(2000) {
+		r, place, tally, deleted := rand.New(rand.NewPCG(seed, 0)), client.Place{}, Tally{}, 0
+		from := r.Uint64N(6)
+		for era := range uint64(4) {
+			base := numbering.Base(era, min(era, 1)*r.Uint64N(1<<20))
+			for i := range r.Uint64N(6) {
+				switch place.Move(0, base+i+1, era); {
+				case base+i < from:
+				case r.IntN(4) == 0:
+					deleted++
+				default:
+					tally.Add(base + i)
+				}
+			}
+		}
+		err := tally.CheckComplete("table", from, place.Cursors[0], place.Eras[0])
+		if (err == nil) != (deleted == 0) || err != nil && !strings.Contains(err.Error(), fmt.Sprint("lacks ", deleted, " ")) {
+			t.Fatalf("seed %d: %d were deleted: %v", seed, deleted, err)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-# A cursor of another history can pass for a valid one (open)
+# A cursor of another history can pass for a valid one
 
 **Found** by a model that read the journal of 94be405. It was never seen on real processes.
 
@@ -15,3 +15,6 @@ When they choose alike, a consumer of this history and one of the other send the
 | A history's name beside each cursor | Released consumers store one number for a shard |
 
 **Test.** `TestACursorOfAnotherHistoryIsRefused` is expected to fail.
+
+**Ending.** A cursor now has [the name of its history](../named-histories.md) beside it, of 64 random bits, and one that needs a name and has none is refused. The proof above held only for a cursor of one number.
+The test moved from the numbering to the feed's server, with the same two histories and the same salt.

@@ -16,3 +16,8 @@ Doubting every era that ends before the cursor was tried. The deletion then show
 A consumer that is no witness can still get a repeat. That breaks no promise, since the manual protects only the table and the topic that `restore` is given.
 
 **Test.** `TestMissingReadingsShowEvenWhereOffsetsJump`.
+
+**Ending.** A forwarder now [records where it left each era](../named-histories.md), so the count is exact, as `TestEveryDeletedReadingIsCounted` checks on 2,000 random tables. Where a jump has no record, `restore` demands `--accept-repeats`.
+
+**Open, as `restore-repeats-unwitnessed`.** The repeat for a consumer that is no witness was reproduced on real nodes, in `TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore`.
+The backup, the witnesses and the station's report are the same whether or not the lost cluster delivered that reading. If it did not, withholding it would lose it. So only the consumer can discard it.

@@ -18,3 +18,6 @@ That cannot be the default. The first restored cluster may have delivered some o
 No fix is possible. Of two such readers, one read them before the site was lost and one did not. Both come with the same cursor, and the first must not get what the second needs. `TestAReaderThatIsNoWitnessGetsANewerBackupsReadings` shows it.
 
 **Tests.** `TestANewerBackupAfterAnOlderOneLosesNoReading`, with PostgreSQL and Kafka, and `TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore`.
+
+**Ending.** The two readers need not come with the same cursor. `tail` now [remembers where it left each era](../named-histories.md), and goes back there, so the test passes with exactly the missing readings.
+The places that a restore gives to another history's cursors serve only its witnesses, and other readers are refused. A running subscription had the same bug, since it confirmed the newer backup's readings unseen. `TestAHolderConfirmsNothingInAHistoryThatItHasNotRead` covers that.

@@ -50,6 +50,7 @@ func (s *site) loseShard() []uint32 {
 func TestAShardThatLosesEveryReplicaAgainBeginsInALaterEra(t *testing.T) {
 	s := newSiteOf(t, 6, "--dead-after", "5s")
 	var cursor uint64
+	var place client.Place
 	loseAndBeginAgain := func() []uint32 {
 		lost := s.loseShard()
 		var end uint64
@@ -57,7 +58,7 @@ func TestAShardThatLosesEveryReplicaAgainBeginsInALaterEra(t *testing.T) {
 			if said, _ := s.command("cluster accept-loss --yes").CombinedOutput(); !strings.Contains(string(said), "No group is waiting") {
 				return false
 			}
-			end = s.endOfFirstShard(cursor)
+			end = s.endOfFirstShard(&place)
 			return end>>api.EraShift > 0
 		})
 		if !api.Jumps(cursor, end) {
@@ -81,14 +82,14 @@ func TestAShardThatLosesEveryReplicaAgainBeginsInALaterEra(t *testing.T) {
 	loseAndBeginAgain()
 }
 
-// endOfFirstShard reads on from a cursor.
-func (s *site) endOfFirstShard(cursor uint64) uint64 {
+// endOfFirstShard reads on from a place.
+func (s *site) endOfFirstShard(place *client.Place) uint64 {
 	s.Helper()
-	s.check(s.admin.ReadReadings(s.ctx, client.ReadOptions{Cursors: client.Cursors{0: cursor}, Shards: []uint32{0}, ToEnd: true}, func(b *api.ReadingBatch) error {
-		cursor = b.NextOffset
+	s.check(s.admin.ReadReadings(s.ctx, client.ReadOptions{Cursors: place.Cursors, Eras: place.Eras, Shards: []uint32{0}, ToEnd: true}, func(b *api.ReadingBatch) error {
+		place.Move(0, b.NextOffset, b.History)
 		return nil
 	}))
-	return cursor
+	return place.Cursors[0]
 }
 
 func TestALoneSurvivorIsToldTheTruthOfAShardThatItLacks(t *testing.T) {

@@ -63,7 +63,7 @@ func readFrom(ctx context.Context, node api.FeedClient, cursor *api.Cursor, hand
 		if err == nil {
 			silence.Stop()
 			handle(batch)
-			cursor.Offset, children = batch.NextOffset, batch.Children
+			cursor.Offset, cursor.History, children = batch.NextOffset, batch.History, batch.Children
 			silence.Reset(2 * time.Second)
 		}
 	}

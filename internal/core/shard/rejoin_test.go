@@ -23,7 +23,7 @@ func TestEveryCursorOfTheWitnessesErasGoesOnAfterARestore(t *testing.T) {
 	one, two := numbering.Base(1, 900_000), numbering.Base(2, 3)
 	for _, resume := range []uint64{5, 2} {
 		s := withReadings(t, 5).state
-		s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{7, one + 100, two + 100}, resume)+1, 1))
+		s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{7, one + 100, two + 100}, resume, 0)+1, 1))
 		forks, _ := s.Forks()
 		for _, cursor := range []uint64{5, 7, one, one + 99, one + 101, two, two + 100, two + 102} {
 			if position, known := forks.Position(cursor); !known || position != resume {
@@ -55,7 +55,7 @@ func TestANameThatIsNewToARestoredShardHasTheBackupInDoubt(t *testing.T) {
 
 func TestAChildTakesTheCursorOfOneThatAnEarlierRestoreHad(t *testing.T) {
 	s, stale := withReadings(t, 5).state, numbering.Base(1, 77)+40
-	s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{stale}, 5)+1, 1))
+	s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{stale}, 5, 0)+1, 1))
 	forks, _ := s.newChild(codec.Range{Part: 0, Of: 2}).Forks()
 	ofAnotherParent := numbering.Base(1, 900_000) + 40
 	for _, cursor := range []uint64{stale - 3, ofAnotherParent} {
@@ -71,7 +71,7 @@ func TestACursorOfAnotherHistoryInTheBackupsOwnEraGoesOn(t *testing.T) {
 	for _, other := range []uint64{numbering.Base(1, 100_000), numbering.Base(1, 900_000)} {
 		s := withReadings(t, 4).state
 		s.addFork(own, forkedAt, 0)
-		s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{other + 100}, forkedAt)+1, 1))
+		s.fork(numbering.Base(Restoring{s}.Rejoin([]uint64{other + 100}, forkedAt, 0)+1, 1))
 		forks, _ := s.Forks()
 		for _, cursor := range []uint64{other + 99, other + 100, own + 1} {
 			if position, known := forks.Position(cursor); !known || position != forkedAt || forks.Offset(position) < numbering.Base(2, 0) {

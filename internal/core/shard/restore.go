@@ -131,12 +131,12 @@ func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 	p.counters.Close(r, fcnt, p.clock)
 }
 
-// Rejoin lets consumers go on from their cursors in histories that the backup does not know. It takes the furthest
-// known cursor of each, in order, and returns the newest era that the feeds then know.
+// Rejoin lets witnesses go on from their cursors in histories that the backup does not know. It takes the furthest
+// known cursor of each, in order, and returns the newest era that the feeds then know, which is at least taken.
 //
 // They go on at the position resume. If that is before the feed's end, the readings from there on get
 // new offsets, so that no cursor has passed them.
-func (s Restoring) Rejoin(cursors []uint64, resume uint64) (era uint64) {
+func (s Restoring) Rejoin(cursors []uint64, resume, taken uint64) (era uint64) {
 	newest := s.readingForks.Last().Base
 	for s.readingForks.Last().At > resume {
 		kept := len(s.readingForks) - 1
@@ -152,7 +152,7 @@ func (s Restoring) Rejoin(cursors []uint64, resume uint64) (era uint64) {
 		s.admit(cursor, resume)
 		newest = max(newest, cursor)
 	}
-	if era = newest >> api.EraShift; resume < s.totals.Readings() {
+	if era = max(newest>>api.EraShift, taken); resume < s.totals.Readings() {
 		era++
 		s.addFork(numbering.Base(era, 0), resume, s.totals.Verdicts())
 	}

@@ -120,3 +120,10 @@ func LastLoss(t *api.Topology, group int) *api.History {
 	}
 	return nil
 }
+
+// Witnessed reports whether a restore has read a consumer's store, and so has placed its cursors of some history.
+func Witnessed(t *api.Topology, consumer string, history uint64) bool {
+	return slices.ContainsFunc(t.Histories, func(h *api.History) bool {
+		return slices.ContainsFunc(h.Witnesses, func(w *api.Witness) bool { return w.Consumer == consumer && slices.Contains(w.Histories, history) })
+	})
+}

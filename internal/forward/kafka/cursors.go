@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -24,9 +23,9 @@ const (
 )
 
 type position struct {
-	Version int            `json:"version"`
-	Cluster string         `json:"cluster"`
-	Cursors client.Cursors `json:"cursors"`
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	client.Place
 	// Marks follow every reading before the cursors. An earlier release wrote none.
 	Marks marks `json:"marks,omitzero"`
 	// Survivors come before every reading beyond the cursors. They are left out if the marks do.
@@ -72,6 +71,9 @@ func (c *connection) checkNotRewound(ctx context.Context) error {
 	return nil
 }
 
+// Eras implements forward.StoreConn.
+func (c *connection) Eras() client.Eras { return c.position.Eras }
+
 // Skip implements forward.StoreConn.
 func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
 	c.position.Cursors[lost.Shard] = lost.To
@@ -109,7 +111,7 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 	if last != nil {
 		c.position, err = c.parsePosition(last, from.Cluster)
 	} else if err = from.CheckNotBegun(); err == nil {
-		c.position, err = position{Version: positionVersion, Cluster: from.Cluster, Cursors: client.Cursors{}}, from.CheckUnused(initial)
+		c.position, err = position{Version: positionVersion, Cluster: from.Cluster, Place: client.Place{}.Clone()}, from.CheckUnused(initial)
 	}
 	if err != nil {
 		return err
@@ -122,8 +124,11 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 	if err != nil {
 		return err
 	}
+	from.Adopt(&c.position.Place)
 	if lacking := initial.Lacking(c.position.Cursors); len(lacking) > 0 {
-		maps.Copy(c.position.Cursors, lacking)
+		for shard, cursor := range lacking {
+			from.Begin(&c.position.Place, shard, cursor)
+		}
 		c.position.Anchored = 0
 	}
 	if c.position.Anchored != 0 || len(c.position.Cursors) == 0 {

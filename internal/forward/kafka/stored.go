@@ -17,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -119,11 +120,14 @@ func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit 
 			tally.Add(r.Offset)
 		}
 	})
-	return cursor, cmp.Or(err, tally.CheckComplete("topic", from, cursor))
+	return cursor, cmp.Or(err, tally.CheckComplete("topic", from, cursor, s.position.Eras[number]))
 }
 
 // Consumer returns the name of the forwarder that last ran.
 func (s *Stored) Consumer() string { return s.consumer }
+
+// Place returns the topic's cursors.
+func (s *Stored) Place() client.Place { return s.position.Place }
 
 // Samples gives one reading's place and address in each era of each shard, or the shard's cursor if the topic has none left.
 func (s *Stored) Samples(context.Context) (samples []*api.Reading, _ error) {

@@ -200,7 +200,8 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 		})
 		if n := len(batch.Readings); n > 0 {
 			next := batch.Readings[n-1].Offset + 1
-			read[batch.Shard], c.position.Cursors[batch.Shard] = next, next
+			read[batch.Shard] = next
+			c.position.Move(batch.Shard, next, batch.History)
 		}
 	}
 	encoding.Wait()

@@ -104,8 +104,8 @@ func (c *connection) migrate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stamped, err := c.findStampColumn(ctx)
-	if err != nil || stamped && len(missing) == 0 {
+	cursorChanges, err := c.findCursorColumns(ctx)
+	if err != nil || len(cursorChanges)+len(missing) == 0 {
 		return err
 	}
 	var changes []string
@@ -118,16 +118,30 @@ func (c *connection) migrate(ctx context.Context) error {
 	if len(changes) > 0 {
 		err = c.alter(ctx, c.readings, changes...)
 	}
-	if err == nil && !stamped {
-		err = c.alter(ctx, c.cursors, "ADD IF NOT EXISTS "+stampColumn)
+	if err == nil && len(cursorChanges) > 0 {
+		err = c.alter(ctx, c.cursors, cursorChanges...)
 	}
 	if err != nil {
 		return err
 	}
 	if _, err = c.findColumns(ctx); err == nil {
-		_, err = c.findStampColumn(ctx)
+		_, err = c.findCursorColumns(ctx)
 	}
 	return err
+}
+
+// findCursorColumns returns the changes that would add those which the cursor table lacks.
+func (c *connection) findCursorColumns(ctx context.Context) (changes []string, _ error) {
+	present, err := c.findStampColumn(ctx)
+	if err != nil {
+		return nil, err
+	} else if !present {
+		changes = append(changes, "ADD IF NOT EXISTS "+stampColumn)
+	}
+	if present, c.keepsEras, err = c.findEraColumns(ctx, c.conn, "UPDATE"); !present {
+		changes = append(changes, "ADD IF NOT EXISTS "+erasColumn, "ADD IF NOT EXISTS "+consumerColumn)
+	}
+	return changes, err
 }
 
 // alter changes one table in a transaction of its own, since the other may be busy or have another owner. A refusal is no error.

@@ -19,8 +19,9 @@ import (
 
 // afterRows returns the cursor that follows a shard's rows. Only the deleted cursors said whose those are,
 // so it passes what the name has confirmed only if the first or the last of those readings is found in the table.
-func (t *Table) afterRows(ctx context.Context, tx pgx.Tx, from forward.Source, shard uint32, confirmed uint64) (next uint64, _ error) {
-	if err := tx.QueryRow(ctx, "SELECT coalesce(max(feed_offset) + 1, 0) FROM "+t.readings.Sanitize()+" WHERE shard = $1", shard).Scan(&next); err != nil || next <= confirmed {
+func (t *Table) afterRows(ctx context.Context, tx pgx.Tx, from forward.Source, shard uint32, confirmed uint64) (uint64, error) {
+	next, err := t.endOfSharedRows(ctx, tx, from, shard, confirmed)
+	if err != nil || next <= confirmed {
 		return next, err
 	}
 	for _, offset := range []uint64{next - 1, confirmed} {
@@ -35,6 +36,25 @@ func (t *Table) afterRows(ctx context.Context, tx pgx.Tx, from forward.Source, s
 		}
 	}
 	return confirmed, nil
+}
+
+// endOfSharedRows passes over the eras, after the confirmed one, in which the cluster lacks the table's first reading.
+// They may be of a restore of an older backup, and then say nothing of which of this cluster's readings the table has.
+func (t *Table) endOfSharedRows(ctx context.Context, tx pgx.Tx, from forward.Source, shard uint32, confirmed uint64) (end uint64, _ error) {
+	for before := uint64(math.MaxInt64); ; {
+		err := tx.QueryRow(ctx, "SELECT coalesce(max(feed_offset) + 1, 0) FROM "+t.readings.Sanitize()+" WHERE shard = $1 AND feed_offset < $2", shard, before).Scan(&end)
+		if err != nil || !api.Jumps(confirmed, end) {
+			return end, err
+		}
+		era := end >> api.EraShift << api.EraShift
+		if err := tx.QueryRow(ctx, "SELECT min(feed_offset) FROM "+t.readings.Sanitize()+" WHERE shard = $1 AND feed_offset >= $2", shard, era).Scan(&before); err != nil {
+			return 0, err
+		}
+		b, err := from.FirstBatch(ctx, shard, client.Cursors{shard: before})
+		if status.Code(err) != codes.OutOfRange && !api.Jumps(before, b.GetNextOffset()) {
+			return end, err
+		}
+	}
 }
 
 // addUndone adds the cursors that follow the rows of undone shards. Should one of those return, it would otherwise be read from its start.

@@ -12,15 +12,17 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
 
 // Stored reads back which readings a table has, and changes nothing.
 type Stored struct {
-	table   *Table
-	conn    *pgx.Conn
-	cursors map[uint32]uint64
+	table    *Table
+	conn     *pgx.Conn
+	place    client.Place
+	consumer string
 	// fingerprint selects that of a row's AppSKey. An earlier release's table may lack the column.
 	fingerprint string
 }
@@ -37,13 +39,13 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &Stored{table: t, conn: conn, cursors: map[uint32]uint64{}}
+	s := &Stored{table: t, conn: conn, place: client.Place{}.Clone()}
 	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	var number uint32
 	var offset uint64
 	var owner string
 	_, err = pgx.ForEachRow(rows, []any{&number, &offset, &owner}, func() error {
-		s.cursors[number] = offset
+		s.place.Cursors[number] = offset
 		if owner != cluster {
 			return errors.New("it holds another cluster's readings")
 		}
@@ -52,6 +54,13 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	if err == nil {
 		err = conn.QueryRow(opening, `SELECT coalesce(min(attname::text), 'NULL::text') FROM pg_attribute
 			WHERE attrelid = to_regclass($1) AND attname = 'app_s_key_fingerprint' AND atttypid = 'text'::regtype`, t.readings.Sanitize()).Scan(&s.fingerprint)
+	}
+	var hasEras bool
+	if err == nil {
+		_, hasEras, err = t.findEraColumns(opening, conn, "SELECT")
+	}
+	if hasEras {
+		s.place, s.consumer, err = t.readPlace(opening, conn)
 	}
 	if err != nil {
 		s.Close(ctx)
@@ -85,17 +94,20 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 		}
 		return bad
 	})
-	cursor = s.cursors[number]
-	return cursor, cmp.Or(err, tally.CheckComplete("table", from, cursor))
+	cursor = s.place.Cursors[number]
+	return cursor, cmp.Or(err, tally.CheckComplete("table", from, cursor, s.place.Eras[number]))
 }
 
-// Consumer returns "", since a table does not record its forwarder's name.
-func (*Stored) Consumer() string { return "" }
+// Consumer returns the name of the forwarder that last ran, if the table records it.
+func (s *Stored) Consumer() string { return s.consumer }
+
+// Place returns the table's cursors.
+func (s *Stored) Place() client.Place { return s.place }
 
 // Samples gives one reading's place and address in each era of each shard, and the shard's cursor if the table has none
 // left of that era. It goes by the rows, since cursors may have been deleted.
 func (s *Stored) Samples(ctx context.Context) (samples []*api.Reading, _ error) {
-	unsampled := maps.Clone(s.cursors)
+	unsampled := maps.Clone(s.place.Cursors)
 	for number, from := uint32(0), uint64(0); ; {
 		sample, hex := new(api.Reading), ""
 		err := s.conn.QueryRow(ctx, "SELECT shard, feed_offset, dev_addr FROM "+s.table.readings.Sanitize()+

@@ -34,7 +34,7 @@ CREATE TABLE IF NOT EXISTS %[2]s (
 	shard       integer PRIMARY KEY,
 	next_offset bigint NOT NULL,
 	cluster     text   NOT NULL,
-	` + stampColumn + `
+	` + stampColumn + `, ` + erasColumn + `, ` + consumerColumn + `
 );
 COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
 
@@ -100,8 +100,11 @@ type connection struct {
 	filled    []column
 	migrateAt time.Time // zero if the table lacks no column
 	reopened  bool
+	first     client.Cursors // those that it has given an empty table
+	eras      client.Eras    // as of Open
 
 	keepsStamps  bool                 // in the cursor table
+	keepsEras    bool                 // the same
 	spellings    map[string]string    // of meters' types
 	complainedAt map[string]time.Time // of a table's missing columns
 }
@@ -140,6 +143,11 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	cursors, err := c.prepare(ctx, from, initial)
 	if err == nil {
 		err = c.migrate(ctx)
+	}
+	if err == nil && c.keepsEras {
+		var place client.Place
+		place, err = c.nameCursors(ctx, from)
+		cursors, c.eras = place.Cursors, place.Eras
 	}
 	if err != nil {
 		c.Close(ctx)
@@ -184,6 +192,9 @@ func (c *connection) prepare(ctx context.Context, from forward.Source, initial f
 		lacking, err := c.newCursors(ctx, tx, from, initial, stored, checkNew)
 		if err != nil {
 			return err // and the tables are not made
+		}
+		if !c.reopened {
+			c.first = lacking
 		}
 		if err := c.addCursors(ctx, tx, from.Cluster, lacking); err != nil {
 			return err
@@ -341,11 +352,15 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if err := checkNotRewound(read, stored); err != nil {
 			return err
 		}
+		var crossings []crossing
 		for _, batch := range batches {
 			for i, r := range batch.Readings {
 				if next, known := stored[batch.Shard]; !known || passed[batch.Shard] > next {
 					return errRewound
 				} else if r.Offset >= next {
+					if api.Jumps(next, r.Offset) {
+						crossings = append(crossings, crossing{batch.Shard, next, r.Offset, batch.History})
+					}
 					if !r.Erased {
 						rows = append(rows, row{Reading: r, shard: batch.Shard, meterType: c.spellings[batch.TypeOf(i)]})
 					}
@@ -372,6 +387,9 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		}
 		if len(moved) == 0 {
 			return nil
+		}
+		if err := c.noteCrossings(ctx, tx, crossings); err != nil {
+			return err
 		}
 		stamp, err := c.nextStamp(ctx, tx)
 		if err != nil {

@@ -133,6 +133,7 @@ func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *b
 
 // readFrom takes batches from one node until it has enough, or the node fails or falls silent.
 func (c *cluster) readFrom(node uint32, method string, from *api.Cursor, take func(*call) (more bool, err error)) error {
+	from.History = c.topology().HistoryAt(from.Offset) // no run has two rival histories
 	return c.stream(node, method, &api.ReadRequest{Cursors: []*api.Cursor{from}, FollowsSplits: true}, timing.ClientSilence, take)
 }
 

@@ -86,6 +86,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		return Restored{}, err
 	}
 	r.Topology.RestoreSalt = rand.Uint64()
+	witnesses.name(r.Topology)
 	err = fillAtOnce(dir, func(dir provision.Dir) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})

@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -25,6 +29,8 @@ type Witness interface {
 	Samples(ctx context.Context) ([]*api.Reading, error)
 	// Consumer returns its name in the cluster, or "" if it does not know.
 	Consumer() string
+	// Place returns its cursors.
+	Place() client.Place
 }
 
 // Witnesses are all that a restore can ask.
@@ -32,6 +38,24 @@ type Witnesses struct {
 	All []Witness
 	// AcceptRepeats lets a restore go on with the readings that they still have.
 	AcceptRepeats bool
+}
+
+// name begins the history of a restored topology. Below the level that has those, it does so only if a witness
+// comes from one. The upgrade has then been made final once, and that witness would otherwise be refused.
+func (ws Witnesses) name(t *api.Topology) {
+	history, needed := topology.NextHistory(t, rand.Uint64()), topology.Has(t, levels.NamedHistories)
+	for _, w := range ws.All {
+		place, names := w.Place(), map[uint64]bool{}
+		for shard := range place.Eras {
+			names[place.History(shard)], needed = true, needed || place.History(shard) != 0
+		}
+		if w.Consumer() != "" && len(names) > 0 {
+			history.Witnesses = append(history.Witnesses, &api.Witness{Consumer: w.Consumer(), Histories: slices.Sorted(maps.Keys(names))})
+		}
+	}
+	if needed {
+		t.Histories = append(slices.Clip(t.Histories), history)
+	}
 }
 
 // closeCounters closes those of a stretch's readings that belong to a shard, and returns the witness's cursor.
@@ -97,7 +121,8 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 	if err := r.closeStrays(ctx, state, number, end); err != nil {
 		return 0, err
 	}
-	return max(state.Rejoin(slices.Sorted(maps.Values(reached)), resume), r.laterEra) + 1, nil
+	taken := max(topology.OwnHistory(r.Topology).GetEra(), 1) - 1
+	return max(state.Rejoin(slices.Sorted(maps.Values(reached)), resume, taken), r.laterEra) + 1, nil
 }
 
 func beforeEraOf(offset uint64) uint64 { return max(offset>>api.EraShift<<api.EraShift, 1) - 1 }

@@ -44,9 +44,9 @@ func appendTo(t *testing.T, text string) *os.File {
 
 func TestCursorsAreSavedOnlyOnceTheLinesAreOnDisk(t *testing.T) {
 	output, _ := NewOutput(&faultyFile{File: appendTo(t, "")})
-	p := &place{path: filepath.Join(t.TempDir(), "place"), output: output, mark: bookmark{Cursors: client.Cursors{}}}
+	p := &place{path: filepath.Join(t.TempDir(), "place"), output: output, mark: bookmark{Place: client.Place{}.Clone()}}
 	for next := range uint64(2) {
-		p.advance(0, next+1, nil)
+		p.advance(batchEnd{next: next + 1})
 		err := p.save()
 		if _, missing := os.Stat(p.path); !errors.Is(err, syscall.EIO) || missing == nil {
 			t.Errorf("after a failed sync, a save gave %v", err)

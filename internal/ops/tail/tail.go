@@ -14,6 +14,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -48,10 +50,10 @@ type Options struct {
 
 // bookmark is the cursors file.
 type bookmark struct {
-	Version int            `json:"version"`
-	Cluster string         `json:"cluster"`
-	Audit   bool           `json:"audit"`
-	Cursors client.Cursors `json:"cursors"`
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	Audit   bool   `json:"audit"`
+	client.Place
 	// Unsaved is where lines beyond the cursors may be. The last is that of the run which saved the file, unless it was ending.
 	Unsaved []trail `json:"unsaved,omitempty"`
 }
@@ -73,8 +75,11 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	if err != nil {
 		return err
 	}
-	p := &place{path: o.CursorsFile, output: output, mark: bookmark{Version: 1, Cluster: o.Cluster, Audit: o.Audit, Cursors: client.Cursors{}}}
+	p := &place{path: o.CursorsFile, output: output, mark: bookmark{Version: 1, Cluster: o.Cluster, Audit: o.Audit, Place: client.Place{Cursors: client.Cursors{}}}}
 	if err := p.load(); err != nil {
+		return err
+	}
+	if _, err := p.retrace(ctx, cluster); err != nil && ctx.Err() == nil {
 		return err
 	}
 	if err := p.resume(inShare(ctx, cluster, o.Share), o.AllowRepeats); err != nil {
@@ -85,9 +90,9 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	saver.Go(func() { stop(p.keepSaving(reading)) })
 
 	printer := &Printer{Out: output, Relayed: o.Relayed}
-	passed := func(printErr error, shard uint32, next uint64, earlier *uint64) error {
+	passed := func(printErr error, end batchEnd) error {
 		if printErr == nil {
-			p.advance(shard, next, earlier)
+			p.advance(end)
 			p.moveTrail()
 		}
 		return printErr
@@ -97,19 +102,25 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 			o.OnDoubt(span)
 		}
 		fresh := &api.ReadingBatch{Shard: b.Shard, Replay: b.Replay, Readings: unprinted(p.unsaved[b.Shard], b.Readings)}
-		return passed(printer.Readings(fresh), b.Shard, b.NextOffset, b.EarlierCursor)
+		return passed(printer.Readings(fresh), batchEnd{b.Shard, b.NextOffset, b.History, b.EarlierCursor, b.EarlierHistory})
 	}
-	options := client.ReadOptions{Cursors: p.mark.Cursors, Start: o.Start, Share: o.Share, Stations: o.Stations, ToEnd: !o.Follow}
-	switch {
-	case o.Audit:
-		err = cluster.ReadVerdicts(reading, options, func(b *api.VerdictBatch) error {
-			fresh := &api.VerdictBatch{Shard: b.Shard, Verdicts: unprinted(p.unsaved[b.Shard], b.Verdicts)}
-			return passed(printer.Verdicts(fresh), b.Shard, b.NextOffset, b.EarlierCursor)
-		})
-	case o.Subscription != "":
-		err = cluster.NewSubscription(o.Subscription, client.SubscribeOptions{Share: o.Share, Finish: true, ToEnd: !o.Follow, Sync: output.Sync}).Run(reading, readings)
-	default:
-		err = cluster.ReadReadings(reading, options, readings)
+	verdicts := func(b *api.VerdictBatch) error {
+		fresh := &api.VerdictBatch{Shard: b.Shard, Verdicts: unprinted(p.unsaved[b.Shard], b.Verdicts)}
+		return passed(printer.Verdicts(fresh), batchEnd{b.Shard, b.NextOffset, b.History, b.EarlierCursor, b.EarlierHistory})
+	}
+	for again := true; again; {
+		options := client.ReadOptions{Cursors: p.mark.Cursors, Eras: p.mark.Eras, Start: o.Start, Share: o.Share, Stations: o.Stations, ToEnd: !o.Follow}
+		switch {
+		case o.Audit:
+			err = cluster.ReadVerdicts(reading, options, verdicts)
+		case o.Subscription != "":
+			err = cluster.NewSubscription(o.Subscription, client.SubscribeOptions{Share: o.Share, Finish: true, ToEnd: !o.Follow, Sync: output.Sync}).Run(reading, readings)
+		default:
+			err = cluster.ReadReadings(reading, options, readings)
+		}
+		if again = status.Code(err) == codes.OutOfRange; again {
+			again, _ = p.retrace(reading, cluster) // or else the refusal stands
+		}
 	}
 	stop(cmp.Or(err, errAtEnd))
 	saver.Wait()
@@ -159,16 +170,40 @@ type place struct {
 
 // advance keeps a cursor in its era until a later one has a record. It means the same there, and a second restore may not know the later era.
 // Only a first cursor is the batch's earlier one: any other may be past lost records, which a newer backup has.
-func (p *place) advance(shard uint32, next uint64, earlier *uint64) {
+func (p *place) advance(to batchEnd) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch was, begun := p.mark.Cursors[shard]; {
-	case begun && api.Jumps(was, next) && next == numbering.BaseNear(next):
+	switch was, begun := p.mark.Cursors[to.shard]; {
+	case begun && api.Jumps(was, to.next) && to.next == numbering.BaseNear(to.next):
 		return
-	case !begun && earlier != nil:
-		next = *earlier
+	case !begun && to.earlier != nil:
+		to.next, to.history = *to.earlier, to.earlierHistory
 	}
-	p.mark.Cursors[shard], p.dirty = next, true
+	p.mark.Move(to.shard, to.next, to.history)
+	p.dirty = true
+}
+
+// batchEnd is where a batch of either feed leaves its reader.
+type batchEnd struct {
+	shard          uint32
+	next, history  uint64
+	earlier        *uint64
+	earlierHistory uint64
+}
+
+// retrace takes the cursors out of any history that the cluster does not share, and reports whether one has moved.
+func (p *place) retrace(ctx context.Context, cluster *client.Client) (moved bool, _ error) {
+	if len(p.mark.Cursors) == 0 {
+		return false, nil
+	}
+	top, err := cluster.Topology(ctx)
+	if err != nil {
+		return false, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mark.Adopt(top)
+	return p.mark.Retrace(top), nil
 }
 
 func (p *place) load() error {

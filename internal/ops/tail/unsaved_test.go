@@ -27,7 +27,7 @@ func resumeIn(t *testing.T, dir string) (*place, error) {
 	if output.path == "" {
 		t.Skip("the output cannot be read back on this system")
 	}
-	p := &place{path: filepath.Join(dir, "place"), output: output, mark: bookmark{Cursors: client.Cursors{}}}
+	p := &place{path: filepath.Join(dir, "place"), output: output, mark: bookmark{Place: client.Place{}.Clone()}}
 	return p, errors.Join(err, p.load(), p.resume(func(shard uint32) bool { return shard != otherShare }, false))
 }
 
@@ -38,7 +38,7 @@ func (p *place) printNext(t *testing.T, shard uint32) {
 	if err := (&Printer{Out: p.output}).Readings(&api.ReadingBatch{Shard: shard, Readings: fresh}); err != nil {
 		t.Fatal(err)
 	}
-	p.advance(shard, offset+1, nil)
+	p.advance(batchEnd{shard: shard, next: offset + 1})
 	p.moveTrail()
 }
 

@@ -107,10 +107,17 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 		return false, errMissesSplits
 	}
 	end, sealed = max(end, f.offset, f.leadersEnd), sealed || f.leadersSealed && !f.replay
-	if earlier := f.feed.Forks().Earlier(f.offset); f.feed == f.Verdicts {
-		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children, EarlierCursor: earlier}
+	earlier, earlierHistory := f.earlier()
+	if f.feed == f.Verdicts {
+		b.rest = &api.VerdictBatch{
+			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children,
+			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory,
+		}
 	} else {
-		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children, Replay: f.replay, Types: types, EarlierCursor: earlier}
+		b.rest = &api.ReadingBatch{
+			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children, Replay: f.replay, Types: types,
+			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory,
+		}
 	}
 	f.atOldest = false
 	began := f.server.now()

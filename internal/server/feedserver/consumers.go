@@ -109,6 +109,11 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 
 // Confirm implements api.FeedServer.
 func (s *Server) Confirm(ctx context.Context, r *api.ConfirmRequest) (*api.ConfirmResponse, error) {
+	for _, c := range r.Cursors {
+		if err := s.checkHistory(r.Name, c.GetHistory()); err != nil {
+			return nil, err
+		}
+	}
 	began := map[uint32]*uint64{}
 	for _, c := range r.Began {
 		began[c.GetShard()] = new(c.GetOffset())
@@ -127,6 +132,9 @@ func (s *Server) Settle(ctx context.Context, r *api.SettleRequest) (*api.SettleR
 	const maxSpans = 4096
 	if len(r.Spans) > maxSpans {
 		return nil, status.Errorf(codes.InvalidArgument, "a call settles at most %d spans", maxSpans)
+	}
+	if err := s.checkHistory(r.Name, r.History); err != nil {
+		return nil, err
 	}
 	return &api.SettleResponse{}, inShards(ctx, s, r.Name, r.Ticket, r.Spans, func(spans []*api.Span) *control.Command {
 		return &control.Command{Op: &control.Command_Settle{Settle: &control.Settle{Name: r.Name, Spans: spans}}}

@@ -3,7 +3,43 @@ package feedserver
 import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 )
+
+const startOver = "read from the oldest record, and discard repeats"
+
+// checkCursor refuses one that another history may have given, unless it passes over no record here.
+func (f *follower) checkCursor(c *api.Cursor, consumer string) error {
+	offset := c.GetOffset()
+	if !api.Jumps(0, offset) || api.Jumps(offset, f.feed.Forks().Offset(0)) {
+		return nil
+	}
+	switch top := f.server.cfg.Topology(); {
+	case top.Shares(offset, c.History), topology.Witnessed(top, consumer, c.History):
+		return nil
+	case c.History == 0:
+		return status.Errorf(codes.OutOfRange, "offset %d of shard %d is from after a restore or an accepted loss, and came without the name of its history: "+
+			"upgrade the reader, so that it stores that name with its cursors, or "+startOver, offset, f.number)
+	}
+	return f.errOtherHistory(offset)
+}
+
+func (f *follower) errOtherHistory(offset uint64) error {
+	return status.Errorf(codes.OutOfRange, "offset %d of shard %d is of a history that a restore or an accepted loss gave up: "+startOver, offset, f.number)
+}
+
+// checkHistory refuses a consumer's word that it has handled readings, if it names a history whose readings this cluster does not share.
+func (s *Server) checkHistory(consumer string, history uint64) error {
+	if history == 0 {
+		return nil
+	}
+	if top := s.cfg.Topology(); top.Descends(history) || topology.Witnessed(top, consumer, history) {
+		return nil
+	}
+	return status.Errorf(codes.InvalidArgument, "%s has gone on in a history that a restore or an accepted loss gave up: start it again", consumer)
+}
 
 // crossFork moves a follower that is at a fork, or among the records lost there,
 // to the first offset after it. It runs for each batch, since a replica that is
@@ -12,9 +48,23 @@ func (f *follower) crossFork() (moved bool, err error) {
 	forks, was := f.feed.Forks(), f.offset
 	position, known := forks.Resume(was)
 	if !known {
-		return false, status.Errorf(codes.OutOfRange,
-			"offset %d of shard %d is of a history that was given up with accept-loss: read from the oldest, and discard repeats", was, f.number)
+		return false, f.errOtherHistory(was)
 	}
 	f.offset = forks.Offset(position)
 	return f.offset != was, nil
+}
+
+func (f *follower) historyAt(offset uint64) uint64 {
+	if !api.Jumps(0, offset) {
+		return 0
+	}
+	return f.server.cfg.Topology().HistoryAt(offset)
+}
+
+// earlier returns a batch's earlier cursor, if it has one, and that cursor's history.
+func (f *follower) earlier() (cursor *uint64, history uint64) {
+	if cursor = f.feed.Forks().Earlier(f.offset); cursor != nil {
+		history = f.historyAt(*cursor)
+	}
+	return cursor, history
 }

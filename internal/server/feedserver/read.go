@@ -35,7 +35,12 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	stations := newStationSet(request.Stations)
 	starts := shardTasks{}
 	for _, c := range request.Cursors {
-		starts.add(c.GetShard(), func(ctx context.Context, f *follower) error { return f.seek(ctx, c.GetOffset()) })
+		starts.add(c.GetShard(), func(ctx context.Context, f *follower) error {
+			if err := f.checkCursor(c, request.Consumer); err != nil {
+				return err
+			}
+			return f.seek(ctx, c.GetOffset())
+		})
 	}
 	for _, number := range request.ShardsFromOldest {
 		starts.add(number, func(_ context.Context, f *follower) error { return f.seekOldest() })

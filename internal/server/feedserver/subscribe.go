@@ -38,6 +38,9 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 		claims.add(number, sub.claim(nil))
 	}
 	for _, c := range r.Resume {
+		if err := s.checkHistory(r.Name, c.GetHistory()); err != nil {
+			return err
+		}
 		claims.add(c.GetShard(), sub.claim(new(c.GetOffset())))
 	}
 	serve := sub.serve
@@ -67,6 +70,7 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 		defer s.out.turn.Release()
 		return s.out.send(&api.ReadingBatch{
 			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: result.End, InDoubt: inDoubt(f.number, result), Sealed: len(result.Children) > 0,
+			History: f.historyAt(f.offset),
 		}, 0)
 	}
 }
