@@ -34,7 +34,24 @@ func (s *Server) Connect(ctx context.Context) (forward.Conn, error) {
 				"address", s.pusher.Address)
 		}
 	})
-	return s, nil
+	return &conn{Server: s}, nil
+}
+
+// conn is a forward.Conn. To close one that has sent something closes the server, since no fate may change afterwards.
+type conn struct {
+	*Server
+	used bool
+}
+
+func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
+	c.used = true
+	return c.Server.Send(ctx, items)
+}
+
+func (c *conn) Close() {
+	if c.used {
+		c.Server.Close()
+	}
 }
 
 // answers asks for a sign of life, also in some gateways' names.

@@ -92,3 +92,15 @@ func TestASlowServerGetsEachReadingOnce(t *testing.T) {
 		t.Errorf("%d readings came as %d frames", len(items), got)
 	}
 }
+
+func TestAConnectionThatOnlyTriedTheServerDoesNotCloseIt(t *testing.T) {
+	s, _ := start(t)
+	tried, err := s.Connect(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	tried.Close()
+	reading := item(time.Now().Add(-time.Hour), reception(1, 10, 1, 0))
+	send(t, s, reading)
+	awaitFate(t, forward.Delivered, reading)
+}

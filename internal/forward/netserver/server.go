@@ -31,7 +31,7 @@ const (
 	probeGateway = 0x02_52_45_57_45_41_56_45
 )
 
-// Server is a forward.Target, and its own one forward.Conn.
+// Server is a forward.Target.
 type Server struct {
 	pusher                               *semtech.Pusher
 	log                                  *slog.Logger
