@@ -2723,8 +2723,10 @@ type ReplicaStatus struct {
 	// The shards into which this one was split, if the node's topology does not have that split.
 	UnknownChildren []uint32 `protobuf:"varint,31,rep,packed,name=unknown_children,json=unknownChildren,proto3" json:"unknown_children,omitempty"`
 	// Absent for metadata, and while the replica is not ready.
-	Trend         *Trend          `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
-	PayloadLooks  []*PayloadLooks `protobuf:"bytes,60,rep,name=payload_looks,json=payloadLooks,proto3" json:"payload_looks,omitempty"`
+	Trend        *Trend          `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
+	PayloadLooks []*PayloadLooks `protobuf:"bytes,60,rep,name=payload_looks,json=payloadLooks,proto3" json:"payload_looks,omitempty"`
+	// The size of its feed of kept frames, though that may share files with a sibling's.
+	KeptFeedBytes uint64 `protobuf:"varint,171,opt,name=kept_feed_bytes,json=keptFeedBytes,proto3" json:"kept_feed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2885,6 +2887,13 @@ func (x *ReplicaStatus) GetPayloadLooks() []*PayloadLooks {
 	return nil
 }
 
+func (x *ReplicaStatus) GetKeptFeedBytes() uint64 {
+	if x != nil {
+		return x.KeptFeedBytes
+	}
+	return 0
+}
+
 // Trend is what a replica has lately seen of its shard.
 type Trend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3019,8 +3028,6 @@ type ShardTotals struct {
 	// upgrade is final, duplicates are left out of both.
 	KeptAdded      uint64 `protobuf:"varint,37,opt,name=kept_added,json=keptAdded,proto3" json:"kept_added,omitempty"`
 	KeptDuplicates uint64 `protobuf:"varint,38,opt,name=kept_duplicates,json=keptDuplicates,proto3" json:"kept_duplicates,omitempty"`
-	// The size of this replica's feed of kept frames, though it may share files with a sibling's.
-	KeptFeedBytes uint64 `protobuf:"varint,39,opt,name=kept_feed_bytes,json=keptFeedBytes,proto3" json:"kept_feed_bytes,omitempty"`
 	// Readings that were counted as rescued, and those of them whose clean copy came after all.
 	Rescues          uint64 `protobuf:"varint,40,opt,name=rescues,proto3" json:"rescues,omitempty"`
 	RescuesTakenBack uint64 `protobuf:"varint,41,opt,name=rescues_taken_back,json=rescuesTakenBack,proto3" json:"rescues_taken_back,omitempty"`
@@ -3214,13 +3221,6 @@ func (x *ShardTotals) GetKeptAdded() uint64 {
 func (x *ShardTotals) GetKeptDuplicates() uint64 {
 	if x != nil {
 		return x.KeptDuplicates
-	}
-	return 0
-}
-
-func (x *ShardTotals) GetKeptFeedBytes() uint64 {
-	if x != nil {
-		return x.KeptFeedBytes
 	}
 	return 0
 }
@@ -4250,7 +4250,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
 	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\x12!\n" +
-	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\xe2\x04\n" +
+	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\x8b\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -4271,7 +4271,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rcommit_wait_s\x18\x1e \x01(\x01R\vcommitWaitS\x12)\n" +
 	"\x10unknown_children\x18\x1f \x03(\rR\x0funknownChildren\x12'\n" +
 	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\x12=\n" +
-	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\"\xdf\x02\n" +
+	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\x12'\n" +
+	"\x0fkept_feed_bytes\x18\xab\x01 \x01(\x04R\rkeptFeedBytes\"\xdf\x02\n" +
 	"\x05Trend\x124\n" +
 	"\x14usual_verdicts_per_s\x18\x14 \x01(\x01H\x00R\x11usualVerdictsPerS\x88\x01\x01\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x1a\n" +
@@ -4283,7 +4284,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x17\n" +
-	"\x15_usual_verdicts_per_s\"\xa8\n" +
+	"\x15_usual_verdicts_per_s\"\x80\n" +
 	"\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
@@ -4307,8 +4308,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rkept_expiring\x18$ \x01(\x04R\fkeptExpiring\x12\x1d\n" +
 	"\n" +
 	"kept_added\x18% \x01(\x04R\tkeptAdded\x12'\n" +
-	"\x0fkept_duplicates\x18& \x01(\x04R\x0ekeptDuplicates\x12&\n" +
-	"\x0fkept_feed_bytes\x18' \x01(\x04R\rkeptFeedBytes\x12\x18\n" +
+	"\x0fkept_duplicates\x18& \x01(\x04R\x0ekeptDuplicates\x12\x18\n" +
 	"\arescues\x18( \x01(\x04R\arescues\x12,\n" +
 	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +

@@ -2469,6 +2469,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptFeedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFeedBytes))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.PayloadLooks) > 0 {
 		for iNdEx := len(m.PayloadLooks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PayloadLooks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2889,13 +2896,6 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
-	}
-	if m.KeptFeedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFeedBytes))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xb8
 	}
 	if m.KeptDuplicates != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDuplicates))
@@ -4732,6 +4732,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeptFeedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFeedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4846,9 +4849,6 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.KeptDuplicates != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptDuplicates))
-	}
-	if m.KeptFeedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFeedBytes))
 	}
 	if m.Rescues != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rescues))
@@ -11406,6 +11406,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFeedBytes", wireType)
+			}
+			m.KeptFeedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFeedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12204,25 +12223,6 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptDuplicates |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 39:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeptFeedBytes", wireType)
-			}
-			m.KeptFeedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeptFeedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

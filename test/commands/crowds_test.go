@@ -12,7 +12,7 @@ func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
 	crowd := make([]meter, most+1)
 	for i := range crowd {
 		crowd[i] = newMeter(i, 0)
-		crowd[i].Addr = crowd[0].Addr
+		crowd[i].Addr = 0x26011a01
 	}
 	late, twin := crowd[most], newMeter(most+1, 0)
 	s.write("crowd.csv", listOf(append([]meter{twin}, crowd[:most]...)...))

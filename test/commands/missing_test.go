@@ -83,7 +83,7 @@ func TestEveryReadingThatASilentMeterOwesIsCounted(t *testing.T) {
 		return missing == 880 && strings.Contains(said, "880 missing") && strings.Contains(said, "55 of the 200 meters with an interval")
 	})
 	silent := s.run("meters export --silent")
-	if strings.Count(silent, "\n") != 1+stopped || strings.Count(silent, ","+dead+",16\n") != stopped {
+	if strings.Count(silent, "\n") != 1+stopped || strings.Count(silent, ","+dead+",16,1\n") != stopped {
 		t.Errorf("the silent meters are\n%s", silent)
 	}
 

@@ -16,7 +16,7 @@ func TestShardsAreSplitOnlyWhileARebuiltNodeHasRoomForTheirKeptFrames(t *testing
 			for range asked {
 				number := uint32(len(node.Replicas))
 				cluster.Topology.Shards = append(cluster.Topology.Shards, &api.Placement{Nodes: []uint32{1}})
-				node.Replicas = append(node.Replicas, &api.ReplicaStatus{Group: number, Ready: true, Voters: []uint32{1}, Totals: &api.ShardTotals{KeptFeedBytes: feed}})
+				node.Replicas = append(node.Replicas, &api.ReplicaStatus{Group: number, Ready: true, Voters: []uint32{1}, KeptFeedBytes: feed})
 				if allAtOnce && number > 0 {
 					asked = append(asked, number)
 				}

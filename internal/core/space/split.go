@@ -106,8 +106,8 @@ func checkSplitOn(node *api.NodeStatus, shards []*api.Placement, numbers []uint3
 // files are links at first, but a replica that is rebuilt gets its own, so the children of earlier splits may yet need theirs too.
 func keptCopies(node *api.NodeStatus, splitting []uint32) (bytes uint64) {
 	for _, r := range node.Replicas {
-		if bytes += r.Totals.GetKeptFeedBytes(); slices.Contains(splitting, r.Group) {
-			bytes += r.Totals.GetKeptFeedBytes()
+		if bytes += r.KeptFeedBytes; slices.Contains(splitting, r.Group) {
+			bytes += r.KeptFeedBytes
 		}
 	}
 	return bytes

@@ -190,7 +190,7 @@ func (h *Group) Status() *api.ReplicaStatus {
 		sum := h.Shard.summary.Load()
 		s.Totals, s.Consumers, s.Damaged = sum.totals, sum.lags, h.Shard.mender.damaged()
 		s.PayloadLooks, s.CommitWaitS = sum.looks, sum.commitWait.Seconds()
-		s.UnknownChildren = h.Shard.unknownChildren()
+		s.UnknownChildren, s.KeptFeedBytes = h.Shard.unknownChildren(), h.Shard.kept.Bytes()
 		s.Trend = h.trend.Observe(h.env.Process.Now(), s)
 	}
 	return s

@@ -108,7 +108,7 @@ func (s *Shard) summarizeKept(now *summary) {
 	room := s.env.keptRoom()
 	now.kept = s.state.Kept()
 	now.totals.KeptOldestS, now.totals.KeptRoomUsed = now.kept.Oldest.Seconds(), float64(now.kept.Claimed())/float64(room)
-	now.totals.KeptExpiring, now.totals.KeptFeedBytes = now.kept.Expiry.Expiring, s.kept.Bytes()
+	now.totals.KeptExpiring = now.kept.Expiry.Expiring
 	if s.term != nil {
 		s.term.leader.KeptRoom, now.keptUnread = room, s.term.leader.UnreadKept()
 	}
