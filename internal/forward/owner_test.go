@@ -24,7 +24,7 @@ func TestUnderItsOwnersSettingsATableGetsEveryReadingOrNone(t *testing.T) {
 		policy + "USING (true)":              "",
 		policy + "USING (feed_offset < 500)": "row-level security",
 		"ALTER TABLE reweave_readings RENAME TO old; CREATE VIEW reweave_readings AS TABLE old":                                                                             "",
-		"ALTER TABLE reweave_readings ADD bytes integer GENERATED ALWAYS AS (length(payload)) STORED, ADD tenant text NOT NULL DEFAULT 'a'":                                                     "",
+		"ALTER TABLE reweave_readings ADD bytes integer GENERATED ALWAYS AS (length(payload)) STORED, ADD tenant text NOT NULL DEFAULT 'a'":                                 "",
 		unpartitioned + "CREATE TABLE child () INHERITS (reweave_readings);" + trigger("BEFORE INSERT", "reweave_readings", "INSERT INTO child SELECT NEW.*; RETURN NULL;"): "",
 		trigger("BEFORE INSERT", "reweave_readings", "IF NEW.feed_offset = 7 THEN RETURN NULL; END IF; RETURN NEW;"):                                                        "only 599 of 600",
 		trigger("BEFORE UPDATE", "reweave_readings_cursors", "RETURN NULL;"):                                                                                                "from updating",

@@ -17,3 +17,4 @@ If no topic of transactions is listed yet, it asks for no fewer than `transactio
 The smaller one must get its topics, as it does from 94be405, so no rule is right for both. `kafka.TestBrokersThatAreDownAndHoldNoTopicCostANewTopicNoReplica` is the expected failure.
 
 **Fixed since.** The forwarder no longer guesses the cluster's size. It demands three replicas, or as many as `--replicas` says, of new and existing topics alike. The counting of brokers is deleted with its three tests, and the last test passes.
+Two scripts of the testers run a single broker, so their copies now give `--replicas 1`.

@@ -17,6 +17,7 @@ const (
 	probeTopics = "reweave/probe/"
 	// A probe fills the queue of any absent subscriber to all topics, so one that has found a limit is not soon repeated.
 	reprobeAfter = 30 * time.Second
+	afterQuota   = 5 * time.Millisecond
 	nudgeEvery   = 200 * time.Millisecond
 )
 
@@ -29,6 +30,7 @@ type probe struct {
 	topic    string
 	received <-chan *packets.Publish
 	sent     int
+	taken    []int // the numbers that the broker has acknowledged
 }
 
 // prove runs a probe, unless the broker has passed one and cannot have restarted since. It also learns whether the broker tells of its drops.
@@ -44,6 +46,7 @@ func (b *Broker) prove(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
+	b.config.Log.Info("testing whether the broker keeps a slow subscriber's messages", "messages", probes)
 	if err := (&probe{session: s, topic: probeTopics + id, received: received}).run(ctx); errors.Is(err, errLossy) {
 		b.disprovedAt, b.disproof = time.Now(), fmt.Errorf("%w. Lift its limit on queued messages (in Mosquitto, set max_queued_messages 0), or accept such losses with --lossy-broker", err)
 		return b.disproof
@@ -66,16 +69,21 @@ func (p *probe) run(ctx context.Context) error {
 	return p.catchUp()
 }
 
-// publish sends the next numbers, and waits for the broker to take them.
+// publish sends the next numbers until the broker has taken so many. A broker answers in order.
 func (p *probe) publish(count int) error {
-	first := p.sent
-	for answered := range count {
-		for ; p.sent < first+min(count, answered+p.window); p.sent++ {
+	wanted, takenAt := len(p.taken)+count, time.Now()
+	for number := p.sent; len(p.taken) < wanted; number++ {
+		for ; p.sent < number+min(p.window, wanted-len(p.taken)); p.sent++ {
 			_ = p.send(&packets.Publish{QoS: 1, PacketID: p.nextID(), Topic: p.topic, Payload: fmt.Appendf(nil, "%0*d", probeBytes, p.sent)}) // listen meets the failure too
 		}
-		if ack, err := next(p.session, p.acks); err != nil {
+		switch ack, err := next(p.session, p.acks); {
+		case err != nil:
 			return err
-		} else if ack.ReasonCode != packets.PubackSuccess {
+		case ack.ReasonCode == packets.PubackSuccess:
+			p.taken, takenAt = append(p.taken, number), time.Now()
+		case ack.ReasonCode == packets.PubackQuotaExceeded && time.Since(takenAt) < answerPatience: // a limit on the rate
+			time.Sleep(afterQuota)
+		default:
 			return fmt.Errorf("it refuses a message: %s", ack.Reason())
 		}
 	}
@@ -87,9 +95,9 @@ func (p *probe) catchUp() error {
 	for kept, heardAt := 0, time.Now(); kept < probes; {
 		select {
 		case message := <-p.received:
-			if number, _ := strconv.Atoi(string(message.Payload)); number > kept {
-				return fmt.Errorf("%w: a subscriber that fell %d behind lost at least %d", errLossy, probes, min(number, probes)-kept)
-			} else if number == kept { // or else it is sent again
+			if number, _ := strconv.Atoi(string(message.Payload)); number > p.taken[kept] {
+				return fmt.Errorf("%w: a subscriber that fell %d behind lost some", errLossy, probes)
+			} else if number == p.taken[kept] { // or else it is sent again
 				kept, heardAt = kept+1, time.Now()
 			}
 			p.watchdog.heard(true)
