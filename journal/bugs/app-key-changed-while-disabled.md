@@ -14,3 +14,5 @@ A put that only compares was the other choice, but an earlier release's node wou
 **Left.** A key that is taken up and left between two rounds is never seen, whether or not the device is disabled. The server's answers and the frames' tags are then those of a meter that never changed it, whose frames must be delivered. That is [U5](U5-wrong-app-key.md).
 
 **Test.** `metersync.TestAnAppSKeyThatChangesWhileADeviceIsDisabledIsNoticed`. `registry.TestDeliveriesFollowWhatBecomesOfDevices` checks every key against a model, through joins, changes of key, disabling, removals, twins, mending, calls that fail halfway and restarts.
+
+**With [version 2 of the frame](../frame-version-2.md#sync)** what was left gives no garbage, and the frames wait for their key.

@@ -1,4 +1,4 @@
-# A crowded address can stop its whole shard's `plain` meters (open)
+# A crowded address can stop its whole shard's `plain` meters
 
 **Who found it.** A tester, which was a model, showed it on real processes of dff7d400, while it tested the risk budget.
 
@@ -11,3 +11,5 @@ By arithmetic, that lasts 14 hours with 3 shards, and outlasts a kept frame with
 We tried never to overdraw the bucket for pairs. That mended the case of 800 meters, but 640 still emptied the bucket, and a crowd of 960 lost its own pairs.
 
 **The test.** `verify.TestACrowdsDebtStopsNoMeterAtAnotherAddress` is the expected failure.
+
+**Fixed at level 5,** by [refusing such a crowd](../crowded-addresses.md). The test now demands the same of the largest crowd that is allowed, with 3 to 4,096 shards.

@@ -12,3 +12,5 @@ Level 3 cannot store the fingerprint, so there the registry does not mark a susp
 **What remains.** A meter that really used the new AppSKey with the old NwkSKey, and then gets only a new NwkSKey, looks exactly like one change of both keys. No frame can tell them apart, as in U5. Its readings name their key, and `meters correct` mends them.
 
 **The test.** `shard.TestOnlyASuccessorWithTheDoubtedKeyEndsASuspension`, `registry.TestAJoinDoesNotSayWhichAppSKeyASuspendedSessionHad` (both levels) and `registry.TestTheSecondKeyOfAChangeEndsTheSuspension`. `TestOneNewKeyIsStoredOnlyWhenItIsConfirmed` used to require that no replaced session is suspended, which was the bug, and now models which of them stay suspended.
+
+**With [version 2 of the frame](../frame-version-2.md#sync)** what was left gives no garbage, and the frames wait for their key.

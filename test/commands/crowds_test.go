@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
@@ -25,5 +29,30 @@ func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
 		if !strings.Contains(said, want) {
 			t.Errorf("%q is not in: %s", want, said)
 		}
+	}
+}
+
+func TestAShardIsNotSplitTooSmallForItsCrowd(t *testing.T) {
+	const addr = frame.DevAddr(0x26011a01)
+	s := newSite(t)
+	crowd := make([]meter, 86)
+	for i := range crowd {
+		crowd[i] = newMeter(i, 0)
+		crowd[i].Addr = addr
+	}
+	s.write("crowd.csv", listOf(crowd...))
+	s.run("meters import crowd.csv")
+	for {
+		await.Until(s, "healthy nodes", func() bool { return s.command("status --nodes-only").Run() == nil })
+		shards := shardmap.Of(must(s.admin.Topology(s.ctx)))
+		split := fmt.Sprint("cluster split ", shards.OfAddr(addr.NwkAddr()))
+		if _, oneIn := shards.Range(shards.OfAddr(addr.NwkAddr())); oneIn < 96 {
+			s.run(split)
+			continue
+		}
+		s.refused(split, "86 meters share the address 26011a01")
+		s.run(fmt.Sprintf("meters remove %016x", crowd[0].eui))
+		s.run(split)
+		return
 	}
 }

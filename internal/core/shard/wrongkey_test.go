@@ -121,6 +121,15 @@ func TestAMeterWithAWrongAppSKeyAndNoKnownCounterIsNamedAtItsSecondFrame(t *test
 	r.wantTrue(2)
 }
 
+func TestAMeterIsNamedIfItsKeptFrameShowsThatItsLateKeysAreWrong(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0).inVersion(2)
+	r.offer(r.heard(m, 0, 0))
+	r.put(mistyped(m))
+	if r.searchFor(timing.Hold); len(r.leader.Troubled()) != 1 {
+		t.Errorf("the leader names %v", r.leader.Troubled())
+	}
+}
+
 func TestAFrameThatFailsForAnotherCausePutsNoKeyInDoubt(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0).inVersion(2)
 	r.put(m)

@@ -28,7 +28,7 @@ var remedies = map[api.Reason]string{
 	api.Reason_REASON_BAD_TAG:         "Check those meters' keys and headers.",
 	api.Reason_REASON_WRONG_LENGTH:    "Check those meters' lengths.",
 	api.Reason_REASON_WRONG_PROFILE:   "Check those meters' profiles.",
-	api.Reason_REASON_KEY_IN_DOUBT:    "Only one key of those meters has changed at the network server: the log of sync names them.",
+	api.Reason_REASON_KEY_IN_DOUBT:    "Import those meters with the keys that they use.",
 	api.Reason_REASON_COUNTER_RESET:   "Make those meters join again.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "Check whether those meters have restarted or were handed over with too high a counter, and how old the stations' backlogs are.",
 	api.Reason_REASON_UNCONFIRMED:     "Import those meters with their counters, or wait for their next frames.",

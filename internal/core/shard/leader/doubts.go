@@ -30,10 +30,13 @@ func (c *checks) doubtsKey(u *unknown) bool {
 	return false
 }
 
-// NoteMIC is doubtsKey for a search of far counters. Those make so many trials that a MIC matches by chance, so it takes two frames.
+// NoteMIC is doubtsKey for a kept frame. A search of far counters makes so many trials that a MIC matches by chance, so there it takes two frames.
 func (f forRetries) NoteMIC(p entry.Proof, r record.Report) {
 	m, seen := f.t.shard.Sessions.At(p.Session), &f.t.troubled.farMatches
-	if verify.NeedsOtherAppSKey(f.t.layoutOf(r), r.Frame(), m.Keys(p.Usual), p.FCnt) && seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), 0) {
+	if !verify.NeedsOtherAppSKey(f.t.layoutOf(r), r.Frame(), m.Keys(p.Usual), p.FCnt) {
+		return
+	}
+	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), 0) {
 		f.t.nameDoubted(m, p.FCnt, r)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -270,6 +271,9 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 	one.turns++
 	layout, name := s.layoutOf(f.report), f.name
 	meters, proofs := s.leader.MetersAt(layout, j.addr)
+	if f.basis == 0 && f.cause == afterPut { // the search leaves out the Window, in which a Round has just failed
+		s.noteMIC(verify.Try(layout, f.report.Frame(), meters, verify.Window, len(meters)), proofs, f.report)
+	}
 	if basis := basisOf(meters); basis != f.basis {
 		if f.basis != 0 { // the frame may now lie among the guesses that are over, or in the Window, which only a Round tries
 			f.FarSearch = verify.FarSearch{}
@@ -301,11 +305,7 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 			s.savings.add(pressingQueue, j.addr, 0) // for the other frames, whose paid searches end here
 		}
 	}
-	if result.OnlyMIC {
-		p := proofs[result.Meter]
-		p.FCnt = result.FCnt
-		s.leader.NoteMIC(p, f.report)
-	}
+	s.noteMIC(result, proofs, f.report)
 	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
 		return result.Failed + 1
 	}
@@ -325,6 +325,15 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 	s.drop(here, func(other farFrame) bool { return result.OK || other.name == name })
 	s.after(j, result.OK)
 	return result.Failed + 1
+}
+
+// noteMIC lets the leader name a meter whose AppSKey is wrong. It takes nothing else from the trials.
+func (s *farSearches) noteMIC(result verify.Result, proofs []entry.Proof, r record.Report) {
+	if result.OnlyMIC {
+		p := proofs[result.Meter]
+		p.FCnt = result.FCnt
+		s.leader.NoteMIC(p, r)
+	}
 }
 
 // after calls for the next Round of an address, if its searches are over and have found a counter or left a frame out.
