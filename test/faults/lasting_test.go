@@ -3,8 +3,14 @@
 package faults
 
 import (
+	"fmt"
 	"maps"
+	"os"
+	"os/exec"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,20 +90,52 @@ func TestStarvedNodeKeepsItsGroups(t *testing.T) {
 	run(t, setup{}, func(r *rig) {
 		time.Sleep(5 * time.Second) // for the first leaders to spread out
 		before, n := terms(r.status()), r.shuffled()[0]
+		var gaps []time.Duration
 		for gap := 100 * time.Millisecond; gap < 1100*time.Millisecond; gap += gap / 8 {
-			r.must(n.process.Pause())
-			time.Sleep(gap)
-			r.must(n.process.Resume())
-			time.Sleep(400 * time.Millisecond)
+			gaps = append(gaps, gap)
 		}
+		n.runInBursts(400*time.Millisecond, gaps)
 		r.awaitService(audit.Deadline)
 		r.requireSameTerms(before)
 	})
+}
+
+// runInBursts pauses a node for each gap, and lets it run for a burst after each. A shell of the highest priority does that, with
+// its built-in commands alone. This process carries every test's load, and if it overslept by 300 ms, the node would rightly be given up.
+func (n *node) runInBursts(burst time.Duration, gaps []time.Duration) {
+	const script = `exec 3<> <(:) # nothing comes from there
+		for gap in "${@:3}"; do
+			kill -STOP $1 || exit; read -u 3 -t $gap
+			kill -CONT $1 || exit; read -u 3 -t $2 || true
+		done`
+	args := []string{"-n", "-39", "bash", "-c", script, "bash", strconv.Itoa(n.process.PID()), fmt.Sprint(burst.Seconds())}
+	least := time.Duration(len(gaps)) * burst
+	for _, gap := range gaps {
+		args, least = append(args, fmt.Sprint(gap.Seconds())), least+gap.Truncate(time.Microsecond)
+	}
+	began := time.Now()
+	if out, err := exec.CommandContext(n.rig.ctx, "nice", args...).CombinedOutput(); err != nil || time.Since(began) < least {
+		n.rig.Fatalf("the pauses took %v of %v: %v: %s", time.Since(began), least, err, out)
+	}
+	n.rig.note("the pauses and bursts took %v too long in all", time.Since(began)-least)
 }
 
 func (r *rig) requireSameTerms(before map[uint32]uint64) {
 	r.Helper()
 	if after := terms(r.status()); len(before) != r.shards+1 || !maps.Equal(before, after) {
 		r.Errorf("there were elections: the groups' terms went from %v to %v", before, after)
+		r.logElections()
+	}
+}
+
+// logElections shows the last causes that each node gave.
+func (r *rig) logElections() {
+	for _, n := range r.nodes {
+		if n.process != nil {
+			log, err := os.ReadFile(n.process.Log)
+			r.must(err)
+			lines := regexp.MustCompile(`.*"(an election|fitness to lead has changed)".*`).FindAllString(string(log), -1)
+			r.Log(strings.Join(lines[max(0, len(lines)-2*r.shards):], "\n"))
+		}
 	}
 }

@@ -90,6 +90,9 @@ func (r *rig) newNode(id uint32) *node {
 		Log:  filepath.Join(filepath.Dir(string(r.dir)), fmt.Sprintf("node%d.log", id)),
 		CPUs: r.cpus,
 	}
+	if len(r.cpus) > 0 {
+		n.process.Argv = append([]string{"nice", "-n", "-39"}, n.process.Argv...)
+	}
 	r.nodes = append(r.nodes, n)
 	r.Cleanup(n.process.Kill)
 	return n

@@ -120,13 +120,22 @@ func TestBacklogFlush(t *testing.T) {
 }
 
 // TestOverload finds what the nodes can take on one processor between them, and
-// offers three times that.
+// offers three times that. Nothing else may use that processor, or its share would count as the nodes' loss.
 func TestOverload(t *testing.T) {
 	// Away from another run of this test, and from the processors that benchmarks take first.
 	cpus, err := localcluster.CPUsFor(runtime.NumCPU()-1-os.Getpid()%max(1, runtime.NumCPU()/2), 1)
 	if err != nil {
 		t.Fatal(err)
 	}
+	back, err := localcluster.KeepOff(cpus)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := back(); err != nil {
+			t.Error(err)
+		}
+	})
 	run(t, setup{portable: true, alone: true, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
 		measure := func(over time.Duration) (offered, acked float64) {
 			before, cpuBefore := r.history.Progress(), r.nodesCPU()

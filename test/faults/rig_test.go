@@ -37,7 +37,7 @@ type setup struct {
 	serveFlags       []string
 	diskBytes        int64 // if set, each node's data is on a tmpfs of this size
 	devices          bool  // if set, it is on a device of its own
-	cpus             []int // if set, all nodes share these processors
+	cpus             []int // if set, all nodes share these processors, and go before any other program on them
 	// predictable has the storm's meters send water and gas readings in the spread profile, so that history repairs them.
 	predictable bool
 	// lives is how many hand-made meters' stories are played at a time, beside the storm.

@@ -48,6 +48,15 @@ func (c *Cluster) StandAside() error {
 	return confineSelf(spare)
 }
 
+// KeepOff keeps this process off some processors, if it has others, until back is called.
+func KeepOff(cpus []int) (back func() error, err error) {
+	all, err := firstCPUs()
+	if spare := slices.DeleteFunc(slices.Clone(all), func(cpu int) bool { return slices.Contains(cpus, cpu) }); len(spare) > 0 {
+		err = confineSelf(spare)
+	}
+	return func() error { return confineSelf(all) }, err
+}
+
 // handedOut holds, for each address that FreeAddress has returned, a UDP socket
 // on a port that stands for it. That keeps other processes from choosing the
 // same address, before its node has started or while it is down.
