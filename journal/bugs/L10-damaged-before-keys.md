@@ -55,3 +55,6 @@ The first gains little, too. A search that is told of no meter at any address li
 The copies' verdict stays `noise` if the keys take over 4 s. That breaks no promise, since a report gets only one.
 
 **Test.** Those in `keptrebuilt_test.go` and `candidates_test.go`. `TestAFrameThatRepairIsUnsureOfWaitsForItsKeys` is the expected failure, and now has a candidate that is not likely.
+
+**Fixed** at level 5 by [the second pass](../second-pass.md). The argument about room overlooked that the verdict feed has these copies already. The old test gave a shard a candidate whose reports it had never stored.
+Its namesake in the simulation has stations send such reports, and demands every reading.

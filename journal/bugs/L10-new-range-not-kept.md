@@ -24,3 +24,8 @@ The first needs each frame to be kept or refused, and so some to be refused. The
 A share for each prefix only moves the point at which that happens, since the range that is imported may be the largest.
 
 Refusing them was tried, by having `keep` give `noRoom` for every range. `TestOtherNetworksFramesAreNeverRefusedAndLeaveTheFleetItsRoom` then failed: a station got `DISK_FULL` for foreign traffic alone, which no import would ever clear.
+
+**`L10-new-range-crowded-out` is fixed** at level 5 by [the second pass](../second-pass.md), for keys that come within the history.
+
+**Strangers under the fleet's prefix** were not staged. By reading, they slow a station's backlog and do not stop it: the agent puts whatever has been refused for 3 s behind the rest, whatever the reason, as `TestTheBacklogOfAWaitingShardHoldsUpNoOther` shows.
+They do stay in its spool, and so take room from a later outage. Acknowledging them for the second pass would cut the fleet's own frames from 72 hours to the history, so that was not done.

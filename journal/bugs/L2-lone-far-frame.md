@@ -17,3 +17,6 @@ so that a few meters with wrong keys would have kept a leader busy for good. And
 **What remains.** If repair spends all of its income for 72 hours, nothing is saved, and the frame still needs a second. Promise 2 says so, since promise 1 goes first.
 
 **Test.** `TestFramesThatWereSearchedUnpaidAreAllSearchedAgainOnceTheBudgetHasSaved`, `TestALongUnpaidSearchIsSavedUpFor`, `TestALoneFarFrameIsPaidForByALaterLeaderOnceItsMeterIsSilent`.
+
+**Repair no longer starves it.** `TestAnIntactFrameIsSavedUpForThoughRepairWouldSpendAll` spends the candidates' bucket every second, and the frame had not come after 18 hours. Once silent or new meters have waited for an hour, they now get an eighth of that bucket's income whatever repair wants.
+The hour keeps an ordinary storm's repairs whole. The frame can still expire if strangers' frames at such meters' addresses take more than that eighth for three days.

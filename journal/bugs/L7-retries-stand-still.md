@@ -13,3 +13,5 @@ One line that keeps the finds of a postponed address made the seed pass on 94be4
 Each address now has its own pause, and pages have none. Overlapping seed 30598242 was not traced. Both seeds pass now, though the simulation has changed since, so that they may no longer draw the same runs.
 
 **Test.** `TestWhatTheSearchesFoundOutlastsAStarvedRetry` stages the circle, and `TestAnAddressThatIsStarvedForLongDelaysNoOther` the pause.
+
+**Overlapping seed 30598242 had the same cause.** It passes on ca0658d6, and still fails on 09e6d40 with its 66 frames. That one line, added to 09e6d40, makes it pass.

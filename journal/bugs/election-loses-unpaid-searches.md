@@ -18,3 +18,5 @@ No pause follows a review now (`leader.TestDueAddressesGetATurnBetweenTwoOfARevi
 **Cost.** A new leader reads its kept frames once more, and spends surplus on those that its predecessor had searched. It remembers up to 65,536 frames, in about 2 MB.
 
 **Tests.** `TestAnUnpaidSearchOutlastsAnElectionAndAFullQueue` and `TestAnUnpaidSearchIsMadeAgainBehindManyNewerFrames`.
+
+**A rebuilt frame is only delayed by that.** `TestARebuiltFrameGetsItsSavedUpSearchAfterAnElection` passed with no change: a meter that falls silent has its address queued, and one that sends on brings its counter to the frame.

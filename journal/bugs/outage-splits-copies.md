@@ -15,3 +15,5 @@ It also undid an erasure. A copy that was acknowledged before its meter was eras
 We did not keep it. A longer wait first needs erasures to reach every node's index.
 
 **The test.** The bug is open, and `station.TestSpooledCopiesOfOneTransmissionArriveTogether` is the expected failure.
+
+**Fixed** at level 5 by [the second pass](../second-pass.md). The old test demanded that two agents, which know nothing of each other, deliver their copies within 30 s. `simulation.TestSpooledCopiesOfOneTransmissionMeet` replaces it, and demands the readings.

@@ -45,3 +45,5 @@ So strangers' frames would take a sixth more CPU from a cluster that has none le
 A node with no CPU for it can only refuse it, store it or drop it. To refuse fills the spools with strangers' frames in the second history, and to drop loses a reading in the first. To store it [takes more room than there is](L10-damaged-before-keys.md).
 
 **Tests.** `TestFramesOfARangeThatTheSearchDoesNotKnowAreRepaired` and `TestARebuiltFrameOfANewRangeIsKept`.
+
+**The overload is fixed** at level 5 by [the second pass](../second-pass.md). The old test demanded the search during the overload. `simulation.TestFramesOfANewRangeAreRepairedAfterAnOverload` replaces it, and demands the readings once the keys have come.

@@ -29,8 +29,10 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 		return nil
 	case entry.NoteDropped:
 		d.passes.NoteDropped(frame.DevAddr(s.Number), d.clock)
+	case entry.BoundPasses:
+		d.passes.Bound(passes.Ends{Verdicts: d.totals.Verdicts(), OldestHeld: d.held.First(), Held: d.held.End()})
 	case entry.BeginPasses:
-		d.passes.Begin(d.totals.Verdicts(), d.held.End())
+		d.passes.Begin(d.totals.Verdicts())
 	case entry.AdvancePass:
 		d.passes.Advance(s.Number, passes.ReadCursor(data))
 	default:

@@ -211,11 +211,12 @@ func TestFramesOfANewRangeAreRepairedAfterAnOverload(t *testing.T) {
 			}
 		}
 		c.wait(4 * time.Second) // a node also counts as pressed for a while after an import
-		leader, stepCost := c.leader(), ms
+		for leader := c.leader(); c.stations[0].node != leader.id; c.wait(time.Second) { // only a node with stations has reports queue
+			c.clients.After(0, func() { _ = c.stations[0].stream.Close() })
+		}
 		c.await("an overload", patience, func() bool {
-			stepCost += ms / 50
-			load(3000, stepCost)
-			return leader.life.node.Pressed()
+			load(min(c.rate+200, 12_000), 2*ms)
+			return slices.ContainsFunc(c.active(), func(m *machine) bool { return m.life.shards[0].Replica.Status().Leading && m.life.node.Pressed() })
 		})
 		k.hearHalves(0, 0)
 		c.wait(timing.Hold)

@@ -63,7 +63,7 @@ func (r *round) run(ctx context.Context) error {
 // read takes a page of each pass in turn.
 func (r *round) read(ctx context.Context) error {
 	r.intact = map[*owed][]*control.Unexplained{}
-	if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.NewKeys && o.Up == 0 && o.To == passes.End }) {
+	if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.NewKeys && o.Advances == 0 }) {
 		if err := r.inAllShards(ctx, &control.UnexplainedQuery{Wide: newest}, func(u *control.Unexplained) { r.addKeyed(u, false) }); err != nil {
 			return err
 		}

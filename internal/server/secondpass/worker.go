@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -72,7 +73,7 @@ func (w *Worker) Run(ctx context.Context) {
 	for rest := lookEvery; loop.Sleep(ctx, w.Process, rest); {
 		rest = lookEvery
 		r := &round{Worker: w}
-		if r.owed = w.ready(ctx); len(r.owed) == 0 {
+		if r.owed = w.gather(ctx); len(r.owed) == 0 {
 			continue
 		}
 		err := r.run(ctx)
@@ -93,6 +94,22 @@ type owed struct {
 	dropped []byte // the prefixes whose intact frames it looks for
 	// moved says that the round has read some of it, and done all.
 	moved, done bool
+}
+
+// gather gives the passes that have only just begun the time to become ready, or they would wait out a round and its rest.
+func (w *Worker) gather(ctx context.Context) []*owed {
+	all := w.ready(ctx)
+	for waited := lookEvery; waited <= timing.HoldAtMost && len(all) > 0 && len(all) < w.countOwed() && loop.Sleep(ctx, w.Process, lookEvery); waited += lookEvery {
+		all = w.ready(ctx)
+	}
+	return all
+}
+
+func (w *Worker) countOwed() (count int) {
+	for _, s := range w.Replicas.Live() {
+		count += s.SecondPass.Owed()
+	}
+	return count
 }
 
 // ready returns the passes of the shards that this node leads, unless it is busy with live reports.
@@ -145,9 +162,5 @@ func (w *Worker) Status() *api.SecondPassStatus {
 	if !topology.Has(w.Layout.Get(), levels.SecondPass) {
 		return nil
 	}
-	s := &api.SecondPassStatus{ReachS: time.Duration(w.reach.Load()).Seconds(), Reports: w.searched.Load()}
-	for _, shard := range w.Replicas.Live() {
-		s.Owed += uint32(shard.SecondPass.Owed())
-	}
-	return s
+	return &api.SecondPassStatus{ReachS: time.Duration(w.reach.Load()).Seconds(), Owed: uint32(w.countOwed()), Reports: w.searched.Load()}
 }

@@ -46,6 +46,8 @@ const (
 const (
 	// NoteDropped says that an intact frame found no room: Number, its address (8).
 	NoteDropped StepCode = iota + 32
+	// BoundPasses lets the passes for new keys note where those came.
+	BoundPasses
 	// BeginPasses begins those that have room.
 	BeginPasses
 	// AdvancePass moves one on: Number, its ID (8) | Data, a passes.Cursor.
@@ -125,7 +127,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
 	case LegacyProlong:
 		s.Proof.Session = table.Row(c.U32())
-	case DropFrame, SetPlainRisk, AddPlainRisk, BeginPasses:
+	case DropFrame, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses:
 	default:
 		c.Fail()
 	}

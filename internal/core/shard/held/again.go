@@ -9,3 +9,6 @@ const (
 	Again             uint64 = math.MaxUint64 - 1
 	AgainAfterErasure uint64 = math.MaxUint64
 )
+
+// First returns the number before which all copies have had their verdicts.
+func (v *View) First() uint64 { return v.first }

@@ -55,7 +55,7 @@ type searches struct {
 	givenUp   uint64        // the copies before this number have been
 	requests  requestIndex
 	postponed []*SearchRequest // oldest first
-	stale stalePasses
+	passes    passUpkeep
 }
 
 func (s *searches) resume(t *term, keeper *keeper, now time.Duration) {
@@ -158,7 +158,7 @@ func (s *searches) released(h *held.Copy) {
 // giveUp ends the wait of the copies whose time has run out. A new leader searches for
 // a while before it gives up on any, unless the copy would miss its deadline.
 func (s *searches) giveUp(clock time.Duration) {
-	s.stale.giveUp(s.term, clock-s.since)
+	s.passes.tick(s.term, clock-s.since)
 	heldBy := clock - timing.Hold
 	if clock < s.since+timing.Resume {
 		heldBy = clock - timing.HoldAtMost

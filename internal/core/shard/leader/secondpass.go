@@ -27,14 +27,11 @@ func (s SecondPass) Owed() int { return s.l.shard.Passes.Owed() }
 // Ready returns the passes that can be read now, and the prefixes whose intact frames they must look for. It has the next ones begin.
 func (s SecondPass) Ready() (ready []passes.Pass, dropped []byte) {
 	shard := &s.l.shard
+	s.l.searches.passes.bound(s.l.term)
 	if shard.Passes.MayBegin() {
 		s.l.step(entry.Step{Code: entry.BeginPasses})
 	}
-	oldest := shard.Held.End()
-	if h := shard.Held.Oldest(); h != nil {
-		oldest = h.Number
-	}
-	return shard.Passes.Ready(oldest), shard.Passes.DroppedPrefixes(shard.Clock())
+	return shard.Passes.Ready(shard.Held.First()), shard.Passes.DroppedPrefixes(shard.Clock())
 }
 
 // Advance says that a pass has had all its reports searched, back to a cursor.
@@ -101,14 +98,33 @@ func (t *term) wasErased(r table.Row) bool {
 	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), 0) })
 }
 
-// stalePasses ends the passes that have waited for longer than they can reach, as on a node that never has time for them.
-// Their addresses would otherwise stay in the shard for good, an erased meter's among them.
-type stalePasses struct {
-	lookedAt time.Duration // into the term
-	begun    uint64        // the passes up to this ID had by then
+// passUpkeep is what a leader does for the passes whether or not its node has time to read them. Its times count from the term's start.
+type passUpkeep struct {
+	boundAt  time.Duration
+	written  uint64 // stepsWritten, as of the last bound
+	lookedAt time.Duration
+	begun    uint64 // the passes up to this ID had by then
 }
 
-func (s *stalePasses) giveUp(t *term, led time.Duration) {
+func (s *passUpkeep) tick(t *term, led time.Duration) {
+	const boundEvery = 500 * time.Millisecond
+	if led-s.boundAt >= boundEvery && !t.log.Empty() { // a quiet shard gains no verdicts meanwhile
+		s.boundAt = led
+		s.bound(t)
+	}
+	s.endStale(t, led)
+}
+
+// bound writes its step only when the last has been applied, and so all keys before that.
+func (s *passUpkeep) bound(t *term) {
+	if t.stepsWritten-t.stepBytes >= s.written && t.shard.Passes.Unbounded() {
+		t.step(entry.Step{Code: entry.BoundPasses})
+		s.written = t.stepsWritten
+	}
+}
+
+// endStale ends the passes that have waited for longer than they can reach. Their addresses would otherwise stay for good, an erased meter's among them.
+func (s *passUpkeep) endStale(t *term, led time.Duration) {
 	if led-s.lookedAt <= passes.Reach {
 		return
 	}

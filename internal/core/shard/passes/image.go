@@ -13,7 +13,7 @@ var le = binary.LittleEndian
 // AppendHead appends nothing for a Queue that was never used. Otherwise, with words of 8 bytes and a count before each list:
 //
 //	| last ID | dropped: prefix (1), hour (4) | the open pass of each Cause | begun passes |
-//	pass: | ID | cause | from | held | up | to | wide | addresses (4 each) |
+//	pass: | ID | cause | from | held | advances | up | to | wide | addresses (4 each) |
 func (q *Queue) AppendHead(head []byte) []byte {
 	dropped := q.DroppedPrefixes(0)
 	if q.lastID == 0 && q.Owed() == 0 && dropped == nil {
@@ -34,7 +34,7 @@ func (q *Queue) AppendHead(head []byte) []byte {
 }
 
 func (p *Pass) append(head []byte) []byte {
-	head = p.Cursor.Append(codec.AppendWords(slices.Grow(head, 4*len(p.Addrs)), p.ID, uint64(p.Cause), p.From, p.Held))
+	head = p.Cursor.Append(codec.AppendWords(slices.Grow(head, 4*len(p.Addrs)), p.ID, uint64(p.Cause), p.From, p.Held, p.Advances))
 	head = codec.AppendWords(head, uint64(len(p.Addrs)))
 	for _, addr := range p.Addrs {
 		head = le.AppendUint32(head, uint32(addr))
@@ -59,7 +59,7 @@ func (q *Queue) ReadHead(c *codec.Cursor) {
 }
 
 func readPass(c *codec.Cursor) Pass {
-	p := Pass{ID: c.U64(), Cause: Cause(c.U64()), From: c.U64(), Held: c.U64(), Cursor: ReadCursor(c)}
+	p := Pass{ID: c.U64(), Cause: Cause(c.U64()), From: c.U64(), Held: c.U64(), Advances: c.U64(), Cursor: ReadCursor(c)}
 	c.Counted(func() { p.Addrs = append(p.Addrs, frame.NwkAddr(c.U32())) })
 	return p
 }

@@ -51,8 +51,11 @@ type Pass struct {
 	Addrs []frame.NwkAddr
 	// From is the position of the first of the LateCopies.
 	From uint64
-	// Held is the number before which all held copies must have their verdicts before it reads any.
+	// Held is the number before which all held copies must have their verdicts before it reads any. Those
+	// may have been searched without its keys, and no later ones. Bound sets it.
 	Held uint64
+	// Advances counts how often it has been moved on.
+	Advances uint64
 	Cursor
 }
 
@@ -128,7 +131,7 @@ func (q *Queue) NoteDropped(addr frame.DevAddr, clock time.Duration) {
 // NoteKeys says that a session may now verify frames that it did not.
 func (q *Queue) NoteKeys(addr frame.NwkAddr) {
 	p := &q.open[NewKeys]
-	switch p.Cause = NewKeys; {
+	switch p.Cause, p.Held, p.Up, p.To = NewKeys, justNoted, 0, End; {
 	case p.Wide == End:
 	case len(p.Addrs) == mostAddrs:
 		p.Addrs, p.Wide = nil, End
@@ -144,20 +147,57 @@ func (q *Queue) NoteLate(position uint64) {
 	}
 }
 
-// Begin begins the passes that have room. It takes the position of the next verdict, and the number of the next held copy.
-func (q *Queue) Begin(verdicts, held uint64) {
-	if q.mayBegin(NewKeys) {
-		q.begin(NewKeys, End, held) // a copy that is held now may have been searched without the keys
-	}
-	if q.mayBegin(LateCopies) {
-		q.begin(LateCopies, verdicts, 0)
+// Ends are the position of a shard's next verdict, and the numbers of its oldest held copy and of its next.
+type Ends struct{ Verdicts, OldestHeld, Held uint64 }
+
+func (p *Pass) unbounded() bool { return p.Cause == NewKeys && p.Up == 0 && p.To == End }
+
+// Unbounded reports whether Bound may have work.
+func (v *View) Unbounded() bool {
+	return v.open[NewKeys].unbounded() || slices.ContainsFunc(v.begun, func(p Pass) bool { return p.unbounded() })
+}
+
+// Bound spares the passes the reports that come after their keys, however long they wait to be read.
+func (q *Queue) Bound(now Ends) {
+	q.open[NewKeys].bound(now)
+	for i := range q.begun {
+		q.begun[i].bound(now)
 	}
 }
 
-func (q *Queue) begin(cause Cause, to, held uint64) {
+// These stand for Held until it is known. That takes two calls of Bound, since the leader may have written the first before it saw the last keys.
+const justNoted, seenByLeader = End, End - 1
+
+func (p *Pass) bound(now Ends) {
+	switch {
+	case !p.unbounded():
+	case p.Held == justNoted:
+		p.Held = seenByLeader
+	case p.Held == seenByLeader:
+		p.Held = now.Held
+		fallthrough
+	default:
+		if p.Held <= now.OldestHeld {
+			p.To = now.Verdicts
+		}
+	}
+}
+
+// Begin begins the passes that have room. It takes the position of the next verdict.
+func (q *Queue) Begin(verdicts uint64) {
+	if q.mayBegin(NewKeys) {
+		q.begin(NewKeys)
+	}
+	if q.mayBegin(LateCopies) {
+		q.open[LateCopies].To = verdicts
+		q.begin(LateCopies)
+	}
+}
+
+func (q *Queue) begin(cause Cause) {
 	q.lastID++
 	p := q.open[cause]
-	p.ID, p.To, p.Held, p.Addrs = q.lastID, to, held, slices.Compact(slices.Sorted(slices.Values(p.Addrs)))
+	p.ID, p.Addrs = q.lastID, slices.Compact(slices.Sorted(slices.Values(p.Addrs)))
 	q.begun, q.open[cause] = append(q.begun, p), Pass{}
 }
 
@@ -176,18 +216,19 @@ func (q *Queue) Finish(id uint64) {
 // Split moves the passes into two empty queues. The shard's verdicts end at some position.
 func (q *Queue) Split(whole codec.Range, verdicts uint64, lower, upper *Queue) {
 	if q.open[LateCopies].owed() { // its positions are the parent's
-		q.begin(LateCopies, verdicts, 0)
+		q.open[LateCopies].To = verdicts
+		q.begin(LateCopies)
 	}
 	for side, child := range [...]*Queue{codec.Lower: lower, codec.Upper: upper} {
 		half := func(p Pass) Pass {
+			if p.owed() && p.To != End { // or it may be for held copies, whose verdicts the child gives
+				p.Up++
+			}
 			p.Addrs = slices.DeleteFunc(slices.Clone(p.Addrs), func(addr frame.NwkAddr) bool { return whole.SideOf(uint64(addr)) != codec.Side(side) })
 			return p
 		}
 		child.open[NewKeys], child.lastID, child.droppedUntil = half(q.open[NewKeys]), q.lastID, q.droppedUntil
 		for _, p := range q.begun {
-			if p.To != End { // or it may be for held copies, whose verdicts the child gives
-				p.Up++
-			}
 			child.begun = append(child.begun, half(p))
 		}
 	}

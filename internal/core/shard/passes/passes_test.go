@@ -11,15 +11,15 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
-// debt is an address, or the position of a late report in the feed of the shard that was so many splits from the first.
+// debt is the position of a report in the feed of the shard that was so many splits from the first.
 type debt struct {
-	cause     Cause
-	at, depth uint64
+	cause           Cause
+	addr, at, depth uint64
 }
 
 func (d debt) isPaidBy(p Pass, depth uint64) bool {
 	if d.cause == NewKeys {
-		return p.Cause == NewKeys && slices.Contains(p.Addrs, frame.NwkAddr(d.at))
+		return p.Cause == NewKeys && slices.Contains(p.Addrs, frame.NwkAddr(d.addr)) && (d.depth < depth-p.Up || d.depth == depth-p.Up && d.at < p.To)
 	}
 	return p.Cause == LateCopies && depth-p.Up == d.depth && p.From <= d.at && d.at < p.To
 }
@@ -39,14 +39,15 @@ func TestAllThatIsNotedGetsAPassThroughImagesAndSplits(t *testing.T) {
 			"keys": func(t *rapid.T) {
 				if addr := rapid.Uint64Range(0, 20).Draw(t, "address"); hashes.Has(addr) {
 					q.NoteKeys(frame.NwkAddr(addr))
-					debts = append(debts, debt{NewKeys, addr, depth})
+					debts, verdicts = append(debts, debt{NewKeys, addr, verdicts, depth}), verdicts+1
 				}
 			},
 			"late": func(*rapid.T) {
 				q.NoteLate(verdicts)
-				debts, verdicts = append(debts, debt{LateCopies, verdicts, depth}), verdicts+3
+				debts, verdicts = append(debts, debt{LateCopies, 0, verdicts, depth}), verdicts+3
 			},
-			"begin":  func(*rapid.T) { q.Begin(verdicts, 0) },
+			"begin":  func(*rapid.T) { q.Begin(verdicts) },
+			"bound":  func(*rapid.T) { q.Bound(Ends{Verdicts: verdicts}) },
 			"finish": finishOne,
 			"restart": func(t *rapid.T) {
 				head := q.AppendHead(nil)
@@ -62,12 +63,13 @@ func TestAllThatIsNotedGetsAPassThroughImagesAndSplits(t *testing.T) {
 					var children [2]Queue
 					q.Split(hashes, verdicts, &children[0], &children[1])
 					q, hashes, verdicts, depth = &children[side], hashes.Half(side), 0, depth+1
-					debts = slices.DeleteFunc(debts, func(d debt) bool { return d.cause == NewKeys && !hashes.Has(d.at) })
+					debts = slices.DeleteFunc(debts, func(d debt) bool { return d.cause == NewKeys && !hashes.Has(d.addr) })
 				}
 			},
 		})
 		for q.Owed() > 0 {
-			q.Begin(verdicts, 0)
+			q.Bound(Ends{Verdicts: verdicts})
+			q.Begin(verdicts)
 			finishOne(t)
 		}
 		if len(debts) > 0 {
@@ -80,7 +82,7 @@ func TestALargeImportTakesLittleRoomAndLeavesOutNoAddress(t *testing.T) {
 	q := new(Queue)
 	for addr := range frame.NwkAddr(1_000_000) {
 		if q.NoteKeys(addr); addr%60_000 == 59_999 {
-			q.Begin(0, 0)
+			q.Begin(0)
 			if size := len(q.AppendHead(nil)); size > 1<<20 || q.Owed() > 3 {
 				t.Fatalf("%d passes take %d bytes", q.Owed(), size)
 			}
@@ -91,10 +93,17 @@ func TestALargeImportTakesLittleRoomAndLeavesOutNoAddress(t *testing.T) {
 	}
 }
 
-func TestAPassForKeysWaitsForTheCopiesThatWereHeld(t *testing.T) {
+func TestAPassForKeysIsForTheCopiesThatWereHeldAndNoLaterOnes(t *testing.T) {
 	q := new(Queue)
 	q.NoteKeys(1)
-	if q.Begin(0, 7); len(q.Ready(6)) != 0 || len(q.Ready(7)) != 1 {
+	q.Begin(0)
+	q.Bound(Ends{Verdicts: 10, OldestHeld: 5, Held: 5})
+	if q.Bound(Ends{Verdicts: 20, OldestHeld: 5, Held: 7}); len(q.Ready(6)) != 0 {
+		t.Errorf("%+v", q.begun)
+	}
+	q.Bound(Ends{Verdicts: 30, OldestHeld: 7, Held: 9})
+	q.Bound(Ends{Verdicts: 40, OldestHeld: 9, Held: 9})
+	if ready := q.Ready(7); len(ready) != 1 || ready[0].To != 30 || q.Unbounded() {
 		t.Errorf("%+v", q.begun)
 	}
 }
