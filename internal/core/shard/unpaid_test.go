@@ -27,7 +27,8 @@ func TestAnIntactFrameIsSavedUpForThoughRepairWouldSpendAll(t *testing.T) {
 	r.leader.Budget.SetRate(r.now, 2)
 	wrong, meters := r.heard(neighbourOf(m, 3), 0, 0).Frame, []verify.Meter{{Session: &m.session}}
 	for station := uint64(0); r.now < 18*time.Hour && len(r.readings) < 2; r.wait(time.Second) {
-		for ; r.leader.Budget.Candidate(r.now, station%64, frame.Default().Layout(frame.Lean), wrong, meters, false, 0).Failed > 0; station++ {
+		for r.leader.Budget.Candidate(r.now, station%64, frame.Default().Layout(frame.Lean), wrong, meters, false, 0).Failed > 0 {
+			station++
 		}
 	}
 	r.wantCounters(m, 0, 5000)
@@ -47,4 +48,18 @@ func TestARebuiltFrameGetsItsSavedUpSearchAfterAnElection(t *testing.T) {
 		}
 		r.wantRebuilt(5000)
 	}
+}
+
+// No keys will follow, and so no second pass.
+func TestARebuiltFrameAfterAJumpHasAsMuchRoomAsAnIntactOne(t *testing.T) {
+	r, m, unknown := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.leader.KeptRoom = 40_000
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	for fcnt := uint32(0); r.state.Kept().Bytes < r.leader.KeptRoom/2; fcnt++ {
+		r.offerFrom(10+uint64(fcnt%8), r.heard(unknown, fcnt, 0))
+	}
+	r.tryInVain(r.searched(m, 5000, true))
+	r.run(5 * time.Second)
+	r.wantRebuilt(5000)
 }

@@ -210,7 +210,7 @@ func TestFramesOfANewRangeAreRepairedAfterAnOverload(t *testing.T) {
 				c.rate, m.life.StepCost = rate, stepCost
 			}
 		}
-		c.wait(4 * time.Second) // a node also counts as pressed for a while after an import
+		c.wait(4 * time.Second)                                                          // a node also counts as pressed for a while after an import
 		for leader := c.leader(); c.stations[0].node != leader.id; c.wait(time.Second) { // only a node with stations has reports queue
 			c.clients.After(0, func() { _ = c.stations[0].stream.Close() })
 		}

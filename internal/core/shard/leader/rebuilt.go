@@ -39,7 +39,8 @@ func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
 }
 
 // keepCandidate adds one to the kept frames. From then on its trials are paid for as those of a frame that came intact.
-// Its reports are acknowledged already, so it cannot be refused. It leaves half of the room to frames that can.
+// Its reports are acknowledged already, so it cannot be refused. It leaves half of the room to frames that can, since
+// its keys will bring a second pass. Nothing would for a sure one whose meter is registered.
 func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request *control.Candidates) {
 	sources := request.Reports
 	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, c.Frame, 0) {
@@ -57,6 +58,8 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2
 	if copy(r.Frame(), c.Frame); !k.inFleet(r) {
 		limit = k.KeptRoom / othersPart
+	} else if next == entry.FollowsSearch {
+		limit = k.KeptRoom
 	}
 	if request.Again { // without a session it is left to the pass that its keys will bring
 		if c.Sure {

@@ -85,7 +85,7 @@ func (k *keeper) keepAgain(r record.Report, sources []byte, afterErasure bool) {
 	if afterErasure {
 		step.Number = 1
 	}
-	if changes := uint64(k.shard.Kept.ChangesAt(addr)); k.shard.Sessions.AnyAt(addr) && k.copies.Add(r.Frame(), k.copyKey(r)^changes, noMinute) && k.reserve(k.KeptRoom/2, r, sources) {
+	if changes := uint64(k.shard.Kept.ChangesAt(addr)); k.shard.Sessions.AnyAt(addr) && k.copies.Add(r.Frame(), k.copyKey(r)^changes, noMinute) && k.reserve(k.KeptRoom, r, sources) {
 		k.step(step)
 	}
 }

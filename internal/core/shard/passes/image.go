@@ -24,17 +24,17 @@ func (q *Queue) AppendHead(head []byte) []byte {
 		head = le.AppendUint32(append(head, prefix), q.droppedUntil[prefix])
 	}
 	for _, p := range q.open[NewKeys:] {
-		head = p.append(head)
+		head = p.appendPass(head)
 	}
 	head = codec.AppendWords(head, uint64(len(q.begun)))
 	for _, p := range q.begun {
-		head = p.append(head)
+		head = p.appendPass(head)
 	}
 	return head
 }
 
-func (p *Pass) append(head []byte) []byte {
-	head = p.Cursor.Append(codec.AppendWords(slices.Grow(head, 4*len(p.Addrs)), p.ID, uint64(p.Cause), p.From, p.Held, p.Advances))
+func (p *Pass) appendPass(head []byte) []byte {
+	head = p.Append(codec.AppendWords(slices.Grow(head, 4*len(p.Addrs)), p.ID, uint64(p.Cause), p.From, p.Held, p.Advances))
 	head = codec.AppendWords(head, uint64(len(p.Addrs)))
 	for _, addr := range p.Addrs {
 		head = le.AppendUint32(head, uint32(addr))
