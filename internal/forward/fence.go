@@ -18,15 +18,6 @@ type Fencer interface {
 	Fence(ctx context.Context, subscription string, families []uint32) (Conn, error)
 }
 
-// reach makes a new name's first connection. It keeps that unless it has to fence first, since a network server's cannot be opened again.
-func (s *Subscriber) reach(ctx context.Context) (err error) {
-	s.conn, err = s.Target.Connect(ctx)
-	if _, fences := s.Target.(Fencer); fences {
-		s.disconnect()
-	}
-	return err
-}
-
 // connect leaves s.conn nil if ctx ends first. take must make sure that this forwarder holds the name.
 func (s *Subscriber) connect(ctx context.Context, take func(context.Context) error) (err error) {
 	for s.conn == nil {

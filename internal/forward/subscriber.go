@@ -98,7 +98,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
 	s.rereadNote.Interval, s.families = time.Minute, families{}
 	defer s.disconnect()
-	if err := s.CheckNew(ctx, func() error { return s.reach(ctx) }); err != nil {
+	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); s.disconnect(); return err }); err != nil {
 		return err
 	}
 	// Now, and only once, so that a forwarder whose target comes back does not end one that began later.
