@@ -51,6 +51,8 @@ The far search now reports a matching MIC too. It makes thousands of trials for 
 
 `metersync.TestNoChangeOfKeysGarblesAFrameOfVersion2` runs four stories on real nodes in which nobody makes a mistake. Each gives garbage with version 1. With version 2 the meter is named, and its frames are delivered once their key is put.
 
+Half of the simulation's sessions send version 2. With the fingerprint left out of the tag, the random runs failed at their 15th seed.
+
 ## What remains
 
 - Frames of version 1, and `plain` ones, still give garbage. That includes the `plain` uplinks of a meter that otherwise sends version 2.

@@ -16,3 +16,4 @@
 
 **Fixed** by asking the operator. The command corrects only the readings whose fingerprints `--wrong-key` names, and without the flag lists the earlier keys. `all` serves a list whose whole column was wrong. The guess from a payload's order is deleted, with its test.
 `TestNoRightReadingIsCorrected` demanded a choice from the payloads alone, which nobody can make. It now demands that no reading of a key that was not named is corrected.
+The script that shows `replaced-session-cannot-be-mended` now gives the wrong key's fingerprint, and still demands all five corrections.
