@@ -1,0 +1,43 @@
+# Two fault tests that failed by chance
+
+**Problem.** `TestStarvedNodeKeepsItsGroups` once failed with elections in five groups, and `TestOverload` once kept 69.7% of its peak where 70% is required. Both times the machine was shared. Neither left a cause behind, so
+each replica now logs why it asks for votes or gives up its term, and a test that finds an election prints those lines.
+
+The original runs cannot be examined any more. What follows gives the same symptoms on demand, and is the only trigger that did.
+
+## The starved node
+
+The test pauses a node for 100 ms, then for ever longer, and allows no election. These runs shared 4 cores.
+
+| trigger | runs | failed |
+|---|---|---|
+| Up to ten clusters at once, with wake-ups up to 516 ms late | 28 | 0 |
+| The disk frozen three times, for 0.5, 1.2 or 3 s | 12 | 0 |
+| The test and all its nodes frozen together during an early pause, for 0.2 to 0.6 s | 6 | 0 |
+| The test's process alone frozen then, for 0.2 s | 2 | 0 |
+| **The same, for 0.35 or 0.6 s** | 4 | **3,** in four or five groups, with "its leader fell silent" |
+| The same pauses in the simulation, where they are exact | 300 | 0 |
+
+The first guesses were a handover for a slow disk, and late balancing. Neither showed. Steady crowding is harmless, since it teaches the peers to be patient.
+
+So the nodes were right, and the test was wrong. It slept between its two signals in a process that also carries the load of every other test. When that overslept, a pause of 100 ms became a sudden
+silence of over 400 ms, at which a node must be given up, or a failover would miss its deadline.
+
+**Choice.** A shell of the highest priority now sends the signals, with built-in commands alone. The pauses and the demand are the same. With the test's process frozen for 0.6 s, 4 runs of 4 passed, and all 42 waits together were 20 to 32 ms too long.
+Excusing an election after a long pause was not chosen, since such a run would check nothing. The simulated scenario stays as a test of its own.
+
+## The overload
+
+The test puts three nodes on one processor, and compares 15 s of overload with the best 2 s before. It assumed that they had that processor to themselves, and did nothing to make it so.
+
+| what begins on that processor near the peak | the nodes' share of it | kept, of the peak |
+|---|---|---|
+| Nothing, with the old test | 1.00 | 102% |
+| One busy loop, with the old test | 0.87 | 107% |
+| **Three busy loops, with the old test** | 0.72 | **69.7%,** which failed |
+| Nothing, with the new test | 1.00 | 121% |
+| Three busy loops, with the new test | 0.99 | 98% |
+| A busy loop on each of all 4 cores, with the new test | 1.00 | 80%, and the starved load fell short of its rate |
+
+**Choice.** The test keeps its own load off that processor, and runs the nodes at the highest priority. No limit changed. The virtual machine does not show which processors share a core, so the test cannot avoid
+a sibling. The peak varied from 47,000 to 62,000 reports a second among these runs, which is why CI runs nothing beside this test.
