@@ -25,7 +25,9 @@ So the others get only empty datagrams. One that answers twice while the current
 **Slow servers.** The wait is twice the median of the last five round trips. TCP's rule, to time no datagram that was sent again, would never get a sample when every one is. So each is timed from its first try, which errs only towards patience.
 A first version timed repeated probes too, and would have taken a late answer to one for a quick answer to the next. Until the first answer nothing is known, so a slow server that ignores the probe may get the first frames more than once.
 
-**A first start** used to prove the address by the invented gateway. It now also listens to the audit feed for 2 s, and asks in real gateways' names. With no gateway reporting and no refusal, a wrong address looks just like The Things Stack, and the forwarder goes on with a warning.
-`TestConnectNeedsAnAnswer` demanded that the two be told apart, and `TestAFirstStartFailsOnlyIfTheServerWouldHaveAnswered` replaces it.
+**A first start** must prove the address, and used to do that by the invented gateway. It now also asks in the names of up to 16 gateways from the audit feed. A later start goes on through silence.
+In a cluster with no verdicts, a wrong address looks just like The Things Stack. To go on there with a warning was tried, and was wrong: `TestAWrongNetworkServerAddressIsRefused` showed that a mistyped address then left a consumer that never confirms.
+So that start fails, and says to wait for a gateway's report or to register the name. No reading exists yet to be held up.
+`TestConnectNeedsAnAnswer` is replaced by `TestAFirstStartNeedsAnAnswerForSomeGateway`, which still refuses a deaf server, and by `TestConnectFailsWhereNothingListens`.
 
 **What is left.** The frame whose rate a server does not know is itself acknowledged and dropped, as it is without Reweave.

@@ -18,7 +18,7 @@ import (
 const (
 	// connectFor outlasts the move from a silent address, and a slow answer from the next.
 	connectFor = semtech.LongestRoundTrip + time.Second
-	// A first start listens for sampleFor, to learn the names of so many real gateways.
+	// A first start reads verdicts for at most sampleFor, to learn the names of so many real gateways.
 	sampleFor, sampledGateways = 2 * time.Second, 16
 )
 
@@ -65,7 +65,7 @@ func (s *Server) answers(ctx context.Context, gateways ...uint64) bool {
 	return true
 }
 
-// checkAddress is for a first start. It also fails if the server answers none of the gateways that are reporting to the cluster.
+// checkAddress is for a first start. It needs an answer, if only for a gateway that has reported to the cluster.
 func (s *Server) checkAddress(ctx context.Context, feed auditFeed) error {
 	if _, err := s.Connect(ctx); err != nil || s.pusher.AnsweredSince(time.Time{}) {
 		return err
@@ -73,16 +73,23 @@ func (s *Server) checkAddress(ctx context.Context, feed auditFeed) error {
 	sampling, enough := context.WithTimeout(ctx, sampleFor)
 	defer enough()
 	var gateways []uint64
-	_ = feed(sampling, client.ReadOptions{Start: client.Newest}, func(b *api.VerdictBatch) error { // followCopies meets any lasting error
+	_ = feed(sampling, client.ReadOptions{}, func(b *api.VerdictBatch) error { // it ends by its context
 		for _, v := range b.Verdicts {
 			if !v.Erased && len(gateways) < sampledGateways && !slices.Contains(gateways, v.Station) {
 				gateways = append(gateways, v.Station)
 			}
 		}
+		if len(gateways) == sampledGateways {
+			enough()
+		}
 		return nil
 	})
-	if len(gateways) > 0 && !s.answers(ctx, gateways...) {
-		return fmt.Errorf("no network server answers at %s, even for gateways that are reporting to the cluster", s.pusher.Address)
+	if len(gateways) == 0 {
+		return fmt.Errorf("no network server answers at %s. The Things Stack answers only gateways that it knows, and none has reported to the cluster: "+
+			"if that is your server, wait until one has, or first run `reweave consumers register` with this name", s.pusher.Address)
 	}
-	return ctx.Err()
+	if !s.answers(ctx, gateways...) {
+		return fmt.Errorf("no network server answers at %s, even for gateways that have reported to the cluster", s.pusher.Address)
+	}
+	return nil
 }

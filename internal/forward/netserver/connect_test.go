@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
-func TestAFirstStartFailsOnlyIfTheServerWouldHaveAnswered(t *testing.T) {
+func TestAFirstStartNeedsAnAnswerForSomeGateway(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	const gateway = 7
@@ -35,7 +35,7 @@ func TestAFirstStartFailsOnlyIfTheServerWouldHaveAnswered(t *testing.T) {
 				}
 				return handle(&api.VerdictBatch{Verdicts: []*api.Verdict{{Station: gateway + 1}, {Station: gateway}}})
 			})
-			if (err != nil) != c.deaf {
+			if (err != nil) != (c.deaf || c.strict && c.quiet) {
 				t.Errorf("it gave %v", err)
 			}
 			if record := mock.Record(); len(record.Uplinks)+record.Routes+record.Statuses > 0 {
