@@ -1524,7 +1524,8 @@ type MeterHistory struct {
 	// When the search began. 0 if a node of an earlier release took part, which gives no later readings.
 	AsOfUnixMs int64 `protobuf:"varint,8,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
 	// As in an Explanation.
-	Erased        bool `protobuf:"varint,9,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased        bool         `protobuf:"varint,9,opt,name=erased,proto3" json:"erased,omitempty"`
+	Forgotten     []*Forgotten `protobuf:"bytes,80,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1621,13 @@ func (x *MeterHistory) GetErased() bool {
 		return x.Erased
 	}
 	return false
+}
+
+func (x *MeterHistory) GetForgotten() []*Forgotten {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 type ListMetersRequest struct {
@@ -3578,6 +3586,7 @@ type TopologyChange struct {
 	//	*TopologyChange_Revoke
 	//	*TopologyChange_Finalize
 	//	*TopologyChange_Split
+	//	*TopologyChange_Recover
 	Change        isTopologyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3683,6 +3692,15 @@ func (x *TopologyChange) GetSplit() *Split {
 	return nil
 }
 
+func (x *TopologyChange) GetRecover() *RecoveryStep {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
 type isTopologyChange_Change interface {
 	isTopologyChange_Change()
 }
@@ -3718,6 +3736,10 @@ type TopologyChange_Split struct {
 	Split *Split `protobuf:"bytes,7,opt,name=split,proto3,oneof"`
 }
 
+type TopologyChange_Recover struct {
+	Recover *RecoveryStep `protobuf:"bytes,20,opt,name=recover,proto3,oneof"`
+}
+
 func (*TopologyChange_Add) isTopologyChange_Change() {}
 
 func (*TopologyChange_Drain) isTopologyChange_Change() {}
@@ -3732,6 +3754,90 @@ func (*TopologyChange_Finalize) isTopologyChange_Change() {}
 
 func (*TopologyChange_Split) isTopologyChange_Change() {}
 
+func (*TopologyChange_Recover) isTopologyChange_Change() {}
+
+// RecoveryStep tells a cluster some of what it has forgotten.
+type RecoveryStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the newest Recovery when the step began. If there is a newer one, the call fails with FAILED_PRECONDITION.
+	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in Recovery.admitted. These may also follow its finish.
+	Admit []string `protobuf:"bytes,2,rep,name=admit,proto3" json:"admit,omitempty"`
+	// It replaces an earlier one of the same name.
+	Imported *NamedCount `protobuf:"bytes,3,opt,name=imported,proto3" json:"imported,omitempty"`
+	// The caller has put every meter and registered every consumer, so the shards may take reports.
+	Finish bool `protobuf:"varint,4,opt,name=finish,proto3" json:"finish,omitempty"`
+	// With finish: the registered names.
+	Consumers     []string `protobuf:"bytes,5,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryStep) Reset() {
+	*x = RecoveryStep{}
+	mi := &file_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryStep) ProtoMessage() {}
+
+func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
+func (*RecoveryStep) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RecoveryStep) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *RecoveryStep) GetAdmit() []string {
+	if x != nil {
+		return x.Admit
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetImported() *NamedCount {
+	if x != nil {
+		return x.Imported
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
+}
+
+func (x *RecoveryStep) GetConsumers() []string {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
 // Split asks for shards to be divided in two. The call returns once their children are recorded
 // as pending, and the nodes then split them in turn. It cannot be taken back. A shard that is
 // splitting or sealed already is left as it is. It fails with FAILED_PRECONDITION while an upgrade is not final,
@@ -3745,7 +3851,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3863,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3876,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -3791,7 +3897,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3909,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3922,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -3842,7 +3948,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3960,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3973,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -3885,7 +3991,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4003,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4016,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type AcceptLossRequest struct {
@@ -3925,7 +4031,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4043,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4056,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -3977,7 +4083,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4095,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4108,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -4143,7 +4249,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x13MeterHistoryRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x85\x03\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xba\x03\n" +
 	"\fMeterHistory\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
@@ -4154,7 +4260,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05later\x18\a \x03(\v2\x13.reweave.v1.ReadingR\x05later\x12!\n" +
 	"\ras_of_unix_ms\x18\b \x01(\x03R\n" +
 	"asOfUnixMs\x12\x16\n" +
-	"\x06erased\x18\t \x01(\bR\x06erased\"\x82\x02\n" +
+	"\x06erased\x18\t \x01(\bR\x06erased\x123\n" +
+	"\tforgotten\x18P \x03(\v2\x15.reweave.v1.ForgottenR\tforgotten\"\x82\x02\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
@@ -4341,7 +4448,7 @@ const file_admin_proto_rawDesc = "" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
 	"\aprofile\x18\x03 \x01(\x0e2\x13.reweave.v1.ProfileR\aprofile\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\rR\trecovered\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xa2\x02\n" +
+	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xd8\x02\n" +
 	"\x0eTopologyChange\x12$\n" +
 	"\x03add\x18\x01 \x01(\v2\x10.reweave.v1.NodeH\x00R\x03add\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\rH\x00R\x05drain\x12\x18\n" +
@@ -4349,8 +4456,15 @@ const file_admin_proto_rawDesc = "" +
 	"\areplace\x18\x04 \x01(\v2\x17.reweave.v1.ReplacementH\x00R\areplace\x120\n" +
 	"\x06revoke\x18\x05 \x01(\v2\x16.reweave.v1.RevocationH\x00R\x06revoke\x12\x1c\n" +
 	"\bfinalize\x18\x06 \x01(\rH\x00R\bfinalize\x12)\n" +
-	"\x05split\x18\a \x01(\v2\x11.reweave.v1.SplitH\x00R\x05splitB\b\n" +
-	"\x06change\"\x1f\n" +
+	"\x05split\x18\a \x01(\v2\x11.reweave.v1.SplitH\x00R\x05split\x124\n" +
+	"\arecover\x18\x14 \x01(\v2\x18.reweave.v1.RecoveryStepH\x00R\arecoverB\b\n" +
+	"\x06change\"\xa2\x01\n" +
+	"\fRecoveryStep\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x14\n" +
+	"\x05admit\x18\x02 \x03(\tR\x05admit\x122\n" +
+	"\bimported\x18\x03 \x01(\v2\x16.reweave.v1.NamedCountR\bimported\x12\x16\n" +
+	"\x06finish\x18\x04 \x01(\bR\x06finish\x12\x1c\n" +
+	"\tconsumers\x18\x05 \x03(\tR\tconsumers\"\x1f\n" +
 	"\x05Split\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"C\n" +
 	"\vReplacement\x12\x10\n" +
@@ -4402,7 +4516,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),              // 0: reweave.v1.SessionState
 	(*Meter)(nil),                  // 1: reweave.v1.Meter
@@ -4441,110 +4555,116 @@ var file_admin_proto_goTypes = []any{
 	(*StationStatus)(nil),          // 34: reweave.v1.StationStatus
 	(*MeterTrouble)(nil),           // 35: reweave.v1.MeterTrouble
 	(*TopologyChange)(nil),         // 36: reweave.v1.TopologyChange
-	(*Split)(nil),                  // 37: reweave.v1.Split
-	(*Replacement)(nil),            // 38: reweave.v1.Replacement
-	(*VouchRequest)(nil),           // 39: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),          // 40: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),      // 41: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 42: reweave.v1.AcceptLossResponse
-	nil,                            // 43: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                   // 44: reweave.v1.Profile
-	(*Reading)(nil),                // 45: reweave.v1.Reading
-	(*Verdict)(nil),                // 46: reweave.v1.Verdict
-	(*Topology)(nil),               // 47: reweave.v1.Topology
-	(Reason)(0),                    // 48: reweave.v1.Reason
-	(*PayloadLooks)(nil),           // 49: reweave.v1.PayloadLooks
-	(*Position)(nil),               // 50: reweave.v1.Position
-	(*Node)(nil),                   // 51: reweave.v1.Node
-	(*Revocation)(nil),             // 52: reweave.v1.Revocation
-	(*CorrectReadingsRequest)(nil), // 53: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),        // 54: reweave.v1.AccountsRequest
-	(*Corrections)(nil),            // 55: reweave.v1.Corrections
-	(*Accounts)(nil),               // 56: reweave.v1.Accounts
+	(*RecoveryStep)(nil),           // 37: reweave.v1.RecoveryStep
+	(*Split)(nil),                  // 38: reweave.v1.Split
+	(*Replacement)(nil),            // 39: reweave.v1.Replacement
+	(*VouchRequest)(nil),           // 40: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),          // 41: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),      // 42: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 43: reweave.v1.AcceptLossResponse
+	nil,                            // 44: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                   // 45: reweave.v1.Profile
+	(*Reading)(nil),                // 46: reweave.v1.Reading
+	(*Verdict)(nil),                // 47: reweave.v1.Verdict
+	(*Forgotten)(nil),              // 48: reweave.v1.Forgotten
+	(*Topology)(nil),               // 49: reweave.v1.Topology
+	(Reason)(0),                    // 50: reweave.v1.Reason
+	(*PayloadLooks)(nil),           // 51: reweave.v1.PayloadLooks
+	(*Position)(nil),               // 52: reweave.v1.Position
+	(*Node)(nil),                   // 53: reweave.v1.Node
+	(*Revocation)(nil),             // 54: reweave.v1.Revocation
+	(*NamedCount)(nil),             // 55: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil), // 56: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),        // 57: reweave.v1.AccountsRequest
+	(*Corrections)(nil),            // 58: reweave.v1.Corrections
+	(*Accounts)(nil),               // 59: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	44, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	45, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
 	1,  // 5: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
 	13, // 6: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	44, // 7: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	45, // 7: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 8: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 9: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	44, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	45, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	14, // 11: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
 	12, // 12: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	45, // 13: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	46, // 14: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	45, // 15: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	46, // 13: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	47, // 14: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	46, // 15: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	12, // 16: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	45, // 17: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	46, // 18: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	45, // 19: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	35, // 20: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	21, // 21: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	13, // 22: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	35, // 23: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	47, // 24: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	24, // 25: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	30, // 26: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	34, // 27: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	35, // 28: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	45, // 29: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	28, // 30: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	27, // 31: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	26, // 32: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	25, // 33: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	48, // 34: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	29, // 35: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	32, // 36: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	33, // 37: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	31, // 38: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	49, // 39: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	43, // 40: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 41: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	50, // 42: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	44, // 43: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	51, // 44: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	38, // 45: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	52, // 46: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	37, // 47: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	51, // 48: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 49: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 50: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 51: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 52: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 53: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	15, // 54: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	17, // 55: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	53, // 56: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	19, // 57: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	54, // 58: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	22, // 59: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	36, // 60: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	41, // 61: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	39, // 62: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 63: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 64: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 65: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 66: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 67: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	16, // 68: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	18, // 69: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	55, // 70: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	20, // 71: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	56, // 72: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	23, // 73: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	47, // 74: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	42, // 75: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	40, // 76: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	63, // [63:77] is the sub-list for method output_type
-	49, // [49:63] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	46, // 17: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	47, // 18: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	46, // 19: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	48, // 20: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	35, // 21: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	21, // 22: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	13, // 23: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	35, // 24: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	49, // 25: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	24, // 26: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	30, // 27: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	34, // 28: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	35, // 29: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	46, // 30: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	28, // 31: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	27, // 32: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	26, // 33: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	25, // 34: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	50, // 35: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	29, // 36: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	32, // 37: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	33, // 38: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	31, // 39: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	51, // 40: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	44, // 41: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 42: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	52, // 43: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	45, // 44: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	53, // 45: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	39, // 46: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	54, // 47: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	38, // 48: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	37, // 49: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	55, // 50: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	53, // 51: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 52: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 53: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 54: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 55: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 56: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	15, // 57: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	17, // 58: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	56, // 59: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	19, // 60: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	57, // 61: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	22, // 62: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	36, // 63: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	42, // 64: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	40, // 65: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 66: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 67: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 68: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 69: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 70: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	16, // 71: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	18, // 72: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	58, // 73: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	20, // 74: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	59, // 75: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	23, // 76: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	49, // 77: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	43, // 78: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	41, // 79: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	66, // [66:80] is the sub-list for method output_type
+	52, // [52:66] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4568,6 +4688,7 @@ func file_admin_proto_init() {
 		(*TopologyChange_Revoke)(nil),
 		(*TopologyChange_Finalize)(nil),
 		(*TopologyChange_Split)(nil),
+		(*TopologyChange_Recover)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4575,7 +4696,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1476,8 +1476,11 @@ type ConsumerRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// For Register and GetConsumer: leave out the shards that have no leader,
 	// rather than fail. A new name is registered only when every shard has one.
-	Partial       bool   `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
-	Ticket        []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Partial bool   `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Ticket  []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// For Register. A name that is new may be one that a restore or an accepted loss has undone. So without
+	// this, it fails with FAILED_PRECONDITION once it would miss readings that came after such an event.
+	AcceptMissed  bool `protobuf:"varint,80,opt,name=accept_missed,json=acceptMissed,proto3" json:"accept_missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,6 +1536,13 @@ func (x *ConsumerRequest) GetTicket() []byte {
 	return nil
 }
 
+func (x *ConsumerRequest) GetAcceptMissed() bool {
+	if x != nil {
+		return x.AcceptMissed
+	}
+	return false
+}
+
 type Consumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1550,7 +1560,11 @@ type Consumer struct {
 	Unused bool `protobuf:"varint,6,opt,name=unused,proto3" json:"unused,omitempty"`
 	// The part of `unconfirmed` that a subscription's holder has been sent, in the shards that have any. If that
 	// holder has died, it becomes in doubt when the next one starts. `gap` is not set, though offsets may jump.
-	Outstanding   []*Span `protobuf:"bytes,7,rep,name=outstanding,proto3" json:"outstanding,omitempty"`
+	Outstanding []*Span `protobuf:"bytes,7,rep,name=outstanding,proto3" json:"outstanding,omitempty"`
+	// From Register with accept_missed: how many those readings are.
+	Missed uint64 `protobuf:"varint,80,opt,name=missed,proto3" json:"missed,omitempty"`
+	// From GetConsumer: it has missed whatever it had not read of these.
+	Forgotten     []*Forgotten `protobuf:"bytes,81,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1644,20 @@ func (x *Consumer) GetUnused() bool {
 func (x *Consumer) GetOutstanding() []*Span {
 	if x != nil {
 		return x.Outstanding
+	}
+	return nil
+}
+
+func (x *Consumer) GetMissed() uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
+func (x *Consumer) GetForgotten() []*Forgotten {
+	if x != nil {
+		return x.Forgotten
 	}
 	return nil
 }
@@ -2213,11 +2241,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\x1a\n" +
 	"\x18GetConsumerTicketRequest\"(\n" +
 	"\x0eConsumerTicket\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"W\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"|\n" +
 	"\x0fConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x83\x02\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12#\n" +
+	"\raccept_missed\x18P \x01(\bR\facceptMissed\"\xd0\x02\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\vunconfirmed\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\vunconfirmed\x12+\n" +
@@ -2227,7 +2256,9 @@ const file_feed_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
 	"\x06unused\x18\x06 \x01(\bR\x06unused\x122\n" +
-	"\voutstanding\x18\a \x03(\v2\x10.reweave.v1.SpanR\voutstanding\"\x94\x01\n" +
+	"\voutstanding\x18\a \x03(\v2\x10.reweave.v1.SpanR\voutstanding\x12\x16\n" +
+	"\x06missed\x18P \x01(\x04R\x06missed\x123\n" +
+	"\tforgotten\x18Q \x03(\v2\x15.reweave.v1.ForgottenR\tforgotten\"\x94\x01\n" +
 	"\x0eConfirmRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12\x16\n" +
@@ -2343,7 +2374,8 @@ var file_feed_proto_goTypes = []any{
 	(*ReleaseRequest)(nil),           // 25: reweave.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),          // 26: reweave.v1.ReleaseResponse
 	(*Report)(nil),                   // 27: reweave.v1.Report
-	(*Topology)(nil),                 // 28: reweave.v1.Topology
+	(*Forgotten)(nil),                // 28: reweave.v1.Forgotten
+	(*Topology)(nil),                 // 29: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -2361,43 +2393,44 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 12: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
 	5,  // 13: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
 	5,  // 14: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	4,  // 15: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 16: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 17: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 18: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 19: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 20: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	3,  // 21: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 22: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 23: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 24: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	15, // 25: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	17, // 26: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	17, // 27: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	17, // 28: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	19, // 29: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	21, // 30: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	22, // 31: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	23, // 32: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	25, // 33: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	28, // 34: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 35: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 36: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 37: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	16, // 38: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	18, // 39: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	18, // 40: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	18, // 41: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	20, // 42: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 43: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 44: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	24, // 45: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	26, // 46: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 15: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	4,  // 16: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 17: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 18: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 19: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 20: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 21: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	3,  // 22: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 23: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 24: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	12, // 25: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	15, // 26: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	17, // 27: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	17, // 28: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	17, // 29: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	19, // 30: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	21, // 31: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	22, // 32: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	23, // 33: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	25, // 34: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	29, // 35: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 36: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	10, // 37: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	13, // 38: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	16, // 39: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	18, // 40: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	18, // 41: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	18, // 42: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	20, // 43: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 44: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 45: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	24, // 46: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	26, // 47: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

@@ -74,6 +74,7 @@ type FeedClient interface {
 	// oldest reading that some registered consumer has yet to confirm. It also
 	// gives out a holder number for Subscribe.
 	Register(ctx context.Context, in *ConsumerRequest, opts ...grpc.CallOption) (*Consumer, error)
+	// Unregister fails with FAILED_PRECONDITION while a Recovery is unfinished.
 	Unregister(ctx context.Context, in *ConsumerRequest, opts ...grpc.CallOption) (*Consumer, error)
 	GetConsumer(ctx context.Context, in *ConsumerRequest, opts ...grpc.CallOption) (*Consumer, error)
 	// Confirm says that every reading before each cursor has been handled.
@@ -309,6 +310,7 @@ type FeedServer interface {
 	// oldest reading that some registered consumer has yet to confirm. It also
 	// gives out a holder number for Subscribe.
 	Register(context.Context, *ConsumerRequest) (*Consumer, error)
+	// Unregister fails with FAILED_PRECONDITION while a Recovery is unfinished.
 	Unregister(context.Context, *ConsumerRequest) (*Consumer, error)
 	GetConsumer(context.Context, *ConsumerRequest) (*Consumer, error)
 	// Confirm says that every reading before each cursor has been handled.

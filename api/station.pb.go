@@ -86,6 +86,8 @@ const (
 	RefusalReason_REFUSAL_REASON_DISK_FULL         RefusalReason = 5
 	// This station's reports have failed too many tag checks.
 	RefusalReason_REFUSAL_REASON_RISK_BUDGET RefusalReason = 6
+	// The reports' shard is shut after a restore or an accepted loss, until an operator opens it.
+	RefusalReason_REFUSAL_REASON_RECOVERING RefusalReason = 7
 )
 
 // Enum value maps for RefusalReason.
@@ -98,6 +100,7 @@ var (
 		4: "REFUSAL_REASON_SHARD_UNAVAILABLE",
 		5: "REFUSAL_REASON_DISK_FULL",
 		6: "REFUSAL_REASON_RISK_BUDGET",
+		7: "REFUSAL_REASON_RECOVERING",
 	}
 	RefusalReason_value = map[string]int32{
 		"REFUSAL_REASON_UNSPECIFIED":       0,
@@ -107,6 +110,7 @@ var (
 		"REFUSAL_REASON_SHARD_UNAVAILABLE": 4,
 		"REFUSAL_REASON_DISK_FULL":         5,
 		"REFUSAL_REASON_RISK_BUDGET":       6,
+		"REFUSAL_REASON_RECOVERING":        7,
 	}
 )
 
@@ -859,7 +863,7 @@ const file_station_proto_rawDesc = "" +
 	"\bRadioCRC\x12\x14\n" +
 	"\x10RADIO_CRC_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eRADIO_CRC_GOOD\x10\x01\x12\x11\n" +
-	"\rRADIO_CRC_BAD\x10\x02*\xf2\x01\n" +
+	"\rRADIO_CRC_BAD\x10\x02*\x91\x02\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12 \n" +
@@ -867,7 +871,8 @@ const file_station_proto_rawDesc = "" +
 	"\x19REFUSAL_REASON_OVERLOADED\x10\x03\x12$\n" +
 	" REFUSAL_REASON_SHARD_UNAVAILABLE\x10\x04\x12\x1c\n" +
 	"\x18REFUSAL_REASON_DISK_FULL\x10\x05\x12\x1e\n" +
-	"\x1aREFUSAL_REASON_RISK_BUDGET\x10\x062D\n" +
+	"\x1aREFUSAL_REASON_RISK_BUDGET\x10\x06\x12\x1d\n" +
+	"\x19REFUSAL_REASON_RECOVERING\x10\a2D\n" +
 	"\aStation\x129\n" +
 	"\x05Offer\x12\x17.reweave.v1.ReportBatch\x1a\x13.reweave.v1.Receipt(\x010\x01B\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 

@@ -166,7 +166,9 @@ type Topology struct {
 	RestoreSalt uint64 `protobuf:"fixed64,11,opt,name=restore_salt,json=restoreSalt,proto3" json:"restore_salt,omitempty"`
 	// The histories that have led to this cluster, oldest first, and so its own last.
 	// The one that it began with is not listed, and has the name 0.
-	Histories     []*History `protobuf:"bytes,12,rep,name=histories,proto3" json:"histories,omitempty"`
+	Histories []*History `protobuf:"bytes,12,rep,name=histories,proto3" json:"histories,omitempty"`
+	// Oldest first. That of an accepted loss is only in its history until it first changes. Consumers do not get them.
+	Recoveries    []*Recovery `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *Topology) GetHistories() []*History {
 	return nil
 }
 
+func (x *Topology) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
 // History is what a cluster stores from a restore or an accepted loss on. Two that began from
 // the same one may use the same ids, versions and offsets, so only their names tell them apart.
 type History struct {
@@ -301,7 +310,9 @@ type History struct {
 	// The version of the topology that it began from.
 	FromVersion uint64 `protobuf:"varint,5,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
 	// The forwarders whose tables and topics a restore has read.
-	Witnesses     []*Witness `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses []*Witness `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// That of an accepted loss, as it began.
+	Recovery      *Recovery `protobuf:"bytes,20,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +389,263 @@ func (x *History) GetWitnesses() []*Witness {
 	return nil
 }
 
+func (x *History) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery is what a cluster has been told since a restore or an accepted loss made it forget.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The restore's salt, or the name of the loss's history.
+	Name      uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	BeganUnix int64  `protobuf:"varint,2,opt,name=began_unix,json=beganUnix,proto3" json:"began_unix,omitempty"`
+	// When a restore's backup was taken. 0 for an accepted loss.
+	BackupUnix int64 `protobuf:"varint,3,opt,name=backup_unix,json=backupUnix,proto3" json:"backup_unix,omitempty"`
+	// Those whose loss was accepted. A restore concerns all.
+	Groups []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Until this is set, those shards refuse reports.
+	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	// How many meters each import or round of sync has had.
+	Imports []*NamedCount `protobuf:"bytes,6,rep,name=imports,proto3" json:"imports,omitempty"`
+	// If it concerns the metadata group, it may have undone revocations. Of the consumers' and admins' credentials
+	// that were issued up to began_unix, only these work: each is a serial number, role:name, or * for all.
+	Admitted []string `protobuf:"bytes,7,rep,name=admitted,proto3" json:"admitted,omitempty"`
+	// How many readings from after the backup a restore found in each forwarder's store.
+	Stored []*NamedCount `protobuf:"bytes,8,rep,name=stored,proto3" json:"stored,omitempty"`
+	// Those that were registered when it finished, up to 1,024.
+	Consumers     []string `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Recovery) GetBeganUnix() int64 {
+	if x != nil {
+		return x.BeganUnix
+	}
+	return 0
+}
+
+func (x *Recovery) GetBackupUnix() int64 {
+	if x != nil {
+		return x.BackupUnix
+	}
+	return 0
+}
+
+func (x *Recovery) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Recovery) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *Recovery) GetImports() []*NamedCount {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
+func (x *Recovery) GetAdmitted() []string {
+	if x != nil {
+		return x.Admitted
+	}
+	return nil
+}
+
+func (x *Recovery) GetStored() []*NamedCount {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Recovery) GetConsumers() []string {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+type NamedCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedCount) Reset() {
+	*x = NamedCount{}
+	mi := &file_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedCount) ProtoMessage() {}
+
+func (x *NamedCount) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedCount.ProtoReflect.Descriptor instead.
+func (*NamedCount) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NamedCount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// Forgotten is a period of which a restore or an accepted loss may have taken readings from the feeds.
+type Forgotten struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if it is not known.
+	FromUnixMs  int64 `protobuf:"varint,1,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	ByRestore   bool  `protobuf:"varint,3,opt,name=by_restore,json=byRestore,proto3" json:"by_restore,omitempty"`
+	// In a Consumer: how many of the readings some other forwarder has stored, if the restore found any.
+	Readings uint64 `protobuf:"varint,4,opt,name=readings,proto3" json:"readings,omitempty"`
+	// The consumer's own store lacks so many. Otherwise it may have read some of them in time.
+	Certain       bool `protobuf:"varint,5,opt,name=certain,proto3" json:"certain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgotten) Reset() {
+	*x = Forgotten{}
+	mi := &file_topology_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgotten) ProtoMessage() {}
+
+func (x *Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
+func (*Forgotten) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Forgotten) GetFromUnixMs() int64 {
+	if x != nil {
+		return x.FromUnixMs
+	}
+	return 0
+}
+
+func (x *Forgotten) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *Forgotten) GetByRestore() bool {
+	if x != nil {
+		return x.ByRestore
+	}
+	return false
+}
+
+func (x *Forgotten) GetReadings() uint64 {
+	if x != nil {
+		return x.Readings
+	}
+	return 0
+}
+
+func (x *Forgotten) GetCertain() bool {
+	if x != nil {
+		return x.Certain
+	}
+	return false
+}
+
 // Witness lets one consumer go on from its cursors, though they are of other histories.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +657,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +669,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +682,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{2}
+	return file_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Witness) GetConsumer() string {
@@ -445,7 +713,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +725,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +738,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{3}
+	return file_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetId() uint32 {
@@ -519,7 +787,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +799,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +812,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{4}
+	return file_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Placement) GetNodes() []uint32 {
@@ -593,7 +861,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_topology_proto_msgTypes[5]
+	mi := &file_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +873,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[5]
+	mi := &file_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +886,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{5}
+	return file_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HashRange) GetPart() uint32 {
@@ -650,7 +918,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_topology_proto_msgTypes[6]
+	mi := &file_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +930,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[6]
+	mi := &file_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +943,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{6}
+	return file_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -704,7 +972,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\xe7\x03\n" +
+	"reweave.v1\"\x9d\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -719,14 +987,42 @@ const file_topology_proto_rawDesc = "" +
 	"newest_era\x18\n" +
 	" \x01(\x04R\tnewestEra\x12!\n" +
 	"\frestore_salt\x18\v \x01(\x06R\vrestoreSalt\x121\n" +
-	"\thistories\x18\f \x03(\v2\x13.reweave.v1.HistoryR\thistories\"\xbb\x01\n" +
+	"\thistories\x18\f \x03(\v2\x13.reweave.v1.HistoryR\thistories\x124\n" +
+	"\n" +
+	"recoveries\x18\x14 \x03(\v2\x14.reweave.v1.RecoveryR\n" +
+	"recoveries\"\xed\x01\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1c\n" +
 	"\tsurvivors\x18\x03 \x03(\rR\tsurvivors\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12!\n" +
 	"\ffrom_version\x18\x05 \x01(\x04R\vfromVersion\x121\n" +
-	"\twitnesses\x18\x06 \x03(\v2\x13.reweave.v1.WitnessR\twitnesses\"C\n" +
+	"\twitnesses\x18\x06 \x03(\v2\x13.reweave.v1.WitnessR\twitnesses\x120\n" +
+	"\brecovery\x18\x14 \x01(\v2\x14.reweave.v1.RecoveryR\brecovery\"\xae\x02\n" +
+	"\bRecovery\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x1d\n" +
+	"\n" +
+	"began_unix\x18\x02 \x01(\x03R\tbeganUnix\x12\x1f\n" +
+	"\vbackup_unix\x18\x03 \x01(\x03R\n" +
+	"backupUnix\x12\x16\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\x12\x1a\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\x120\n" +
+	"\aimports\x18\x06 \x03(\v2\x16.reweave.v1.NamedCountR\aimports\x12\x1a\n" +
+	"\badmitted\x18\a \x03(\tR\badmitted\x12.\n" +
+	"\x06stored\x18\b \x03(\v2\x16.reweave.v1.NamedCountR\x06stored\x12\x1c\n" +
+	"\tconsumers\x18\t \x03(\tR\tconsumers\"6\n" +
+	"\n" +
+	"NamedCount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa6\x01\n" +
+	"\tForgotten\x12 \n" +
+	"\ffrom_unix_ms\x18\x01 \x01(\x03R\n" +
+	"fromUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\x12\x1d\n" +
+	"\n" +
+	"by_restore\x18\x03 \x01(\bR\tbyRestore\x12\x1a\n" +
+	"\breadings\x18\x04 \x01(\x04R\breadings\x12\x18\n" +
+	"\acertain\x18\x05 \x01(\bR\acertain\"C\n" +
 	"\aWitness\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x1c\n" +
 	"\thistories\x18\x02 \x03(\x06R\thistories\"q\n" +
@@ -777,33 +1073,40 @@ func file_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_topology_proto_goTypes = []any{
 	(NodeState)(0),     // 0: reweave.v1.NodeState
 	(ShardState)(0),    // 1: reweave.v1.ShardState
 	(*Topology)(nil),   // 2: reweave.v1.Topology
 	(*History)(nil),    // 3: reweave.v1.History
-	(*Witness)(nil),    // 4: reweave.v1.Witness
-	(*Node)(nil),       // 5: reweave.v1.Node
-	(*Placement)(nil),  // 6: reweave.v1.Placement
-	(*HashRange)(nil),  // 7: reweave.v1.HashRange
-	(*Revocation)(nil), // 8: reweave.v1.Revocation
+	(*Recovery)(nil),   // 4: reweave.v1.Recovery
+	(*NamedCount)(nil), // 5: reweave.v1.NamedCount
+	(*Forgotten)(nil),  // 6: reweave.v1.Forgotten
+	(*Witness)(nil),    // 7: reweave.v1.Witness
+	(*Node)(nil),       // 8: reweave.v1.Node
+	(*Placement)(nil),  // 9: reweave.v1.Placement
+	(*HashRange)(nil),  // 10: reweave.v1.HashRange
+	(*Revocation)(nil), // 11: reweave.v1.Revocation
 }
 var file_topology_proto_depIdxs = []int32{
-	5, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
-	6, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
-	6, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
-	8, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
-	3, // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
-	4, // 5: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
-	0, // 6: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
-	1, // 7: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
-	7, // 8: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
+	9,  // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
+	9,  // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
+	11, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
+	3,  // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
+	4,  // 5: reweave.v1.Topology.recoveries:type_name -> reweave.v1.Recovery
+	7,  // 6: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
+	4,  // 7: reweave.v1.History.recovery:type_name -> reweave.v1.Recovery
+	5,  // 8: reweave.v1.Recovery.imports:type_name -> reweave.v1.NamedCount
+	5,  // 9: reweave.v1.Recovery.stored:type_name -> reweave.v1.NamedCount
+	0,  // 10: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
+	1,  // 11: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
+	10, // 12: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_topology_proto_init() }
@@ -811,14 +1114,14 @@ func file_topology_proto_init() {
 	if File_topology_proto != nil {
 		return
 	}
-	file_topology_proto_msgTypes[4].OneofWrappers = []any{}
+	file_topology_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_topology_proto_rawDesc), len(file_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -128,6 +128,8 @@ type Command struct {
 	Provisional bool `protobuf:"varint,140,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// On the same: names that other shards have. A shard that may have lost them adds them too.
 	OtherConsumers []string `protobuf:"bytes,142,rep,name=other_consumers,json=otherConsumers,proto3" json:"other_consumers,omitempty"`
+	// On the same, from the fifth level on: a new name is refused if Result.missed would not be 0.
+	UnlessMissed bool `protobuf:"varint,144,opt,name=unless_missed,json=unlessMissed,proto3" json:"unless_missed,omitempty"`
 	// On the steps of a call that changes meters or consumers. Only the leader reads it.
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// On the same: the time of the call. A shard has no calendar, and needs one to say which readings are overdue.
@@ -556,6 +558,13 @@ func (x *Command) GetOtherConsumers() []string {
 		return x.OtherConsumers
 	}
 	return nil
+}
+
+func (x *Command) GetUnlessMissed() bool {
+	if x != nil {
+		return x.UnlessMissed
+	}
+	return false
 }
 
 func (x *Command) GetTicket() *Ticket {
@@ -2681,6 +2690,8 @@ type Result struct {
 	MayHaveLostConsumers bool `protobuf:"varint,142,opt,name=may_have_lost_consumers,json=mayHaveLostConsumers,proto3" json:"may_have_lost_consumers,omitempty"`
 	// get_consumer, of the empty name: those that are not provisional.
 	Consumers []string `protobuf:"bytes,143,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	// get_consumer, of a name that the shard lacks, from the fifth level on: the readings since its first loss that it has let go of.
+	Missed uint64 `protobuf:"varint,144,opt,name=missed,proto3" json:"missed,omitempty"`
 	// How many of the offsets from confirmed to end name no reading.
 	Gap uint64 `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
 	// put: the sessions that were left out because another meter has their address and network key.
@@ -2862,6 +2873,13 @@ func (x *Result) GetConsumers() []string {
 	return nil
 }
 
+func (x *Result) GetMissed() uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
 func (x *Result) GetGap() uint64 {
 	if x != nil {
 		return x.Gap
@@ -2916,7 +2934,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xff\x12\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xa5\x13\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2965,7 +2983,8 @@ const file_command_proto_rawDesc = "" +
 	"addLengths\x124\n" +
 	"\x06sealed\x18) \x01(\v2\x1a.reweave.control.v1.SealedH\x00R\x06sealed\x12!\n" +
 	"\vprovisional\x18\x8c\x01 \x01(\bR\vprovisional\x12(\n" +
-	"\x0fother_consumers\x18\x8e\x01 \x03(\tR\x0eotherConsumers\x122\n" +
+	"\x0fother_consumers\x18\x8e\x01 \x03(\tR\x0eotherConsumers\x12$\n" +
+	"\runless_missed\x18\x90\x01 \x01(\bR\funlessMissed\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
 	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x125\n" +
 	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
@@ -3106,7 +3125,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x83\b\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x9c\b\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -3127,7 +3146,8 @@ const file_command_proto_rawDesc = "" +
 	"\vprovisional\x18\x8c\x01 \x01(\bR\vprovisional\x12\x17\n" +
 	"\x06unused\x18\x8d\x01 \x01(\bR\x06unused\x126\n" +
 	"\x17may_have_lost_consumers\x18\x8e\x01 \x01(\bR\x14mayHaveLostConsumers\x12\x1d\n" +
-	"\tconsumers\x18\x8f\x01 \x03(\tR\tconsumers\x12\x10\n" +
+	"\tconsumers\x18\x8f\x01 \x03(\tR\tconsumers\x12\x17\n" +
+	"\x06missed\x18\x90\x01 \x01(\x04R\x06missed\x12\x10\n" +
 	"\x03gap\x18\x0e \x01(\x04R\x03gap\x125\n" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +

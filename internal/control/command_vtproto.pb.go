@@ -60,6 +60,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.UnlessMissed {
+		i--
+		if m.UnlessMissed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.OtherConsumers) > 0 {
 		for iNdEx := len(m.OtherConsumers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OtherConsumers[iNdEx])
@@ -2896,6 +2908,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Missed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Consumers) > 0 {
 		for iNdEx := len(m.Consumers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Consumers[iNdEx])
@@ -3244,6 +3263,9 @@ func (m *Command) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnlessMissed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4536,6 +4558,9 @@ func (m *Result) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Missed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Missed))
 	}
 	if m.MayLackListings {
 		n += 3
@@ -6071,6 +6096,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Op = &Command_EndHold{EndHold: v}
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessMissed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessMissed = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recall", wireType)
@@ -11383,6 +11428,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Consumers = append(m.Consumers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missed", wireType)
+			}
+			m.Missed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Missed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayLackListings", wireType)
