@@ -31,8 +31,16 @@ func (c *Census) Take(ctx context.Context, shards control.Shards) error {
 		return status.Errorf(codes.Unavailable, "shard %d is not in the topology yet", c.home)
 	}
 	regain := func(r *control.Regain) error {
-		_, err := shards.Execute(ctx, c.home, &control.Command{Op: &control.Command_Regain{Regain: r}})
-		return err
+		struck, err := shards.Execute(ctx, c.home, &control.Command{Op: &control.Command_Regain{Regain: r}})
+		if err != nil {
+			return err
+		}
+		g := Registry{Shards: shards}
+		rolls, err := g.listings(ctx, euisOf(struck.Refs))
+		if err != nil {
+			return err
+		}
+		return g.supersedeStrays(ctx, struck.Refs, rolls, rolls) // whose successors were put before the census came
 	}
 	part, of := shards.Map.Range(c.home)
 	for _, number := range shards.Map.Live() {

@@ -19,20 +19,20 @@ func (c *cluster) fork(t *testing.T, number int, era uint64) {
 	}
 }
 
-// takeCensus fails after each page.
+// takeCensus fails after a page, and then after the steps that a stray needs.
 func (c *cluster) takeCensus(t *testing.T, g Registry, home int) {
 	t.Helper()
 	defer func() { c.left = -1 }()
 	census := NewCensus(home, shard.CensusOwed(c.states[home]))
-	for range 20 {
-		if c.left = 2; census.Take(t.Context(), g.Shards) == nil {
+	for try := range 20 {
+		if c.left = 2 + try%2*8; census.Take(t.Context(), g.Shards) == nil {
 			return
 		}
 	}
 	t.Fatal("the census does not end")
 }
 
-func TestAfterItsCensusARemovalNeedsOnlyItsMetersShards(t *testing.T) {
+func TestAfterItsCensusARemovalAsksOtherShardsOnlyForColdKeys(t *testing.T) {
 	c, g := newCluster(4)
 	m, home := lean(1, 1, 1), g.homeOf(1)
 	mustPut(t, g, m)
@@ -40,11 +40,14 @@ func TestAfterItsCensusARemovalNeedsOnlyItsMetersShards(t *testing.T) {
 	c.takeCensus(t, g, home)
 	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
 		if number != home && number != g.shardOf(m.DevAddr) {
+			if command.GetDestroyKeys() == nil {
+				t.Errorf("shard %d got %v", number, command)
+			}
 			return nil, c.failure
 		}
 		return c.execute(ctx, number, command)
 	}
-	if r, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil || r.Removed != 1 {
+	if r, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err == nil || r.Removed != 1 || c.hear(t, g, m, 1, 0) > 0 {
 		t.Errorf("it gave %v and %v", r, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -33,7 +34,7 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
 // Below the fourth level that would take their room twice.
 func (g Registry) reserve(ctx context.Context, euis []uint64) error {
-	if reached, err := g.checksErasures(ctx); err != nil || !reached {
+	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return err
 	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
@@ -43,13 +44,6 @@ func (g Registry) reserve(ctx context.Context, euis []uint64) error {
 		return err
 	}
 	return g.eraseInEach(ctx, euis, nil)
-}
-
-func (g Registry) checksErasures(ctx context.Context) (bool, error) {
-	if g.Reached == nil {
-		return true, nil
-	}
-	return g.Reached(ctx, topology.Fourth)
 }
 
 // allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
@@ -66,7 +60,7 @@ func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.Se
 	if err != nil || search.FindEnded == nil {
 		return listed, err
 	}
-	if reached, err := g.checksErasures(ctx); err != nil || !reached {
+	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return listed, err
 	}
 	found, err := g.Shards.InEach(ctx, func(int) *control.Command { return &control.Command{Op: &control.Command_Erase{Erase: search}} })

@@ -1,8 +1,8 @@
 package registry
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestARepeatedErasureTakesNoRoomAndARefusedOneRemovesNothing(t *testing.T) {
@@ -83,14 +82,14 @@ func TestLaterReadingsReplaceTheSessionThatALostHomeHadListed(t *testing.T) {
 		if r, all := mustPut(t, g, unlisted), sessionsOf(t, g, 1); r.Superseded != 1 || all[0].State != superseded || all[1].DevAddr != 100 || all[1].State != current {
 			t.Fatalf("after a try of %d commands, an old export gave %v and %v", commands, r, all)
 		}
-		c.now += 2 * sessions.Grace
+		c.pass(t, 2*sessions.Grace)
 		if all := sessionsOf(t, g, 1); c.hear(t, g, unlisted, 3, 1) != 0 {
 			t.Fatalf("it delivers after its grace: %v", all)
 		}
 	}
 }
 
-func TestAStaleListDoesNotReplaceTheSessionThatALostHomeHadListed(t *testing.T) {
+func TestAStaleListDoesNotEndTheSessionThatALostHomeHadListed(t *testing.T) {
 	for _, day := range []struct{ unlisted, stale int64 }{{0, 0}, {0, 1}, {1, 0}, {1, 1}, {2, 1}} {
 		c, g, unlisted := rejoinedAfterItsHomeWasLost(t)
 		c.takeCensus(t, g, g.homeOf(1))
@@ -100,8 +99,15 @@ func TestAStaleListDoesNotReplaceTheSessionThatALostHomeHadListed(t *testing.T) 
 		if day.stale > 0 {
 			c.hear(t, g, lean(100, 2, 2), day.stale, 0)
 		}
-		if mustPut(t, g, lean(100, 2, 2)); sessionsOf(t, g, 1)[0].State != current {
-			t.Errorf("with readings on the days %v, it was replaced", day)
+		mustPut(t, g, lean(100, 2, 2))
+		c.keepFrames()
+		c.pass(t, 4*sessions.Grace)
+		before := c.readings()
+		c.hear(t, g, unlisted, 28, 1, 2)
+		c.pass(t, time.Second)
+		mustPut(t, g, unlisted)
+		if c.pass(t, time.Second); c.readings() != before+2 {
+			t.Errorf("with readings on the days %v, its later frames are lost", day)
 		}
 	}
 }
@@ -110,12 +116,9 @@ func TestARejoinReplacesTheSessionThatALostHomeHadListed(t *testing.T) {
 	c, g, unlisted := rejoinedAfterItsHomeWasLost(t)
 	c.takeCensus(t, g, g.homeOf(1))
 	c.now += 2 * sessions.Grace
-	knownbug.Expect(t, "unlisted-session-never-replaced", func() error {
-		if c.hear(t, g, unlisted, 1, 0, 1) == 2 {
-			return errors.New("it delivers after its grace")
-		}
-		return nil
-	})
+	if c.pass(t, time.Hour); c.hear(t, g, unlisted, 15, 0, 1) > 0 {
+		t.Error("it delivers after its grace")
+	}
 }
 
 func TestTheRightListRestoresTheSessionThatALostHomeHadListed(t *testing.T) {
@@ -124,7 +127,7 @@ func TestTheRightListRestoresTheSessionThatALostHomeHadListed(t *testing.T) {
 		c.takeCensus(t, g, g.homeOf(1))
 		mustPut(t, g, lean(100, 2, 2)) // a stale list
 		c.hear(t, g, lean(100, 2, 2), 1, 0)
-		c.hear(t, g, unlisted, 2, 0)
+		c.hear(t, g, unlisted, 2, 0, 1)
 		c.left = commands
 		_, _ = put(t, g, unlisted)
 		c.left = -1
@@ -148,10 +151,30 @@ func TestOneReadingAndAListBringBackNoReplacedSession(t *testing.T) {
 		t.Fatalf("an old list gave %v", r)
 	}
 	c.pass(t, 2*sessions.Grace)
-	knownbug.Expect(t, "displaced-session-ends-in-silence", func() error {
-		if c.hear(t, g, first, 16, 1) == 0 {
-			return errors.New("the session that the last list named has ended")
+	if c.hear(t, g, first, 16, 1) == 0 {
+		t.Error("the session that the last list named has ended")
+	}
+	mustPut(t, g, second)
+	if c.pass(t, 4*sessions.Grace); c.hear(t, g, first, 45, 2) > 0 {
+		t.Error("it outlasts a list that names the other")
+	}
+}
+
+func TestTheRightListMendsAStaleOneHoweverLongItsMeterIsSilent(t *testing.T) {
+	for i := range 3 * 20 {
+		days, commands := []time.Duration{1, 9, 28}[i%3], i/3 // in its grace, ended, and freed
+		c, g := newCluster(3)
+		mustPut(t, g, lean(1, 1, 1))
+		for range 2 { // by the second, its home may forget it
+			mustPut(t, g, lean(2, 2, 2))
+			c.pass(t, days*12*time.Hour)
 		}
-		return nil
-	})
+		c.left = commands
+		_, _ = put(t, g, lean(1, 1, 1))
+		c.left = -1
+		mustPut(t, g, lean(1, 1, 1))
+		if c.pass(t, 4*sessions.Grace); c.hear(t, g, lean(1, 1, 1), 60, 0, 1) != 2 || mustPut(t, g, lean(1, 1, 1)).Rekeyed != 1 {
+			t.Errorf("after %d days and a try of %d commands, it has %v", days, commands, sessionsOf(t, g, 1))
+		}
+	}
 }

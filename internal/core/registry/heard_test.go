@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 )
 
 type noFeed struct{}
@@ -32,7 +34,7 @@ func (c *cluster) hear(t *testing.T, g Registry, m *api.Meter, day int64, counte
 			t.Fatal(err)
 		}
 		c.leaders[number].Admit(c.now, leader.Nobody, record.AppendReport(nil, &api.Report{Frame: data, DataRate: 9}, 1, day*api.DayMs))
-		if _, err := c.leaders[number].RunAlone(c.now); err != nil {
+		if _, err := c.run(number); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -190,4 +192,38 @@ func TestAnErasureFindsTheAddressesThatTheThirdLevelUnlisted(t *testing.T) {
 	if _, err := g.EraseMeters(t.Context(), request); err != nil || named.Load() != joins {
 		t.Errorf("it names %d of %d sessions: %v", named.Load(), joins, err)
 	}
+}
+
+type keptFeed [][]byte
+
+func (f *keptFeed) Append(record []byte) { *f = append(*f, slices.Clone(record)) }
+
+// keepFrames has the shards keep the frames that no session verifies, and try them again as time passes.
+func (c *cluster) keepFrames() {
+	for i, l := range c.leaders {
+		feed, index := new(keptFeed), new(retry.Index)
+		c.states[i].KeepIn(feed)
+		l.KeepSettings = leader.KeepSettings{KeptRoom: 1 << 20, RetryRate: 1e6, InFleet: func(frame.DevAddr) bool { return true }}
+		c.gatherers = append(c.gatherers, func(r *retry.Round) error {
+			return index.Gather(r, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
+				return maps.All(map[uint64][]byte{offset: (*feed)[offset]}), nil
+			}, 0)
+		})
+	}
+}
+
+// run commits all that a shard's leader has written.
+func (c *cluster) run(number int) (*leader.Output, error) {
+	out, err := c.leaders[number].RunAlone(c.now)
+	if err == nil && out.Retry != nil {
+		err = c.gatherers[number](out.Retry)
+	}
+	return out, err
+}
+
+func (c *cluster) readings() (count uint64) {
+	for _, s := range c.states {
+		count += s.Totals().ReadingsClean
+	}
+	return count
 }

@@ -38,6 +38,7 @@ type holding struct {
 	application, stored byte   // the meter's AppSKey, and the cluster's, or 0 if it must have none
 	doubted             []byte // the other AppSKeys that the server has had
 	live, wasCurrent    bool
+	lapsed              bool // its device has been disabled since it was last put, so it is owed no new frame
 	contested           bool // a twin had the keys too while either was disabled, so nothing is owed until it is put again
 }
 
@@ -95,6 +96,11 @@ func (w *world) call(call func(context.Context) error) {
 }
 
 func (w *world) put(meters ...*api.Meter) {
+	for _, m := range meters {
+		for _, h := range w.devices[m.DevEui-1].all {
+			h.lapsed = h.lapsed && record.SessionID(h.meter()) != record.SessionID(m)
+		}
+	}
 	w.call(func(ctx context.Context) error {
 		_, err := w.g.PutMeters(ctx, proto.CloneOf(&api.PutMetersRequest{Meters: meters}))
 		return err
@@ -103,7 +109,7 @@ func (w *world) put(meters ...*api.Meter) {
 
 func (w *world) remove(d *device, r *api.RemoveMetersRequest) {
 	for _, h := range d.all {
-		h.live = false
+		h.live, h.lapsed = false, true
 	}
 	r.DevEuis = []uint64{d.eui}
 	w.call(func(ctx context.Context) error {
@@ -194,7 +200,7 @@ func (w *world) check(s *onAir) {
 	}
 	reading := w.probe(s, s.next, frame.Lean)
 	if reading == nil {
-		if len(stored) == 1 && len(active) == 1 && !active[0].contested && active[0].doubted == nil {
+		if len(stored) == 1 && len(active) == 1 && !active[0].contested && !active[0].lapsed && active[0].doubted == nil {
 			w.t.Fatalf("key %d of meter %d gives no reading", s.network, active[0].device.eui)
 		}
 		return
@@ -203,6 +209,8 @@ func (w *world) check(s *onAir) {
 	switch {
 	case at < 0:
 		w.t.Fatalf("key %d delivers for meter %d, which is disabled or was removed", s.network, reading.DevEui)
+	case active[at].lapsed:
+		w.t.Fatalf("key %d is accepted again, though meter %d has returned with others", s.network, reading.DevEui)
 	case slices.ContainsFunc(active, func(h *holding) bool { return h != active[at] && !h.contested }):
 		w.t.Fatalf("key %d delivers for one of two twins", s.network)
 	case !bytes.Equal(reading.AppSKeyFingerprint, fingerprintOf(active[at].meter())):
@@ -220,6 +228,7 @@ func (w *world) restart() {
 		state = shard.New(frame.Default(), &w.newest, noFeed{})
 		w.must(state.Read(&stored))
 		state.ArchiveInto(w.archives[number])
+		shard.ChillInto(state, w.colds[number])
 		w.states[number], w.leaders[number] = state, w.elect(state)
 		w.leaders[number].Raise(levels.Newest)
 	}

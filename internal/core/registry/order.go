@@ -93,11 +93,11 @@ func (o *Order) Forget(now uint64) {
 
 // changedBy returns the meters that a command may change.
 func changedBy(c *control.Command) []uint64 {
-	euis := slices.Concat(c.GetStrike().GetDevEuis(), c.GetErase().GetDevEuis())
+	euis := slices.Concat(c.GetStrike().GetDevEuis(), c.GetErase().GetDevEuis(), c.GetDestroyKeys().GetDevEuis())
 	for _, m := range c.GetPut().GetMeters() {
 		euis = append(euis, m.DevEui)
 	}
-	for _, ref := range cmp.Or(c.GetEnrol(), c.GetUnlist(), c.GetForget(), c.GetRelist(), c.GetSupersede(), c.GetSupersedeSuspended(), c.GetSuspend(), c.GetWake(), c.GetEnd()).GetRefs() {
+	for _, ref := range cmp.Or(c.GetEnrol(), c.GetUnlist(), c.GetForget(), c.GetRelist(), c.GetSupersede(), c.GetSupersedeSuspended(), c.GetSuspend(), c.GetWake(), c.GetEnd(), c.GetReprieve(), c.GetNoteOffers()).GetRefs() {
 		euis = append(euis, ref.DevEui)
 	}
 	for _, change := range c.GetConfigure().GetChanges() {

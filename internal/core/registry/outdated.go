@@ -12,9 +12,18 @@ type place struct {
 	pending bool
 }
 
+// newestIn returns the session that some meters' listings have in each place.
+func newestIn(rolls []*control.SessionRef) map[place]name {
+	newest := make(map[place]name, len(rolls))
+	for _, ref := range rolls {
+		newest[place{ref.DevEui, ref.Pending}] = nameOf(ref)
+	}
+	return newest
+}
+
 // returning returns those of a call's freed sessions that would displace none, as when a removed meter is added again.
 // The others are taken to come from a stale list, and their shards refuse them. Either way their counters stay closed.
-func (k kin) returning(listed enrolment, freed []*control.SessionRef, pending map[name]bool) map[name]bool {
+func (k kin) returning(listed enrolment, freed []*control.SessionRef, pending, takenUp map[name]bool) map[name]bool {
 	if len(freed) == 0 {
 		return nil
 	}
@@ -35,13 +44,13 @@ func (k kin) returning(listed enrolment, freed []*control.SessionRef, pending ma
 		if overtaken {
 			taken[placeOf(ref)] = true
 		}
-		if !ref.Pending && (overtaken || taken[placeOf(ref)] && !isLive(k.rows[nameOf(ref)])) {
+		if !ref.Pending && !takenUp[nameOf(ref)] && (overtaken || taken[placeOf(ref)] && !isLive(k.rows[nameOf(ref)])) {
 			stale[ref.DevEui] = true
 		}
 	}
 	returning := map[name]bool{}
 	for _, ref := range freed {
-		returning[nameOf(ref)] = !taken[placeOf(ref)] && !stale[ref.DevEui]
+		returning[nameOf(ref)] = takenUp[nameOf(ref)] || !taken[placeOf(ref)] && !stale[ref.DevEui]
 	}
 	return returning
 }

@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/entry"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const fortnight = 14 * 24 * time.Hour
@@ -51,7 +50,8 @@ func TestAStaleRowWithAPendingSessionBringsNothingBack(t *testing.T) {
 		}
 		mustPut(t, g, joined(1, 1), offered(2))
 		mustPut(t, g, joined(1, 2))
-		mustPut(t, g, joined(1, 3))
+		mustPut(t, g, onPort(joined(1, 3), 1))
+		c.hear(t, g, joined(1, 3), 1, 0) // or it may be the stale one
 		refuse(2, 1, joined(1, 1), offered(2))
 		refuse(2, 1, joined(1, 1), offered(2)) // which are now unlisted
 		mustPut(t, g, offered(4))
@@ -76,19 +76,40 @@ func TestAPendingSessionThatAnEnablingLeftOutIsOfferedAgain(t *testing.T) {
 }
 
 func TestAMeterMayUseAPendingSessionThatItsReturnLeftOut(t *testing.T) {
-	c, g := newCluster(3)
-	mustPut(t, g, joined(1, 1), offered(2))
-	mustRemove(t, g, false, 1)
-	mustPut(t, g, joined(1, 1))
-	c.pass(t, fortnight)
-	knownbug.Expect(t, "pending-left-out-on-return", func() error {
-		if r := mustPut(t, g, joined(1, 2)); r.Rekeyed != 1 {
-			return fmt.Errorf("its put gave %v", r)
+	for i := range 8 * 8 {
+		disabled, away, later, commands := i&1 > 0, time.Duration(i>>1&1)*fortnight, time.Duration(i>>2&1)*fortnight, i/8
+		c, g := newCluster(3)
+		mustPut(t, g, joined(1, 1), offered(2))
+		c.left = commands
+		_, _ = g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: disabled})
+		c.left = -1
+		mustRemove(t, g, disabled, 1)
+		c.pass(t, away)
+		mustPut(t, g, joined(1, 1))
+		c.pass(t, later)
+		if r := mustPut(t, g, joined(1, 2)); r.Rekeyed != 1 || states(t, g)[2] != current {
+			t.Errorf("case %d: its put gave %v", i, r)
 		}
-		return nil
-	})
-	if mustRemove(t, g, false, 1); mustPut(t, g, joined(1, 2)).Added != 1 {
-		t.Error("a removal does not let it in")
+	}
+}
+
+func TestAStaleListNeverLetsARemovedSessionDisplaceALiveOne(t *testing.T) {
+	for i := range 2 * 3 * 12 {
+		later, stale, commands := time.Duration(i%2)*fortnight, i/2%3, i/6
+		c, g := newCluster(3)
+		mustPut(t, g, onPort(joined(1, 1), 1), offered(2))
+		mustRemove(t, g, false, 1) // for a leak
+		mustPut(t, g, onPort(joined(1, 3), 1))
+		c.pass(t, later)
+		list := [][]*api.Meter{{joined(1, 1)}, {joined(1, 2)}, {joined(1, 1), offered(2)}}[stale]
+		c.left = commands
+		_, _ = put(t, g, list...)
+		c.left = -1
+		for range 2 {
+			if r := mustPut(t, g, list...); int(r.Superseded) != len(list) || states(t, g)[3] != current || c.hear(t, g, joined(1, 1), 1, 0)+c.hear(t, g, joined(1, 2), 1, 0) > 0 {
+				t.Fatalf("case %d: it gave %v and %v", i, r, states(t, g))
+			}
+		}
 	}
 }
 

@@ -110,7 +110,11 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		}
 	}
 	var stored storing
+	var former formers
 	listed, err := g.enrol(ctx, refs)
+	if err == nil {
+		former, err = g.judgeFormers(ctx, &listed)
+	}
 	if err == nil {
 		err = g.reinstate(ctx, &listed)
 	}
@@ -118,7 +122,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		err = g.offerAgain(ctx, &listed)
 	}
 	if err == nil {
-		stored, err = g.store(ctx, meters, listed, known)
+		stored, err = g.store(ctx, meters, listed, known, former)
 	}
 	response := listed.count(stored)
 	response.MixedKeys, response.RemovedDevEuis, response.Conflicts = mixed, removed, append(response.Conflicts, twins...)
@@ -160,7 +164,7 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	}
 	replaced := slices.Concat(listed.earlier, listed.overtaken, overtakenSince(listed, rolls))
 	for _, ref := range replaced {
-		ref.ExpectedUntilUnixMs = stored.expectedUntil[nameOf(ref)]
+		ref.ExpectedUntilUnixMs, ref.Contested = stored.expectedUntil[nameOf(ref)], stored.contested[nameOf(ref)]
 	}
 	replaced, err = g.supersedeSuspended(ctx, replaced, stored.suspended, meters)
 	if err != nil {
@@ -182,10 +186,7 @@ func (g Registry) unlist(ctx context.Context, refs []*control.SessionRef) error 
 // overtakenSince returns those of a call's stored sessions that another call has replaced since they were listed.
 // That call may have marked them before they were stored, which did nothing. One that lists its own later finds them stored.
 func overtakenSince(listed enrolment, rolls []*control.SessionRef) (late []*control.SessionRef) {
-	newest := make(map[place]name, len(listed.refs))
-	for _, ref := range rolls {
-		newest[place{ref.DevEui, ref.Pending}] = nameOf(ref)
-	}
+	newest := newestIn(rolls)
 	for i, ref := range listed.refs {
 		if listed.standings[i] != control.Standing_STANDING_SUPERSEDED && newest[place{ref.DevEui, false}] != nameOf(ref) && newest[place{ref.DevEui, true}] != nameOf(ref) {
 			late = append(late, ref)

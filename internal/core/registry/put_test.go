@@ -95,9 +95,9 @@ func (c *cluster) pass(t testing.TB, d time.Duration) {
 	const steps = 4
 	for range steps {
 		c.now += d / steps
-		for _, l := range c.leaders {
+		for number, l := range c.leaders {
 			l.Execute(leader.Nobody, nil)
-			if _, err := l.RunAlone(c.now); err != nil {
+			if _, err := c.run(number); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -44,6 +45,14 @@ func (g Registry) requireLevel(ctx context.Context, level uint32, format string,
 		return status.Errorf(codes.FailedPrecondition, format, args...)
 	}
 	return err
+}
+
+// has reports whether the cluster has taken up a rule.
+func (g Registry) has(ctx context.Context, rule levels.Rule) (bool, error) {
+	if g.Reached == nil {
+		return true, nil
+	}
+	return g.Reached(ctx, uint32(rule))
 }
 
 func (g Registry) homeOf(eui uint64) int { return g.Shards.Map.Home(eui) }
@@ -119,45 +128,6 @@ func checkCount(meters int) error {
 		return status.Errorf(codes.InvalidArgument, "%d meters are over the limit of %d a call", meters, api.MaxMetersPerCall)
 	}
 	return nil
-}
-
-// RemoveMeters ends every session of some meters.
-func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	if err := checkCount(len(r.DevEuis)); err != nil {
-		return nil, err
-	}
-	atServer, err := fingerprintsOf(r.Sessions)
-	if err != nil {
-		return nil, err
-	}
-	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(slices.Sorted(slices.Values(r.DevEuis))), g.homeOf, func(euis []uint64) *control.Command {
-		return &control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis}}}
-	})
-	response := &api.RemoveMetersResponse{}
-	for _, home := range homes {
-		response.Removed += uint32(len(home.GetStruck()))
-	}
-	if err == nil {
-		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
-			refs.KeepSettings = r.KeepSettings
-			for _, ref := range refs.Refs {
-				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
-			}
-			return &control.Command{Op: &control.Command_End{End: refs}}
-		})
-	}
-	return response, withProgress(cmp.Or(err, unlessComplete(homes)), response)
-}
-
-func fingerprintsOf(sessions []*api.Meter) (map[name][]byte, error) {
-	all := map[name][]byte{}
-	for _, m := range sessions {
-		if err := checkKeys(m); err != nil {
-			return nil, invalid(m, err)
-		}
-		all[nameOf(record.RefOf(m))] = fingerprintOf(m)
-	}
-	return all, nil
 }
 
 // withProgress adds to the error of a call that will be repeated the changes that its repeat will find made, and not count.

@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/archive"
@@ -25,16 +26,17 @@ import (
 
 // cluster is shards in memory, which stop answering after `left` commands.
 type cluster struct {
-	mu       sync.Mutex
-	states   []*shard.State
-	leaders  []*shard.Leader
-	orders   []*Order
-	archives []*archive.Archive
-	newest   lastRecord // of any shard's readings
-	clock    uint64
-	now      time.Duration
-	left     int
-	failure  error
+	mu              sync.Mutex
+	states          []*shard.State
+	leaders         []*shard.Leader
+	orders          []*Order
+	archives, colds []*archive.Archive
+	gatherers       []func(*retry.Round) error
+	newest          lastRecord // of any shard's readings
+	clock           uint64
+	now             time.Duration
+	left            int
+	failure         error
 }
 
 func newCluster(shards int) (*cluster, Registry) { return newClusterAt(levels.Newest, shards) }
@@ -47,6 +49,8 @@ func newClusterAt(level entry.Level, shards int) (*cluster, Registry) {
 		c.orders = append(c.orders, NewOrder(1, 0))
 		c.archives = append(c.archives, archive.New(nil, ""))
 		state.ArchiveInto(c.archives[len(c.archives)-1])
+		c.colds = append(c.colds, archive.NewMap(nil, ""))
+		shard.ChillInto(state, c.colds[len(c.colds)-1])
 		c.leaders[len(c.leaders)-1].Raise(level)
 	}
 	return c, Registry{Shards: control.Shards{Map: shardmap.Even(shards), Execute: c.execute}}
@@ -82,7 +86,7 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 		return nil, errors.New(refusal.Error)
 	}
 	c.leaders[number].Execute(1, encoded)
-	out, err := c.leaders[number].RunAlone(c.now)
+	out, err := c.run(number)
 	if err != nil {
 		return nil, err
 	}

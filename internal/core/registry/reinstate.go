@@ -37,7 +37,7 @@ func (g Registry) reinstate(ctx context.Context, listed *enrolment) error {
 			delete(chosen, ref.DevEui)
 		}
 	}
-	return g.enrolAfresh(ctx, listed, slices.DeleteFunc(heard, func(ref *control.SessionRef) bool { return !isChosen(ref) }))
+	return g.enrolAfresh(ctx, listed, slices.DeleteFunc(heard, func(ref *control.SessionRef) bool { return !isChosen(ref) }), nil)
 }
 
 // offerAgain makes a replaced session pending again, if the caller has it so beside the meter's current one, and no other is pending.
@@ -61,16 +61,25 @@ func (g Registry) offerAgain(ctx context.Context, listed *enrolment) error {
 			upToDate[ref.DevEui] = listed.standings[i] == control.Standing_STANDING_KNOWN && nameOfSession(ref.DevEui, s) == nameOf(ref)
 		}
 	}
-	return g.enrolAfresh(ctx, listed, slices.DeleteFunc(offers, func(ref *control.SessionRef) bool { return !upToDate[ref.DevEui] }))
+	return g.enrolAfresh(ctx, listed, slices.DeleteFunc(offers, func(ref *control.SessionRef) bool { return !upToDate[ref.DevEui] }), nil)
 }
 
-// enrolAfresh lists some of a call's sessions as if they were new.
-func (g Registry) enrolAfresh(ctx context.Context, listed *enrolment, refs []*control.SessionRef) error {
+// enrolAfresh lists some of a call's sessions as if they were new, and others as their meters' oldest.
+func (g Registry) enrolAfresh(ctx context.Context, listed *enrolment, newest, oldest []*control.SessionRef) error {
+	refs := slices.Concat(newest, oldest)
 	if len(refs) == 0 {
 		return nil
 	}
 	// Off the list, each is new to its home, also for the repeat of a call that fails here.
 	if err := g.unlist(ctx, refs); err != nil {
+		return err
+	}
+	if _, err := g.inHomeShards(ctx, oldest, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Regain{Regain: &control.Regain{Refs: refs.Refs}}}
+	}); err != nil {
+		return err
+	}
+	if err := g.relist(ctx, oldest); err != nil {
 		return err
 	}
 	again, err := g.enrol(ctx, listed.refs)

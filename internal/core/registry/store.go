@@ -16,6 +16,7 @@ type storing struct {
 	refused    map[name]bool // true if it is outdated, and false if it has a twin or no room
 	mended     map[name]bool // replaced ones that were given other settings, or their AppSKey
 	suspended  map[name]bool // of the same meters, and still so
+	contested  map[name]bool // see formers
 	conflicts  []*api.KeyConflict
 	appKeys    []*control.AppKeyChange
 	unlist     []*control.SessionRef
@@ -43,7 +44,7 @@ type kin struct {
 	returns map[name]bool
 }
 
-func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolment) (kin, error) {
+func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolment, takenUp map[name]bool) (kin, error) {
 	k := kin{rows: map[name]*api.SessionInfo{}, settings: map[uint64]*api.SessionInfo{}, offered: map[uint64]*control.SessionRef{}}
 	others := slices.Concat(listed.earlier, listed.beside)
 	for _, ref := range slices.Concat(others, listed.overtaken) {
@@ -83,7 +84,7 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 			k.later[nameOf(ref)] = true
 		}
 	}
-	k.returns = k.returning(listed, freed, pending)
+	k.returns = k.returning(listed, freed, pending, takenUp)
 	k.freed = slices.DeleteFunc(k.freed, func(ref *control.SessionRef) bool { return k.returns[nameOf(ref)] }) // they stay listed
 	return k, err
 }
@@ -123,12 +124,15 @@ func isLive(s *api.SessionInfo) bool {
 func wasRemoved(s *api.SessionInfo) bool { return !isLive(s) && len(s.AppSKeyFingerprint) > 0 }
 
 // store puts sessions in their shards.
-func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment, known knownMeters) (storing, error) {
-	k, err := g.kinOf(ctx, meters, listed)
+func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment, known knownMeters, former formers) (storing, error) {
+	k, err := g.kinOf(ctx, meters, listed, former.takenUp)
 	if err != nil {
 		return storing{}, err
 	}
-	s := storing{refused: map[name]bool{}, mended: map[name]bool{}, suspended: map[name]bool{}, unlist: k.freed}
+	s := storing{refused: map[name]bool{}, mended: map[name]bool{}, suspended: map[name]bool{}, contested: former.contested, unlist: k.freed}
+	for _, ref := range former.removedAndStale(meters, listed, k.rows) {
+		s.refused[nameOf(ref)], s.unlist = true, append(s.unlist, ref)
+	}
 	for own, row := range k.rows {
 		if row.Suspended {
 			s.suspended[own] = true
@@ -179,6 +183,9 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 	sessions = make([]completed, 0, len(meters))
 	for i, m := range meters {
 		own := nameOf(listed.refs[i])
+		if s.refused[own] {
+			continue
+		}
 		row, was := k.rows[own], k.settings[m.DevEui]
 		if isLive(row) {
 			was = row

@@ -6,39 +6,42 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // A stray is a session that is current in its own shard, while its home has another for current. A census lists
-// those, after a loss, and cannot say whether they came before that one or after it. Only the meter's readings can.
+// those, after a loss, and cannot say whether they came before that one or after it. The home's is taken for the later.
+// If that is wrong, the stray goes on delivering while it is heard, and otherwise goes cold, which loses nothing.
 
-// supersedeStrays marks those of some former sessions that are strays, and were last heard on an earlier
-// day than their meter's current one, which the call has put. Waking then lists them as replaced.
-func (g Registry) supersedeStrays(ctx context.Context, former []*control.SessionRef, listed enrolment, rolls []*control.SessionRef) error {
-	rows, err := g.described(ctx, former)
-	strays := slices.DeleteFunc(slices.Clone(former), func(ref *control.SessionRef) bool {
-		row := rows[nameOf(ref)]
-		return ref.Pending || row.GetState() != api.SessionState_SESSION_STATE_CURRENT || row.LastDay == 0
+// supersedeStrays has those of some struck sessions count as replaced that are strays beside one of some successors.
+// Below the fifth level a replaced session ends for good, so there its successor must have been heard on a later day.
+func (g Registry) supersedeStrays(ctx context.Context, struck, successors, rolls []*control.SessionRef) error {
+	rows, err := g.described(ctx, struck)
+	strays := slices.DeleteFunc(slices.Clone(struck), func(ref *control.SessionRef) bool {
+		return ref.Pending || rows[nameOf(ref)].GetState() != api.SessionState_SESSION_STATE_CURRENT
 	})
 	if err != nil || len(strays) == 0 {
 		return err
 	}
-	current := map[uint64]name{}
-	for _, ref := range rolls {
-		if !ref.Pending {
-			current[ref.DevEui] = nameOf(ref)
-		}
+	harmless, err := g.has(ctx, levels.ColdSessions)
+	if err != nil {
+		return err
 	}
-	successors, err := g.byMeter(ctx, slices.DeleteFunc(slices.Clone(listed.refs), func(ref *control.SessionRef) bool {
-		return ref.Pending || current[ref.DevEui] != nameOf(ref)
+	newest := newestIn(rolls)
+	known, err := g.byMeter(ctx, slices.DeleteFunc(slices.Clone(successors), func(ref *control.SessionRef) bool {
+		return ref.Pending || newest[place{ref.DevEui, false}] != nameOf(ref)
 	}))
 	if err != nil {
 		return err
 	}
 	strays = slices.DeleteFunc(strays, func(ref *control.SessionRef) bool {
-		return successors.current(ref.DevEui).GetLastDay() <= rows[nameOf(ref)].LastDay
+		own, next := rows[nameOf(ref)], known.current(ref.DevEui)
+		return next.GetState() != api.SessionState_SESSION_STATE_CURRENT || next.Session == own.Session || !harmless && (own.LastDay == 0 || next.LastDay <= own.LastDay)
 	})
-	_, err = g.inSessionShards(ctx, strays, func(refs *control.SessionRefs) *control.Command {
+	if _, err = g.inSessionShards(ctx, strays, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
-	})
-	return err
+	}); err != nil {
+		return err
+	}
+	return unlessUnimplemented(g.relist(ctx, strays))
 }

@@ -37,16 +37,22 @@ func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolmen
 		}
 		delete(former, m.DevEui)
 	}
-	if err := g.supersedeStrays(ctx, refs, listed, rolls); err != nil {
+	if err := g.supersedeStrays(ctx, refs, listed.refs, rolls); err != nil {
 		return err
 	}
 	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Wake{Wake: refs}}
 	})
 	if err == nil {
-		_, err = g.inHomeShards(ctx, allRefs(results), func(refs *control.SessionRefs) *control.Command {
-			return &control.Command{Op: &control.Command_Relist{Relist: refs}}
-		})
+		err = g.relist(ctx, allRefs(results))
 	}
 	return unlessUnimplemented(err)
+}
+
+// relist has some struck sessions listed as replaced.
+func (g Registry) relist(ctx context.Context, refs []*control.SessionRef) error {
+	_, err := g.inHomeShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Relist{Relist: refs}}
+	})
+	return err
 }

@@ -15,14 +15,21 @@ func mustRemove(t *testing.T, g Registry, disable bool, euis ...uint64) {
 	}
 }
 
+// onDay returns a registry whose calls are made then.
+func onDay(g Registry, day int64) Registry {
+	g.Shards = g.Shards.Under(nil, time.UnixMilli(day*api.DayMs))
+	return g
+}
+
 func lean(addr uint32, network, application byte) *api.Meter {
 	return onPort(paired(addr, network, application), 1)
 }
 
-func TestTheOldKeysOfADeviceThatWasDisabledGetTheirGrace(t *testing.T) {
+func TestTheOldKeysOfADeviceThatWasDisabledDeliverItsBacklog(t *testing.T) {
 	for i := range 30 {
 		rejoinedFirst, commands := i%2 == 0, i/2 // before a first try fails
 		c, g := newCluster(3)
+		g = onDay(g, 2)
 		if mustPut(t, g, lean(1, 1, 1)); rejoinedFirst {
 			mustPut(t, g, lean(2, 2, 2))
 		}
@@ -33,8 +40,8 @@ func TestTheOldKeysOfADeviceThatWasDisabledGetTheirGrace(t *testing.T) {
 		_, _ = put(t, g, lean(2, 2, 2))
 		c.left = -1
 		mustPut(t, g, lean(2, 2, 2))
-		if c.hear(t, g, lean(1, 1, 1), 1, 0) != 1 {
-			t.Errorf("case %d: a frame under the old keys gives no reading", i)
+		if c.hear(t, g, lean(1, 1, 1), 1, 0) != 1 || c.hear(t, g, lean(1, 1, 1), 3, 1) != 0 {
+			t.Errorf("case %d: the old keys must deliver just what was heard before the return", i)
 		}
 		for range 2 {
 			c.now += sessions.Grace
@@ -78,7 +85,7 @@ func TestWhatBecomesOfADisabledDevicesKeys(t *testing.T) {
 		for _, step := range test.steps {
 			step(g)
 		}
-		mustPut(t, g, lean(1, 2, 2))
+		mustPut(t, onDay(g, 2), lean(1, 2, 2))
 		if got, err := c.hear(t, g, lean(1, 1, 1), 1, 0), c.states[0].Check(); got != test.readings || err != nil {
 			t.Errorf("%s: the old keys gave %d readings: %v", name, got, err)
 		}
@@ -140,7 +147,7 @@ func TestADisabledTwinDeliversNothingOnceTheOtherIsRemoved(t *testing.T) {
 	if c.hear(t, g, lean(1, 1, 1), 1, 0) != 0 {
 		t.Error("its frame was delivered")
 	}
-	if mustPut(t, g, lean(2, 2, 2)); c.hear(t, g, lean(1, 1, 1), 1, 1) != 1 {
+	if mustPut(t, onDay(g, 2), lean(2, 2, 2)); c.hear(t, g, lean(1, 1, 1), 1, 1) != 1 {
 		t.Error("its old keys get no grace when it returns")
 	}
 }

@@ -45,8 +45,9 @@ func (s *State) apply(data []byte) error {
 	if s.raiseTo(header.Level); !couldHold { // a shard that begins again forks before it has a level
 		s.lifecycle.holdForLostConsumers()
 	}
+	before := s.clock
 	s.clock = max(s.clock, header.Clock)
-	s.lifecycle.endExpired()
+	s.lifecycle.endExpired(before)
 	s.accounts.CountRescues(s.clock)
 	if s.level.Has(levels.KeptTimes) {
 		s.kept.Expire(s.clock)

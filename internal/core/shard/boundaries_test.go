@@ -35,10 +35,10 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 	const formats = "codec invariant record table "
 	may := map[string]string{
 		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "entry": formats,
-		"sessions": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats, "passes": formats,
+		"sessions": formats, "cold": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats, "passes": formats,
 		"kept":   formats + "counters", // for its receipts
-		"leader": formats + "entry arrivals sessions counters kept held stats retry passes",
-		"retry":  formats + "entry sessions counters kept",
+		"leader": formats + "entry arrivals sessions cold counters kept held stats retry passes",
+		"retry":  formats + "entry sessions cold counters kept",
 	}
 	for name, files := range sources(t) {
 		allowed, known := may[name]

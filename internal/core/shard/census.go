@@ -51,5 +51,8 @@ func (l *lifecycle) regain(r *control.Regain) *control.Result {
 	case r.GetCompleteFor() == l.readingForks.Last().Base:
 		l.regainedFor = r.GetCompleteFor()
 	}
+	if l.level.Has(levels.ColdSessions) {
+		return &control.Result{Refs: l.directory.StruckBesideOthers(r.GetRefs())}
+	}
 	return &control.Result{}
 }

@@ -20,6 +20,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	if result := (legacy{l.parts}).execute(command); result != nil {
 		return result
 	}
+	if result := (chill{l}).execute(command); result != nil {
+		return result
+	}
 	switch op := command.Op.(type) {
 	case *control.Command_Enrol:
 		return l.directory.Enrol(op.Enrol.GetRefs())

@@ -142,6 +142,10 @@ func (d *delivery) whyUnusable(o *offer) api.Reason {
 		return api.Reason_REASON_SHARED_KEYS
 	case m.Suspended(), m.Rekeyed() && o.provesOtherAppSKey(m):
 		return api.Reason_REASON_KEY_IN_DOUBT
+	case m.Is(record.Superseded) && o.Kept:
+		return d.sessions.Lapses().WhyNot(o.Session, o.reports, o.Offset)
+	case m.Is(record.Superseded):
+		return d.sessions.Lapses().WhyNot(o.Session, o.reports, sessions.NotKept)
 	}
 	return api.Reason_REASON_UNSPECIFIED
 }

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -196,19 +197,14 @@ func (f *family) hearAnswers(m *member) {
 	}
 }
 
-// copyOf returns an archive with the same batches, of which the first has all records.
-func copyOf(t testing.TB, from *archive.Archive) *archive.Archive {
+// copyOf gives an empty archive the same batches, of which the first has all records.
+func copyOf(t rapid.TB, from, to *archive.Archive) *archive.Archive {
 	page, err := from.Page(0, archive.Record{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	to := archive.New(nil, "")
 	for to.Batches() < from.Batches() {
-		var records []archive.Record
-		for one := range slices.Chunk(page, archive.RecordBytes) {
-			records = append(records, archive.Record(one))
-		}
-		to.Add(records)
+		to.Add(slices.Collect(to.Capture().Format().Records(page)))
 		page = nil
 	}
 	return to
@@ -222,7 +218,8 @@ func (f *family) beginChildren(parent *member, halves []Half) {
 		r := &rig{
 			t: f.t, limits: parent.limits, ample: true, archiveAt: parent.archiveAt, spare: parent.spare,
 			reports: parent.reports + uint64(len(f.members))<<32,
-			now:     parent.now, appliedAt: parent.appliedAt, kept: slices.Clone(parent.kept), archive: copyOf(f.t, parent.archive),
+			now:     parent.now, appliedAt: parent.appliedAt, kept: slices.Clone(parent.kept),
+			archive: copyOf(f.t, parent.archive, archive.New(nil, "")), cold: copyOf(f.t, parent.cold, archive.NewMap(nil, "")),
 		}
 		r.state = half.State(&r.readings, &r.verdicts)
 		r.state.KeepIn(&r.kept)

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
@@ -15,6 +16,8 @@ func (p *parts) sections() codec.Sections {
 	return codec.Sections{
 		{Tag: 1, Append: p.appendSplit, Read: p.readSplit},
 		{Tag: 20, Append: p.passes.AppendHead, Read: p.passes.ReadHead},
+		{Tag: 30, Append: p.cold.AppendHead, Read: p.cold.ReadHead},
+		{Tag: 31, Append: p.sessions.Lapses().AppendHead, Read: sessions.ChillOf(p.sessions).ReadHead},
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},
 	}
 }

@@ -39,6 +39,7 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 		l.accounts.Schedule.Retire(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs), l.nowMs)
 		l.explain(r, ref)
 		l.sessions.Supersede(r, l.clock)
+		sessions.ChillOf(l.sessions).Contest(r, ref.Contested && l.level.Has(levels.ColdSessions))
 	}
 	return &control.Result{}
 }
@@ -68,7 +69,7 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 			e.endFor(r, sessions.KeepEnded)
 		case refs.KeepSettings:
 			e.disable(r)
-			l.dormant.Compare(r, ref.AppSKeyFingerprint)
+			l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint)
 		default:
 			e.remove(r)
 		}
@@ -96,6 +97,14 @@ type ending struct {
 
 // disable leaves a twin live while its conflict lasts. Its end would give the other its frames, which only an operator may decide.
 func (e *ending) disable(r table.Row) {
+	if lapse, has := e.sessions.Lapses()[r]; has && !e.sessions.At(r).Is(record.KeyConflict) { // it accepts nothing new as it is
+		lapse.Cause = max(lapse.Cause, sessions.Thawed)
+		sessions.ChillOf(e.sessions).SetLapse(r, lapse)
+		return
+	}
+	if m := e.sessions.At(r); m.Live() && !m.Is(record.KeyConflict) && e.level.Has(levels.ColdSessions) {
+		chill{e.lifecycle}.saveDisabled(r, e.dormant.Has(r))
+	}
 	keepRow := sessions.Grace
 	if sessions.IsCurrent(e.sessions.At(r)) || e.dormant.Has(r) {
 		keepRow = keepDisabled
@@ -131,8 +140,13 @@ func (e *ending) endFor(r table.Row, keepRow time.Duration) {
 	}
 }
 
-func (l *lifecycle) endExpired() {
-	for r, ok := l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)); ok; r, ok = l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)) {
+// endExpired takes the clock of the entry before.
+func (l *lifecycle) endExpired(since time.Duration) {
+	if l.level.Has(levels.ColdSessions) {
+		chill{l}.freezeExpired(since)
+		return
+	}
+	for r, _, ok := l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)); ok; r, _, ok = l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)) {
 		l.endSession(r, sessions.KeepEnded)
 	}
 }
@@ -165,6 +179,9 @@ func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twi
 			l.join(other, r)
 			l.sessionChanged(other)
 			parted = append(parted, twinRows{r, other})
+		}
+		if l.level.Has(levels.ColdSessions) {
+			chill{l}.afterEnd(r, parted)
 		}
 	}
 	if l.level.Has(levels.WholeErasures) {
@@ -204,6 +221,9 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 	if most := int(work.GetSpillAt()); most > 0 && l.tombstones.Count() >= most {
 		l.tombstones.MoveTo(l.archive)
 	}
+	if work.GetSpillCold() {
+		l.cold.Spill()
+	}
 	return &control.Result{}
 }
 
@@ -228,6 +248,7 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			if l.level.Has(levels.LongGrace) {
 				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			}
+			chill{l}.describeThawed(r, info)
 			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)
 			if m.Is(record.Ended) && l.dormant.Has(r) && !sessions.MayBeFreed(m, l.clock+sessions.Grace) { // it was current when it was disabled
 				info.Silence = l.accounts.Schedule.LeftSilence(r, 0, l.nowMs)

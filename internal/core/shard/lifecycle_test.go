@@ -1,13 +1,11 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -63,18 +61,4 @@ func TestARemovedMetersUnusedCountersStayOpenForAWeekUnlessItIsErased(t *testing
 			r.wantCounters(m, 1, 0)
 		}
 	}
-}
-
-func TestAnUnusedCounterStaysOpenForGoodAcrossARejoin(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	r.offer(r.heard(m, 1, 0))
-	r.execute(m.replacement())
-	r.wait(8 * day)
-	knownbug.Expect(t, "L9-backlog-outlives-its-session", func() error {
-		if v := r.offer(r.heard(m, 0, 0)); len(r.readings) < 2 {
-			return fmt.Errorf("its frame got %v", v.GetReason())
-		}
-		return nil
-	})
 }

@@ -51,6 +51,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		return sessions.ErrFull
 	}
 	result := &control.Result{}
+	chill{l}.makeWay(put.Meters)
 	if twins := l.wakeDisabledTwins(put.Meters); len(twins) > 0 {
 		defer l.disableAgain(twins)
 	}
@@ -145,7 +146,7 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
-		l.joinPast(r, p)
+		l.joinPast(r, m, p)
 	}
 	if p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
 		l.accounts.Schedule.StopExpecting(r, l.nowMs)
@@ -155,6 +156,8 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 		proved = sessions.ProvedOf(l.sessions, r)
 	}
 	next, returns, replaced := l.sessions.At(r).Next(), !p.live || l.dormant.Has(r), l.sessions.At(r).Is(record.Superseded)
+	l.dormant.Drop(r)
+	l.cold.ForgetOffer(p.Origin, l.clock)
 	l.start(r, m, kind, keep.Header, proved)
 	switch passed := l.sessions.At(r).Next() - next; {
 	case p.mended:
@@ -189,7 +192,8 @@ func (p *parts) addRow(o record.Origin, next uint32, repairable bool) table.Row 
 
 // joinPast closes, in a session that is about to start, every counter that its address and key have used.
 // A live one has had them all since it started.
-func (l *lifecycle) joinPast(r table.Row, p *past) {
+func (l *lifecycle) joinPast(r table.Row, m *api.Meter, p *past) {
+	hasCounters := chill{l}.takeOver(r, m, p)
 	for _, other := range p.endedOthers {
 		l.join(r, other)
 		l.handOver(other)
@@ -198,7 +202,7 @@ func (l *lifecycle) joinPast(r table.Row, p *past) {
 		legacy{l.parts}.closeBelow(r, p)
 	}
 	for _, t := range []sessions.Tombstone{p.archived, p.recent} {
-		if t != nil && l.level.Has(levels.OpenCountersStay) {
+		if t != nil && !hasCounters && l.level.Has(levels.OpenCountersStay) {
 			l.counters.CloseBelow(r, t.Next(), t.LastUsed(), l.clock)
 		}
 	}
@@ -221,7 +225,6 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
 		l.restarted[r] = true
 	}
-	l.dormant.Drop(r)
 	revived := l.sessions.Start(r, m, kind, keepHeader)
 	if l.level.Has(levels.FrameVersions) {
 		sessions.ExpectVersion(l.sessions, r, m)

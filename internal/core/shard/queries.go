@@ -111,7 +111,7 @@ func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, r
 	one := new(api.MeterTrouble)
 	for _, r := range rows {
 		m := p.sessions.At(r)
-		if !m.Live() || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(p.accounts.Trouble(r, one), request.WorseThan) >= 0 {
+		if !m.Live() || p.sessions.Lapses().IsThawed(r) || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(p.accounts.Trouble(r, one), request.WorseThan) >= 0 {
 			continue
 		}
 		page.Count++

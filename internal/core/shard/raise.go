@@ -25,6 +25,7 @@ func (p *parts) migrate() {
 	case levels.Fourth:
 		legacy{p}.toFourth()
 	case levels.Fifth:
+		chill{&lifecycle{parts: p}}.migrate()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

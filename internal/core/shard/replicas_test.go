@@ -92,8 +92,18 @@ func (w *medley) meter(changed bool) meter {
 
 func (w *medley) command() {
 	m := w.meter(false)
-	command := &control.Command{}
-	switch refs := m.refs(); w.random.IntN(14) {
+	command := &control.Command{UnixMs: w.now.Milliseconds()}
+	switch refs := m.refs(); w.random.IntN(18) {
+	case 14:
+		refs.KeepSettings = true
+		command.Op = &control.Command_End{End: refs}
+	case 15:
+		refs.Refs[0].Contested = w.chance(2)
+		command.Op = oneOf(w,
+			&control.Command{Op: &control.Command_Wake{Wake: refs}},
+			&control.Command{Op: &control.Command_Reprieve{Reprieve: refs}},
+			&control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: []uint64{m.DevEui}}}},
+		).Op
 	case 0, 1:
 		command.Op = &control.Command_End{End: refs}
 	case 2:

@@ -70,7 +70,7 @@ func (s Restoring) LiveSessions() iter.Seq[*control.SessionRef] {
 func refsWhere(p *parts, wanted func(eui uint64, live bool) bool) iter.Seq[*control.SessionRef] {
 	return func(yield func(*control.SessionRef) bool) {
 		for r := range table.Row(p.sessions.Rows()) {
-			if m := p.sessions.At(r); wanted(m.EUI(), m.Live()) && !yield(refTo(m)) {
+			if m := p.sessions.At(r); wanted(m.EUI(), m.Live() && !p.sessions.Lapses().IsThawed(r)) && !yield(refTo(m)) {
 				return
 			}
 		}
@@ -123,12 +123,16 @@ func (s Restoring) doubtKey(r table.Row, d Delivery) bool {
 }
 
 func (p *parts) closeCounter(r table.Row, fcnt uint32) {
-	if p.isOpen(r, fcnt) {
+	wasOpen := p.isOpen(r, fcnt)
+	if wasOpen {
 		p.accounts.CountWitnessed(r, fcnt)
 		p.accounts.Schedule.AssumeOnTime(r, fcnt+1)
 		p.accounts.BeforeSlide(r, fcnt+1)
 	}
 	p.counters.Close(r, fcnt, p.clock)
+	if l := (&lifecycle{parts: p}); wasOpen && p.level.Has(levels.ColdSessions) && !p.sessions.At(r).Live() && l.stillClaims(r) {
+		chill{l}.saveCounters(r)
+	}
 }
 
 // Rejoin lets witnesses go on from their cursors in histories that the backup does not know. It takes the furthest

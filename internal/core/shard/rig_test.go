@@ -48,7 +48,7 @@ type rig struct {
 	answers            []leader.Answer
 	gather             func(*retry.Round)
 	reports            uint64
-	archive            *archive.Archive // never saved
+	archive, cold      *archive.Archive // never saved
 	limits             Limits
 	archiveAt          uint32
 	spare              int
@@ -103,6 +103,8 @@ func (r *rig) elect() {
 
 func (r *rig) lead() {
 	r.state.ArchiveInto(r.archive)
+	r.cold = cmp.Or(r.cold, archive.NewMap(nil, ""))
+	ChillInto(r.state, r.cold)
 	budget, sweep := verify.NewBudget(r.now, 1000), time.Duration(0)
 	if r.ample {
 		budget, sweep = verify.NewBudget(r.now-time.Hour, 1e12), time.Millisecond

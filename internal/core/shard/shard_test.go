@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -206,10 +207,10 @@ func TestASupersededSessionEndsAfterItsGrace(t *testing.T) {
 		t.Fatalf("inside the grace: %v", v)
 	}
 	r.wait(2 * time.Second)
-	if v := r.offer(r.heard(m, 2, 0)); v.Reason != api.Reason_REASON_UNKNOWN_METER {
+	if v := r.offerHeard(r.now, m, 2); v.Reason != api.Reason_REASON_UNKNOWN_METER {
 		t.Fatalf("after the grace: %v", v)
 	}
-	if bytes.Contains(imageBytes(t, r.state), m.NwkSKey) {
+	if r.wait(cold.SpillAfter); len(r.readings) > 2 || bytes.Contains(imageBytes(t, r.state), m.NwkSKey) {
 		t.Fatal("the key outlived its session")
 	}
 }

@@ -10,6 +10,7 @@
 // package has the clock, and makes every call between them.
 //
 //	sessions   keys, settings, lifetimes, tombstones and the directory
+//	cold       what stays on disk of the sessions that have ended
 //	counters   which frame counters may still be delivered
 //	kept       intact frames that wait for keys
 //	held       copies that wait for a verdict
@@ -28,6 +29,7 @@ import (
 	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -56,6 +58,7 @@ type parts struct {
 	directory  *sessions.Directory
 	tombstones *sessions.Tombstones
 	dormant    *sessions.Dormant
+	cold       *cold.Store
 	counters   *counters.Sets
 	kept       *kept.Store
 	held       held.Queue
@@ -91,7 +94,7 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
 		format: format, level: levels.First, log: entry.NewReader(),
 		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
-		kept: kept.New(), erased: new(erased.List),
+		cold: cold.New(), kept: kept.New(), erased: new(erased.List),
 	}}
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)

@@ -78,6 +78,9 @@ func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 			d.backdateKept(func() time.Duration { return h.Since })
 		}
 	}
+	if d.cold.MayHave(addr) { // so that the leader looks for a session to thaw
+		d.kept.TryAgain(kept.Due(addr))
+	}
 	switch due := kept.Due(addr); {
 	case s.Changes != d.kept.ChangesAt(addr) && d.sessions.AnyAt(addr): // since the leader tried it
 		d.kept.TryAgain(due | kept.Changed)

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -14,8 +15,17 @@ import (
 // wake gives dormant sessions the grace of replaced ones, since their meters have returned with others.
 // Each reference has the fingerprint of its successor's AppSKey, which may also explain the doubt of a live one.
 func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
-	var woken []*control.SessionRef
-	replaced := &control.Result{}
+	replaced, woken := l.wakeAll(refs)
+	for _, ref := range woken {
+		if r, _ := l.sessions.LookUp(ref); l.level.Has(levels.ColdSessions) {
+			chill{l}.lapseOnReturn(r)
+		}
+	}
+	return replaced
+}
+
+func (l *lifecycle) wakeAll(refs []*control.SessionRef) (replaced *control.Result, woken []*control.SessionRef) {
+	replaced = &control.Result{}
 	noneArchived := sessions.NewTombstones() // each has taken over its archived counters when it was put
 	l.restarted = map[table.Row]bool{}
 	for _, ref := range refs {
@@ -27,12 +37,15 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 			if ref.ExpectedUntilUnixMs != 0 {
 				l.accounts.Schedule.HandOver(r, l.nowMs)
 			}
+			if l.level.Has(levels.ColdSessions) {
+				return chill{l}.wake(r)
+			}
 			p := l.pastOf(m, noneArchived)
 			if !p.live {
 				if len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, l.stillClaims) { // its frames may be a twin's
 					return false
 				}
-				l.joinPast(r, &p)
+				l.joinPast(r, m, &p)
 			}
 			l.start(r, m, l.sessions.At(r).Kind(), true, nil)
 			if l.sessions.IntervalMs(l.sessions.At(r)) == 0 { // an ended session can lose its kind
@@ -49,7 +62,7 @@ func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 	}
 	l.sessions.DropExpiries(l.restarted)
 	l.supersede(woken)
-	return replaced
+	return replaced, woken
 }
 
 // wakeDisabledTwins brings back the disabled sessions whose removed twins a network server still has. Their conflict
@@ -71,7 +84,8 @@ func (l *lifecycle) wakeDisabledTwins(meters []*api.Meter) (woken []*control.Ses
 			}
 		}
 	}
-	woken = l.wake(disabled).Refs
+	replaced, _ := l.wakeAll(disabled)
+	woken = replaced.Refs
 	for _, ref := range woken {
 		if r, _ := l.sessions.LookUp(ref); !l.dormant.Has(r) {
 			l.dormant.Add(l.sessions, r)

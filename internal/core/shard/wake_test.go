@@ -2,21 +2,21 @@ package shard
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func (r *rig) disable(m meter) {
-	r.execute(&control.Command{Op: &control.Command_End{End: &control.SessionRefs{Refs: m.refs().Refs, KeepSettings: true}}})
+	r.execute(&control.Command{UnixMs: r.now.Milliseconds(), Op: &control.Command_End{End: &control.SessionRefs{Refs: m.refs().Refs, KeepSettings: true}}})
 }
 
-func (r *rig) wake(m meter) { r.execute(&control.Command{Op: &control.Command_Wake{Wake: m.refs()}}) }
+func (r *rig) wake(m meter) {
+	r.execute(&control.Command{UnixMs: r.now.Milliseconds(), Op: &control.Command_Wake{Wake: m.refs()}})
+}
 
 func TestADisabledMetersKeptFramesComeWhenItsOldKeysWake(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
@@ -38,7 +38,7 @@ func TestRemovingADisabledMeterErasesItsKeys(t *testing.T) {
 	if r.disable(m); !bytes.Contains(imageBytes(t, r.state), m.AppSKey) {
 		t.Fatal("an image does not show the key")
 	}
-	if r.remove(m); bytes.Contains(imageBytes(t, r.state), m.AppSKey) {
+	if r.removeForGood(m); bytes.Contains(imageBytes(t, r.state), m.AppSKey) {
 		t.Error("the key is still stored")
 	}
 }
@@ -55,6 +55,7 @@ func TestDormantKeysFollowTheirSessionsThroughASplit(t *testing.T) {
 		child := newRig(t)
 		child.state = half.State(&child.readings, &child.verdicts)
 		child.elect()
+		child.wait(time.Second)
 		for eui := range uint64(meters) {
 			m := newMeter(1+eui, frame.Lean, 0)
 			child.wake(m)
@@ -65,17 +66,4 @@ func TestDormantKeysFollowTheirSessionsThroughASplit(t *testing.T) {
 	if delivered != meters {
 		t.Errorf("%d of %d meters delivered", delivered, meters)
 	}
-}
-
-func TestDisablingAMeterErasesItsKeys(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 0)
-	m.AppSKey = []byte("a key to look for")[:16]
-	r.put(m)
-	r.disable(m)
-	knownbug.Expect(t, "disabled-keys-stay", func() error {
-		if bytes.Contains(imageBytes(t, r.state), m.AppSKey) {
-			return errors.New("the key is still stored")
-		}
-		return nil
-	})
 }

@@ -151,12 +151,12 @@ func (s *Shard) expire(now *summary) {
 		last, clock := s.ages[len(s.ages)-1].Clock, s.state.Clock()
 		now.clockUnsaved = quiet > step && last > clock-s.env.History-step || quiet > time.Hour && s.halfDay(last) == s.halfDay(clock)
 	}
-	now.clockUnsaved = now.clockUnsaved || quiet > time.Hour && s.state.Erased().Len() > 0
+	now.clockUnsaved = now.clockUnsaved || quiet > time.Hour && (s.state.Erased().Len() > 0 || shard.Cold(s.state).Unspilled())
 	s.ages.forget(limit - step)
 }
 
 // windClocks has the leader of a quiet shard put the time in its log, while records are waiting to
-// expire or for their segment to end, or erasures to be forgotten.
+// expire or for their segment to end, erasures to be forgotten, or cold records to be archived.
 // A shard's clock is that of its last entry, so each restart would otherwise set it back.
 func windClocks(ctx context.Context, set *Set) {
 	env := set.env

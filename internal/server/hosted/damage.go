@@ -23,7 +23,7 @@ const (
 	scrubAfter = time.Hour
 )
 
-// scrub reads a megabyte of tombstones, one of tables, and a segment of a feed each second, of each shard in turn.
+// scrub reads a megabyte of each archive, one of tables, and a segment of a feed each second, of each shard in turn.
 func scrub(ctx context.Context, set *Set) {
 	env, turn := set.env, int(set.env.Process.Uint64()>>40) // so that frequent restarts leave no shard out
 	loop.Every(ctx, env.Process, time.Second, func() {
@@ -33,7 +33,7 @@ func scrub(ctx context.Context, set *Set) {
 		}
 		turn++
 		s := shards[turn%len(shards)]
-		s.tombstones.Scrub()
+		s.archives.scrub()
 		if feeds := []*feed.Feed{s.Readings, s.kept, s.Readings, s.Verdicts}; !env.Host.Gate().Slow() {
 			feeds[turn/len(shards)%len(feeds)].Scrub(env.Process.Wall().Add(-scrubAfter))
 			if err := s.tables.Scrub(); err != nil {

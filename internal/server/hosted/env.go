@@ -117,10 +117,6 @@ func (env *env) tablesDir(shard int) string {
 	return filepath.Join(env.Dir, "tables", strconv.Itoa(shard))
 }
 
-func (env *env) tombstonesDir(shard int) string {
-	return filepath.Join(env.Dir, "tombstones", strconv.Itoa(shard))
-}
-
 // ticketClock is the clock that orders calls on meters: see registry.Order.
 func (env *env) ticketClock() uint64 { return env.ticketBase + uint64(env.Process.Now()) }
 

@@ -61,7 +61,7 @@ func (im *shardImage) export(ctx context.Context, w io.Writer, progress func()) 
 		excerpt(im.verdicts, s.Verdicts, feed.Excerpt{From: math.MaxUint64}),
 		func() error { return im.state.Write(w) },
 		onlyIf(im.hasKept, excerpt(im.kept, s.kept, feed.Excerpt{From: im.keptState.First})),
-		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, 0) }))
+		func() error { return im.archives.send(w, holding{}) })
 	return whole, err
 }
 

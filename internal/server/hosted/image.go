@@ -11,15 +11,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
-	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
 // shardImage is a shard at one entry. Saved or sent, it is the reading feed,
-// the verdict feed, the state, and then the feed of kept frames and the archive of tombstones, each if it has had any.
+// the verdict feed, the state, and then the feed of kept frames and the archives, each if it has had any.
 // The ages of its records come last.
 // A checkpoint keeps the state's tables in a table file.
 type shardImage struct {
@@ -29,8 +27,8 @@ type shardImage struct {
 	needed             uint64
 	kept               feed.Image
 	keptState          kept.Summary
-	tombstones         *archive.Image
-	archived, sealed   bool
+	archives           archiveImages
+	sealed             bool
 	ages               ages
 	erased             *erased.List
 }
@@ -39,10 +37,8 @@ type shardImage struct {
 func (s *Shard) Capture() replica.Image { return s.imageWith(s.state.Capture()) }
 
 func (s *Shard) imageWith(state *shard.Image) *shardImage {
-	tombstones, own := s.tombstones.Capture(), s.state.Range()
-	tombstones.Wants = func(r archive.Record) bool { return sessions.IsTombstoneOf(own, r.Key()) }
 	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), state, s.state.Needed(), s.kept.Capture(), s.state.Kept(),
-		tombstones, s.state.HasArchived(), s.state.Children() != nil, slices.Clone(s.ages), s.state.Erased()}
+		s.archives.capture(s.state), s.state.Children() != nil, slices.Clone(s.ages), s.state.Erased()}
 }
 
 // inOrder runs steps until one fails.
@@ -67,8 +63,6 @@ func onlyIf(needed func() bool, step func() error) func() error {
 
 func (im *shardImage) hasKept() bool { return im.keptState.End > 0 }
 
-func (im *shardImage) hasArchived() bool { return im.archived }
-
 func (im *shardImage) Save(w io.Writer) error {
 	if s := im.service; s.purges != im.erased.Purges {
 		s.purges = im.erased.Purges
@@ -79,7 +73,7 @@ func (im *shardImage) Save(w io.Writer) error {
 		func() error { return im.verdicts.Save(w) },
 		func() error { return im.state.Save(w, im.service.tables) },
 		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }),
-		onlyIf(im.hasArchived, func() error { return im.tombstones.Save(w) }),
+		func() error { return im.archives.save(w) },
 		func() error { return im.ages.write(w) })
 }
 
@@ -96,7 +90,7 @@ func (s *Shard) Load(r io.Reader) error {
 		func() error { return s.Verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
 		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
-		onlyIf(s.state.HasArchived, func() error { return s.tombstones.Load(r) }),
+		func() error { return s.archives.load(r, s.state) },
 		func() error { return s.ages.read(r) },
 		s.removeLeftovers, s.removeOldTables)
 	if err != nil {
@@ -122,12 +116,12 @@ func (s *Shard) notePruning(err error) error {
 // Unpruned implements replica.Pruner. The next checkpoint tries again.
 func (s *Shard) Unpruned() bool { return s.unpruned.Load() }
 
-// dropArchiveIf is for a sealed shard whose checkpoint says so. Its children have the tombstones.
+// dropArchiveIf is for a sealed shard whose checkpoint says so. Its children have the archives.
 func (s *Shard) dropArchiveIf(sealed bool) error {
 	if !sealed {
 		return nil
 	}
-	return s.tombstones.Reset()
+	return s.archives.reset()
 }
 
 func (s *Shard) removeLeftovers() error {
@@ -142,15 +136,15 @@ func (s *Shard) removeLeftovers() error {
 type holding struct {
 	ReadingBlocks, VerdictBlocks uint64
 	// The history that it keeps, in bytes. More might not fit its disk.
-	ReadingsRoom, VerdictsRoom   uint64
-	KeptBlocks, TombstoneBatches uint64
+	ReadingsRoom, VerdictsRoom                uint64
+	KeptBlocks, TombstoneBatches, ColdBatches uint64
 }
 
 // Have implements replica.Machine.
 func (s *Shard) Have() []byte {
 	room := s.copiedRoom()
 	have, _ := binary.Append(nil, binary.LittleEndian, holding{
-		s.Readings.Have(), s.Verdicts.Have(), room.readings, room.verdicts, s.kept.Have(), s.tombstones.Batches(),
+		s.Readings.Have(), s.Verdicts.Have(), room.readings, room.verdicts, s.kept.Have(), s.tombstones.Batches(), s.cold.Batches(),
 	}) // its size is fixed
 	return have
 }
@@ -184,7 +178,7 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		onlyIf(im.hasKept, func() error {
 			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
 		}),
-		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, h.TombstoneBatches) }),
+		func() error { return im.archives.send(w, h) },
 		func() error { return im.ages.write(w) })
 }
 
@@ -201,7 +195,8 @@ func (s *Shard) Receive(r io.Reader) (func(), error) {
 func (s *Shard) receive(r io.Reader) (install func(), err error) {
 	var installReadings, installVerdicts func()
 	var ages ages
-	state, installKept, installTombstones := s.newState(), func() {}, func() {}
+	var installArchives []func()
+	state, installKept := s.newState(), func() {}
 	defer s.copier.Repay()
 	err = inOrder(
 		func() (err error) { installReadings, err = s.Readings.Receive(r); return err },
@@ -212,7 +207,7 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 			installKept, err = s.kept.Receive(r)
 			return err
 		}),
-		onlyIf(state.HasArchived, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }),
+		func() (err error) { installArchives, err = s.archives.receive(r, state); return err },
 		func() error { return ages.read(r) })
 	if err != nil {
 		return nil, errors.Join(err, s.removeLeftovers())
@@ -225,7 +220,9 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		installReadings()
 		installVerdicts()
 		installKept()
-		installTombstones()
+		for _, install := range installArchives {
+			install()
+		}
 		s.noteAges()
 	}, nil
 }
@@ -236,7 +233,7 @@ func (im *shardImage) Release(saved bool) {
 	if !saved {
 		return
 	}
-	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.notePruning(im.service.tables.Prune()), im.tombstones.Saved(), im.service.dropArchiveIf(im.sealed)); err != nil {
+	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.notePruning(im.service.tables.Prune()), im.archives.saved(), im.service.dropArchiveIf(im.sealed)); err != nil {
 		im.service.env.Logger.Warn("cannot delete files that only old checkpoints need", "shard", im.service.number, "error", err)
 	}
 }
@@ -249,5 +246,5 @@ func (s *Shard) Reset() error {
 	s.summary.Store(&summary{})
 	s.showChildren()
 	defer s.renumber()
-	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.notePruning(s.tables.Reset()), s.tombstones.Reset())
+	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.notePruning(s.tables.Reset()), s.archives.reset())
 }

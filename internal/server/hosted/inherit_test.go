@@ -2,7 +2,9 @@ package hosted
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -76,7 +78,7 @@ func TestChildrenRestartFromFilesOfTheirOwnOnceTheirParentsHaveGone(t *testing.T
 		checkpoints = append(checkpoints, save(child))
 	}
 	save(parent)
-	if _, err := os.Stat(l.env.tombstonesDir(5)); err == nil || parent.tables.Bytes() > 8192 {
+	if _, err := os.Stat(filepath.Join(l.env.Dir, "tombstones", fmt.Sprint(5))); err == nil || parent.tables.Bytes() > 8192 {
 		t.Errorf("the sealed shard still has its archive, or %d bytes of tables", parent.tables.Bytes())
 	}
 	l.check(parent.Reset())

@@ -85,7 +85,7 @@ func (s *Shard) Truncated() bool {
 // hasBadFiles never waits for the disk.
 func (m *mender) hasBadFiles() bool {
 	s := m.shard
-	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.tombstones.Damaged()
+	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.archives.damaged()
 }
 
 func (m *mender) damaged() bool {
@@ -116,7 +116,7 @@ func (m *mender) fetch(ctx context.Context) error {
 		holes = append(holes, s.Readings.Holes()...)
 	}
 	m.holes.Store(&holes)
-	return errors.Join(extending, err, m.extend(ctx, &m.kept), s.kept.Mend(m.fetcher(ctx, s.kept)), s.Verdicts.Mend(m.fetcher(ctx, s.Verdicts)), m.mendTombstones(ctx))
+	return errors.Join(extending, err, m.extend(ctx, &m.kept), s.kept.Mend(m.fetcher(ctx, s.kept)), s.Verdicts.Mend(m.fetcher(ctx, s.Verdicts)), m.mendArchive(ctx, s.tombstones), m.mendArchive(ctx, s.cold))
 }
 
 // extend fetches what a feed lacks at its start.
@@ -177,15 +177,15 @@ func (m *mender) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
 	}
 }
 
-func (m *mender) mendTombstones(ctx context.Context) error {
+func (m *mender) mendArchive(ctx context.Context, a *archive.Archive) error {
 	s := m.shard
-	return s.tombstones.Mend(s.env.FS, func(batches uint64) archive.Fetch {
+	return a.Mend(s.env.FS, func(batches uint64) archive.Fetch {
 		return func(after archive.Record) ([]byte, error) {
 			if after == nil { // the release before refuses an empty one
 				after = make(archive.Record, archive.RecordBytes)
 			}
 			self, others := s.siblings()
-			request, failure := &control.TombstonesRequest{Replica: self, Spills: batches, After: after}, errors.New("no other replica has given its tombstones")
+			request, failure := &control.TombstonesRequest{Replica: self, Spills: batches, After: after, Cold: a == s.cold}, errors.New("no other replica has given its archive")
 			for _, id := range slices.Concat(others, m.strangers(others)) {
 				page, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetTombstones, request)
 				if err == nil {

@@ -17,7 +17,6 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
-	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -50,10 +49,10 @@ type Shard struct {
 	unpruned   atomic.Bool              // see Unpruned
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
-	tables     *tablefile.File
-	tombstones *archive.Archive // safe for concurrent use
-	copier     *vfs.Borrower
-	purges     uint64 // erased.List.Purges, as of the tables' file
+	tables *tablefile.File
+	archives
+	copier *vfs.Borrower
+	purges uint64 // erased.List.Purges, as of the tables' file
 
 	state     *shard.State
 	lessons   *historian.Queue // safe for concurrent use
@@ -85,7 +84,7 @@ func newShard(h *Group) *Shard {
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()
-	s.tables, s.tombstones = tablefile.New(s.copier, env.tablesDir(h.number)), archive.New(s.copier, env.tombstonesDir(h.number))
+	s.tables, s.archives = tablefile.New(s.copier, env.tablesDir(h.number)), newArchives(s.copier, env.Dir, h.number)
 	s.tables.Keys = env.Keys
 	s.tables.Filling = func() bool { return env.disk.Load().Filling }
 	s.state = s.newState()
@@ -107,6 +106,7 @@ func (s *Shard) attach(state *shard.State) *shard.State {
 	state.SetWorkers(s.env.sideBySide)
 	state.KeepIn(s.kept)
 	state.ArchiveInto(s.tombstones)
+	shard.ChillInto(state, s.cold)
 	state.SetLearner(s.lessons)
 	state.SetArrivals(s.env.Arrivals)
 	return state
@@ -160,7 +160,7 @@ func (s *Shard) Lead() {
 	leading := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, leader.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
 		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
-		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping,
+		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping, UnixMs: func() int64 { return env.Process.Wall().UnixMilli() },
 		KeepSettings: leader.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
 			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },

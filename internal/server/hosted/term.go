@@ -38,7 +38,7 @@ type term struct {
 	// realWait takes a wait that has just ended, by the shard's clock.
 	realWait func(time.Duration) time.Duration
 	// inquire brings a request back later, with what the archive has for it.
-	inquire func(routing.Request, *sessions.Inquiry)
+	inquire func(routing.Request, *leader.Inquiry)
 
 	unanswered map[leader.RequestID]routing.Request
 	lastID     leader.RequestID

@@ -4,16 +4,12 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/routing"
-	"fernmoor.example/reweave/internal/store/archive"
 )
 
 // inquirer reads the archive for a term's commands, off the group's goroutine.
@@ -29,7 +25,7 @@ func (s *Shard) newInquirer() *inquirer {
 }
 
 // inquire brings requests back in the order in which they came, so that none is overtaken by its own resend.
-func (i *inquirer) inquire(r routing.Request, inquiry *sessions.Inquiry) {
+func (i *inquirer) inquire(r routing.Request, inquiry *leader.Inquiry) {
 	s, before, done := i.shard, i.last, make(chan struct{})
 	i.last = done
 	s.env.Process.Go(func() {
@@ -72,12 +68,13 @@ func (s *Shard) forgetRemoved(ctx context.Context, part, parts int) {
 
 // Tombstones answers a replica whose archive is damaged.
 func Tombstones(set *Set, r *control.TombstonesRequest) (*control.Blocks, error) {
-	if len(r.After) != archive.RecordBytes {
-		return nil, status.Error(codes.InvalidArgument, "that is no tombstone")
-	}
 	page := &control.Blocks{}
 	return page, onSibling(set, r.Replica, func(s *Shard) (err error) {
-		page.Data, err = s.tombstones.Page(r.Spills, archive.Record(r.After))
+		a := s.tombstones
+		if r.Cold {
+			a = s.cold
+		}
+		page.Data, err = a.Page(r.Spills, r.After)
 		return err
 	})
 }

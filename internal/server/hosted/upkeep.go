@@ -41,7 +41,7 @@ func measureDisk(set *Set) error {
 	defer set.measuring.Unlock()
 	owed, tables := set.env.Host.Health().UnsyncedBytes, int64(0)
 	for _, s := range set.Shards() {
-		tables = max(tables, s.tables.Bytes()+s.tombstones.Bytes())
+		tables = max(tables, s.tables.Bytes()+s.archives.bytes())
 		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten()
 	}
 	set.env.copyBytes.Store(tables)
@@ -150,7 +150,7 @@ func removeLeftoverFeeds(set *Set) {
 		if slices.Contains(stored, replica.GroupID(number)) || slices.Contains(placement.Nodes, set.env.ID) {
 			continue
 		}
-		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number)), set.env.FS.RemoveAll(set.env.tombstonesDir(number))); err != nil {
+		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number)), newArchives(set.env.FS, set.env.Dir, number).reset()); err != nil {
 			set.env.Logger.Warn("cannot delete the feeds of a replica that has moved", "shard", number, "error", err)
 		}
 	}

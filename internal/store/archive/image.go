@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -36,13 +37,16 @@ const (
 // Capture returns the present archive.
 func (a *Archive) Capture() *Image { return &Image{archive: a, runs: a.current()} }
 
+// Format returns its archive's.
+func (im *Image) Format() Format { return im.archive.format }
+
 // Save puts the batches that are in memory in a file, and writes a checkpoint. It gives up when w refuses an empty write.
 func (im *Image) Save(w io.Writer) error {
 	if err := im.archive.inherited.Sync(im.archive.fs); err != nil {
 		return err
 	}
-	if len(im.runs) > 1 && im.runs[0].To < im.PurgeBefore {
-		_ = im.merge(im.runs, w) // every checkpoint tries again, and Purged tells
+	if im.awaitsPurge() {
+		_ = im.merge(im.runs, w) // every checkpoint tries again, and Saved tells
 	}
 	if due := im.dueForMerging(); len(due) > 0 {
 		_ = im.merge(due, w) // for want of room, or at damage: the batches then get a file each
@@ -63,6 +67,8 @@ func (im *Image) Save(w io.Writer) error {
 	_, err := w.Write(head)
 	return err
 }
+
+func (im *Image) awaitsPurge() bool { return len(im.runs) > 1 && im.runs[0].To < im.PurgeBefore }
 
 // dueForMerging returns the newest runs, if some of them are in memory.
 func (im *Image) dueForMerging() []*run {
@@ -106,16 +112,13 @@ func (im *Image) merge(runs []*run, checkpoint io.Writer) error {
 	return nil
 }
 
-// Purged reports whether a Save has done what PurgeBefore asks.
-func (a *Archive) Purged(batches uint64) bool {
-	runs := a.current()
-	return len(runs) == 0 || runs[0].To >= batches
-}
-
 // Saved deletes the files that only older checkpoints need. This one must be durable.
 func (im *Image) Saved() error {
 	a := im.archive
 	files, err := a.list()
+	if im.awaitsPurge() {
+		err = errors.Join(err, fmt.Errorf("%s could not be rewritten, and still has values that were deleted", a.dir))
+	}
 	a.mu.Lock()
 	files = slices.DeleteFunc(files, func(file uint64) bool {
 		isIn := func(r *run) bool { return r.File == file }

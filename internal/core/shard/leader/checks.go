@@ -190,7 +190,7 @@ func (c *checks) firstWay(u *unknown) (header record.Usual, ok bool) {
 
 // verify delivers an intact frame, keeps it, or refuses it. It never just drops it.
 func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
-	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() {
+	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() && !c.hasLapsed(u) {
 		c.keys = append(c.keys[:0], u.likeliest.Keys(header))
 		if result := c.Budget.FirstCheck(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
 			c.log.Clean(entry.Proof{Session: u.row, FCnt: result.FCnt, Usual: header}, u.report)
@@ -200,6 +200,9 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	}
 	switch result := c.tryIntact(now, u.report, u.layout, u.addr); {
 	case result.OK:
+		if reason := c.whyTooLate(c.proof(result), u.report); reason != api.Reason_REASON_UNSPECIFIED {
+			return c.unverified(now, u.report, reason, entry.FollowsNothing)
+		}
 		c.log.Clean(c.proof(result), u.report)
 		c.heardAt(c.proof(result).Session, u.report.Station())
 	case result.Starved:
@@ -313,6 +316,9 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 				expected = nil
 			}
 			sources := c.sourcesUnder(c.proof(result), layout, candidate.Frame, request.Reports)
+			if c.whyTooLate(c.proof(result), sources) != api.Reason_REASON_UNSPECIFIED {
+				c.keeper.keepCandidate(now, candidate, request)
+			}
 			c.log.Recovered(c.proof(result), candidate.Frame, sources, expected)
 			c.heardAt(c.proof(result).Session, lastOf(sources).Station())
 			c.passOnHearings()

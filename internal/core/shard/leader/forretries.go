@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -33,4 +34,17 @@ func (f forRetries) MetersAt(layout *frame.Layout, addr frame.DevAddr) ([]verify
 
 func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte {
 	return f.t.sourcesUnder(p, layout, rebuilt, searched)
+}
+
+func (f forRetries) Execute(command []byte) { f.t.execute(Nobody, command) }
+
+func (f forRetries) Troubled(addr frame.DevAddr, finding *record.Finding, heardMs int64) {
+	f.t.troubled.note(addr.NwkAddr(), finding, heardMs)
+}
+
+func (f forRetries) ClockBeganMs(now time.Duration) int64 {
+	if f.t.UnixMs == nil {
+		return 0
+	}
+	return f.t.UnixMs() - f.Clock(now).Milliseconds()
 }

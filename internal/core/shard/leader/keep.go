@@ -39,7 +39,7 @@ type keeper struct {
 }
 
 func (k *keeper) resume(t *term, now time.Duration) {
-	shard := retry.Shard{Format: t.shard.Format, Sessions: t.shard.Sessions, Counters: t.shard.Counters, Kept: t.shard.Kept}
+	shard := retry.Shard{Cold: t.shard.Cold, Range: t.shard.Range(), Format: t.shard.Format, Sessions: t.shard.Sessions, Counters: t.shard.Counters, Kept: t.shard.Kept}
 	*k = keeper{term: t, queue: retry.New(shard, forRetries{t}, t.limits.Limits, now), ownHeld: t.shard.Held.End()}
 	t.riskSavedAt = now - time.Second
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {

@@ -21,6 +21,8 @@ import (
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -41,6 +43,7 @@ type View struct {
 	Format   *frame.Format
 	Sessions *sessions.View
 	Counters *counters.View
+	Cold     *cold.View
 	Kept     *kept.View
 	Held     *held.View
 	Passes   *passes.View
@@ -49,6 +52,7 @@ type View struct {
 
 	Level func() entry.Level
 	Clock func() time.Duration
+	Range func() codec.Range
 	// Sealed reports whether the shard has been split. The rest is then empty.
 	Sealed func() bool
 	// Trouble fills in how well a session is served.
@@ -81,7 +85,9 @@ type Settings struct {
 	// Earshot, if it is set, learns which stations hear the same meters, and weighs those at a copy's address.
 	Earshot *earshot.Map
 	// Pace, if it is set, returns what the search asks for now.
-	Pace     func() Pace
+	Pace func() Pace
+	// UnixMs returns the time of day. Without it, the shard's clock is taken for that.
+	UnixMs   func() int64
 	Sweeping Sweeping
 	KeepSettings
 }
@@ -180,11 +186,6 @@ func (l *Leader) Try(now time.Duration, id RequestID, request *control.Candidate
 	return found
 }
 
-// Inquire returns nil if an encoded command is ready for Execute.
-func (l *Leader) Inquire(command []byte) *sessions.Inquiry {
-	return l.shard.Sessions.Inquire(command, l.shard.Archived())
-}
-
 // Execute runs an encoded control.Command.
 func (l *Leader) Execute(id RequestID, command []byte) {
 	// What follows an erasure in the log lies past its end, even if it is written before that is applied.
@@ -260,6 +261,7 @@ func (l *Leader) Tick(now time.Duration) {
 	l.searches.passOn(clock)
 	l.searches.giveUp(clock)
 	l.sweeps.freeRows(clock)
+	l.sweeps.spillCold(clock)
 	if l.log.Empty() && len(l.inFlight) == 0 && (l.shard.RescueDue(clock) || l.holdsUnnoted(clock)) {
 		l.nudge()
 	}

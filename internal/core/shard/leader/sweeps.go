@@ -16,7 +16,7 @@ import (
 type Sweeping struct {
 	// After stands for sessions.KeepEnded, and Sweep is the time for one round.
 	After, Sweep time.Duration
-	// ArchiveAt is how many tombstones go to the archive at once.
+	// ArchiveAt is how many tombstones, or cold records, go to their archive at once.
 	ArchiveAt uint32
 	// Spare is how many free rows are worth giving back. If it is 0, that depends on the table.
 	Spare int
@@ -32,6 +32,8 @@ type sweeps struct {
 	*term
 	next table.Row
 	at   time.Duration // when it last moved, on the shard's clock
+
+	spilledAt time.Duration // when it last asked for that
 
 	worst []table.Row
 	hand  table.Row
@@ -68,6 +70,14 @@ func (s *sweeps) freeRows(clock time.Duration) {
 	s.at = clock
 	if len(work.Rows)+len(work.Moves) > 0 || work.Shrink {
 		s.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: work}}))
+	}
+}
+
+// spillCold leaves its last command a second to be applied. One too many does no harm.
+func (s *sweeps) spillCold(clock time.Duration) {
+	if s.shard.Cold.SpillDue(int(s.Sweeping.OrUsual().ArchiveAt), clock) && clock-s.spilledAt >= time.Second {
+		s.spilledAt = clock
+		s.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{SpillCold: true}}}))
 	}
 }
 

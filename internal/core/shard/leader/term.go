@@ -70,6 +70,10 @@ func (t *term) answer(a Answer) {
 }
 
 func (t *term) execute(id RequestID, command []byte) {
+	for recall, rest := control.CutRecall(command); recall != nil && len(rest) > 0; recall, rest = control.CutRecall(command) {
+		t.execute(Nobody, recall)
+		command = rest
+	}
 	if len(command) > MaxCommand {
 		t.answer(Answer{To: id, Result: control.Failure(codes.InvalidArgument, "the request is too large")})
 		return

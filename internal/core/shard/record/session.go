@@ -124,9 +124,10 @@ func (s Session) Profile() frame.Profile { return frame.Profile(s[ProfileAt] & p
 // The profile shares its byte with a bit from the third level on, and with four more from the fourth:
 //
 //	current     | profile (3 bits) | unproved formats (4 bits) | suspended |
-//	superseded  | profile (3 bits) | 0 (2 bits) | readings while replaced (2 bits) | suspended |
+//	superseded  | profile (3 bits) | contested | 0 | readings while replaced (2 bits) | suspended |
 const (
 	profileMask, unprovedMask, lateMask, suspendedBit = 0x07, 0x78, 0x60, 0x80
+	ContestedBit                                      = 0x08
 	unprovedShift, lateShift                          = 3, 5
 )
 

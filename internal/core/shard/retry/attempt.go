@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -90,7 +91,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	for _, proven := range result.Proven {
 		f, p := a.frames[proven.Frame], a.meters[proven.Frame].proofs[proven.Meter]
 		p.FCnt = proven.FCnt
-		if !k.shard.Sessions.At(p.Session).Usable() {
+		if !k.shard.Sessions.At(p.Session).Usable() || k.shard.Sessions.Lapses().WhyNot(p.Session, f.reports(), f.offset) != api.Reason_REASON_UNSPECIFIED {
 			continue
 		}
 		if len(f.sources) > 0 {

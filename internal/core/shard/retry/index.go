@@ -37,6 +37,7 @@ func (x *Index) Gather(r *Round, read Reader, lostBefore uint64) error {
 		x.skip(span{bad, r.end}, read, err)
 		r.failed, r.frames, r.vacant, r.rest, r.next = true, nil, nil, nil, nil
 	}
+	r.thaws.find(r.frames, r.waiting)
 	if r.failed || r.unread > 0 {
 		return x.cause
 	}

@@ -11,6 +11,7 @@
 //     savings. So whatever a Queue forgets, the next leader's does again.
 //  2. No mistake here can remove a frame, since the shard does that only when the frame's counter has a reading.
 //  3. No work is chosen by whether a tag has matched. The frames that match nothing get the same trials, and pay for them.
+//     Only a thaw may follow from matches, for the reasons that thaw.go gives.
 package retry
 
 import (
@@ -19,6 +20,8 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -33,6 +36,8 @@ type Shard struct {
 	Sessions *sessions.View
 	Counters *counters.View
 	Kept     *kept.View
+	Cold     *cold.View
+	Range    codec.Range
 }
 
 // Leader is what a Queue needs of the one that runs it.
@@ -41,6 +46,12 @@ type Leader interface {
 	Level() levels.Level
 	// Clock turns the node's time into the shard's.
 	Clock(now time.Duration) time.Duration
+	// ClockBeganMs returns the time of day at which that clock would have begun, had it never stood still.
+	ClockBeganMs(now time.Duration) int64
+	// Execute adds an encoded command to the log.
+	Execute(command []byte)
+	// Troubled has the status name the meter of a frame that gives no reading.
+	Troubled(addr frame.DevAddr, f *record.Finding, heardMs int64)
 	// Room is the disk for the kept frames, in bytes.
 	Room() uint64
 	Budget() *verify.Budget

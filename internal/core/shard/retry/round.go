@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -19,6 +20,7 @@ type Round struct {
 	tidy   bool // it wants the oldest frames, whatever their addresses, to move them
 	limits Limits
 	sides  sides
+	thaws  thaws
 	// If reviews is set, it wants so many frames from an offset on, whatever their addresses.
 	reviews    int
 	reviewFrom uint64
@@ -98,6 +100,7 @@ func (k *rounds) step(work int) (used int) {
 			r.turned = true
 			k.turnPages(r)
 			k.noteUnread(r)
+			k.thaw(r)
 		case r.sides.data != nil:
 			k.leader.Write(entry.Step{Code: entry.Sorted, Number: r.sides.from, Data: r.sides.data})
 			r.sides.data = nil
@@ -195,6 +198,7 @@ func (k *rounds) unsorted() bool {
 func (k *rounds) gather(r *Round) {
 	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
 	r.from = k.nextPages()
+	r.thaws = thaws{search: k.shard.Cold.Search(k.shard.Range, cold.Sought{Addrs: r.addrs}), format: k.shard.Format, unixMs: k.leader.ClockBeganMs(k.now)}
 	if r.reread = k.now >= k.unread.rereadAt; r.reread {
 		k.unread.rereadAt = k.now + 2*time.Second
 	}

@@ -70,7 +70,7 @@ func Conflict(eui uint64, other record.Session) *api.KeyConflict {
 
 // Describe fills in its part of a shard's totals.
 func (s *Store) Describe(t *api.ShardTotals) {
-	t.Sessions, t.KeyConflicts = s.live, uint64(len(s.conflicts))
+	t.Sessions, t.KeyConflicts = s.live-s.lapses.thawed(), uint64(len(s.conflicts))
 	if len(s.conflicts) > 0 {
 		first := slices.Min(slices.Collect(maps.Keys(s.conflicts)))
 		live, _ := s.sharingKeysWith(first)

@@ -6,14 +6,18 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Dormant has the keys of the sessions that ended because their meters were disabled, from the fourth level on. They verify nothing.
-// A meter may return with other keys, and nobody else then has those that its waiting frames need.
+// Dormant has the sessions that ended because their meters were disabled, from the fourth level on. A meter may return with
+// other keys, and nobody else then has those that its waiting frames need. From the fifth level on the keys are cold, and zeros here.
 // A disabled twin is here too, though its session stays live until its conflict ends.
-type Dormant struct{ rows *table.Table }
+type Dormant struct {
+	rows    *table.Table
+	keyless bool
+}
 
 // sleeper is a row of that table.
 //
@@ -40,7 +44,7 @@ func (s sleeper) suspend(d doubt) {
 }
 
 // NewDormant returns an empty one.
-func NewDormant() *Dormant { return &Dormant{table.New(sleeperBytes, table.First4Bytes)} }
+func NewDormant() *Dormant { return &Dormant{rows: table.New(sleeperBytes, table.First4Bytes)} }
 
 // Table returns the one that an image holds.
 func (d *Dormant) Table() *table.Table { return d.rows }
@@ -58,11 +62,13 @@ func (d *Dormant) Has(r table.Row) bool {
 	return has
 }
 
-// Add takes the keys of a live session that is not dormant yet.
+// Add takes a live session that is not dormant yet.
 func (d *Dormant) Add(s *Store, r table.Row) {
 	m, fresh := s.At(r), make(sleeper, sleeperBytes)
 	le.PutUint32(fresh, uint32(r)+1)
-	copy(fresh[4:], m[record.NwkSKeyAt:record.ProfileAt])
+	if !d.keyless {
+		copy(fresh[4:], m[record.NwkSKeyAt:record.ProfileAt])
+	}
 	if m.Suspended() {
 		fresh.suspend(s.doubts[r])
 	}
@@ -88,16 +94,60 @@ func (d *Dormant) Suspend(r table.Row, other []byte) {
 
 // Compare takes the fingerprint, if any, of the AppSKey that the network server has for a session
 // that may be dormant. Another key suspends it and its own settles that, as for a live one.
-func (d *Dormant) Compare(r table.Row, atServer []byte) {
+func (d *Dormant) Compare(store *Store, r table.Row, atServer []byte) {
 	at, has := d.find(r)
 	if !has || len(atServer) == 0 {
 		return
 	}
 	s := sleeper(d.rows.At(at))
-	if own := new(frame.Key(s[sleeperAppSKeyAt:])).Fingerprint(); !slices.Equal(own[:], atServer) {
+	own := FingerprintOf(store.At(r))
+	if !d.keyless {
+		own = new(new(frame.Key(s[sleeperAppSKeyAt:])).Fingerprint())[:]
+	}
+	if !slices.Equal(own, atServer) {
 		d.Suspend(r, atServer)
 	} else if s.suspended() {
 		clear(d.rows.Edit(at)[sleeperDoubtAt:sleeperUnknownAt])
+	}
+	if store.lapses.IsThawed(r) {
+		d.LendDoubt(store, r)
+	}
+}
+
+// LendDoubt has a dormant session that has thawed be suspended just if it is so here.
+func (d *Dormant) LendDoubt(s *Store, r table.Row) {
+	at, _ := d.find(r)
+	sleeper(d.rows.At(at)).lendDoubt(s, r)
+}
+
+func (s sleeper) lendDoubt(to *Store, r table.Row) {
+	if to.Doubts().settle(r); s.suspended() {
+		to.edit(r).SetSuspended(true)
+		to.doubts[r] = s.doubt()
+	}
+}
+
+func (s sleeper) meter(m record.Session) *api.Meter {
+	return &api.Meter{
+		DevEui: m.EUI(), DevAddr: uint32(m.Addr()), CounterUnknown: s[sleeperUnknownAt] != 0,
+		NwkSKey: s[4:sleeperAppSKeyAt], AppSKey: s[sleeperAppSKeyAt:sleeperDoubtAt],
+	}
+}
+
+// GiveUpKeys takes the table to the fifth level. It gives take the cold form of each session that has ended.
+func (d *Dormant) GiveUpKeys(s *Store, take func(table.Row, *control.ColdKeys)) {
+	d.keyless = true
+	for at := range table.Row(d.rows.Rows()) {
+		if table.IsFree(d.rows.At(at)) {
+			continue
+		}
+		one := sleeper(d.rows.Edit(at))
+		if r := table.Row(le.Uint32(one) - 1); s.At(r).Is(record.Ended) {
+			keys, m := ChillOf(s).Keys(r), one.meter(s.At(r))
+			keys.Meter.NwkSKey, keys.Meter.AppSKey, keys.Meter.CounterUnknown = m.NwkSKey, m.AppSKey, m.CounterUnknown
+			take(r, keys)
+		}
+		clear(one[4:sleeperDoubtAt])
 	}
 }
 
@@ -109,13 +159,8 @@ func (d *Dormant) Wake(s *Store, r table.Row, start func(*api.Meter) bool) (woke
 	}
 	was := sleeper(slices.Clone(d.rows.At(at)))
 	d.rows.Remove(at)
-	woken = start(&api.Meter{
-		DevEui: s.At(r).EUI(), DevAddr: uint32(s.At(r).Addr()), CounterUnknown: was[sleeperUnknownAt] != 0,
-		NwkSKey: was[4:sleeperAppSKeyAt], AppSKey: was[sleeperAppSKeyAt:sleeperDoubtAt],
-	})
-	if woken && was.suspended() {
-		s.edit(r).SetSuspended(true)
-		s.doubts[r] = was.doubt()
+	if woken = start(was.meter(s.At(r))); woken {
+		was.lendDoubt(s, r)
 	}
 	return woken
 }
@@ -125,14 +170,14 @@ func (d *Dormant) Split(sessions table.Division, lower, upper *Dormant) {
 	sessions.SplitOwned(d.rows, 1, lower.rows, upper.rows)
 }
 
-// Check returns an error unless each is the only one of a session that has ended, or of a replaced twin.
+// Check returns an error unless each is the only one of a session that has ended or thawed, or of a replaced twin.
 func (d *Dormant) Check(s *Store) error {
 	for at := range table.Row(d.rows.Rows()) {
 		if table.IsFree(d.rows.At(at)) {
 			continue
 		}
 		r := table.Row(le.Uint32(d.rows.At(at)) - 1)
-		if first, _ := d.find(r); first != at || int(r) >= s.Rows() || !s.At(r).Is(record.Ended|record.KeyConflict) || IsCurrent(s.At(r)) {
+		if first, _ := d.find(r); first != at || int(r) >= s.Rows() || !s.At(r).Is(record.Ended|record.KeyConflict) && !s.lapses.IsThawed(r) || IsCurrent(s.At(r)) {
 			return fmt.Errorf("row %d has dormant keys twice, or no session that has ended", r)
 		}
 	}

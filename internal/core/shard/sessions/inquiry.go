@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"slices"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/store/archive"
 )
 
-// Inquiry is what a command must know of the archive.
+// Inquiry is what a command must know of the archive of tombstones.
 type Inquiry struct {
-	command []byte
-	batches uint64
-	sought  []sought
+	// Starting are those of a put's sessions that are not live.
+	Starting []*api.Meter
+	batches  uint64
+	sought   []sought
 }
 
 // sought is a session that is not live.
@@ -26,16 +28,13 @@ type sought struct {
 // AsksAboutTombstones reports whether a command's result may depend on the archive.
 func AsksAboutTombstones(c *control.Command) bool { return c.GetPut() != nil || c.GetDescribe() != nil }
 
-// Inquire returns nil if an encoded command is ready for the log of a shard that has archived so many batches.
-func (v *View) Inquire(encoded []byte, batches uint64) *Inquiry {
-	var command control.Command
-	if batches == 0 || command.UnmarshalVT(encoded) != nil || !AsksAboutTombstones(&command) || command.Exhumed != nil {
-		return nil
-	}
-	q := &Inquiry{command: encoded, batches: batches}
+// Inquire is for a command to a shard that has archived so many batches.
+func (v *View) Inquire(command *control.Command, batches uint64) *Inquiry {
+	q := &Inquiry{batches: batches}
 	for _, m := range command.GetPut().GetMeters() {
 		o := record.OriginOfMeter(m)
 		if r, stored := v.RowOf(o); !stored || v.At(r).Is(record.Ended) {
+			q.Starting = append(q.Starting, m)
 			q.sought = append(q.sought, sought{addr: m.DevAddr, shortID: record.ShortID(o.Session), print: printOf(o.Addr, m.NwkSKey)})
 		}
 	}
@@ -52,8 +51,8 @@ type Finder interface {
 	Find(batches uint64, keys []uint32, visit func(archive.Record)) error
 }
 
-// Answer returns the command, ready for the log. It may run on any goroutine.
-func (q *Inquiry) Answer(from Finder) ([]byte, error) {
+// Answer may run on any goroutine.
+func (q *Inquiry) Answer(from Finder) (*control.Exhumed, error) {
 	slices.SortFunc(q.sought, func(a, b sought) int { return cmp.Compare(a.addr, b.addr) })
 	addrs := make([]uint32, len(q.sought))
 	for i, one := range q.sought {
@@ -76,8 +75,7 @@ func (q *Inquiry) Answer(from Finder) ([]byte, error) {
 	for _, one := range q.sought {
 		found.Tombstones = append(found.Tombstones, one.found...)
 	}
-	// Two encoded messages, one after the other, are read as one.
-	return slices.Concat(q.command, control.Encode(&control.Command{Exhumed: found})), nil
+	return found, nil
 }
 
 // consider joins the tombstones of a key that was archived more than once. They keep the session's own id, if one has it.

@@ -40,6 +40,14 @@ func (s *Directory) Regain(refs []*control.SessionRef) (fitted bool) {
 	return true
 }
 
+// StruckBesideOthers returns those of some regained sessions that are only struck, though their meters have a current one.
+func (s *Directory) StruckBesideOthers(refs []*control.SessionRef) []*control.SessionRef {
+	return slices.DeleteFunc(slices.Clone(refs), func(ref *control.SessionRef) bool {
+		r := s.rollOf(ref.DevEui)
+		return len(r.confirmed) == 0 || slices.Contains(r.confirmed, listingOf(ref)) || slices.Contains(r.pending, listingOf(ref))
+	})
+}
+
 // NeedsListing is false for a row that points to another, and for an ended one that is never freed.
 // A restore adds those, with no settings, only to close counters.
 func NeedsListing(m record.Session) bool {

@@ -31,6 +31,7 @@ func (s *Store) Split(d table.Division, lower, upper *Store) {
 		halves[side].expiries = append(halves[side].expiries, expiry{to, e.at})
 	}
 	table.SplitMap(s.doubts, d, lower.doubts, upper.doubts)
+	table.SplitMap(s.lapses, d, lower.lapses, upper.lapses)
 	for _, half := range halves {
 		half.kinds = kinds{slices.Clone(s.kinds.byNumber), maps.Clone(s.kinds.numbers)}
 	}

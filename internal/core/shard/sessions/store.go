@@ -52,7 +52,7 @@ type expiry struct {
 
 // New returns an empty store, at the first level. format is of the cluster's own reading length.
 func New(format *frame.Format) *Store {
-	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), conflicts: map[table.Row]bool{}}, doubts: map[table.Row]doubt{}}
+	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), lapses: Lapses{}, conflicts: map[table.Row]bool{}}, doubts: map[table.Row]doubt{}}
 	s.rows.StoreAs(shapeOf(firstSessionBytes))
 	return s
 }
@@ -75,6 +75,7 @@ func (s *Store) Start(r table.Row, meter *api.Meter, kind uint16, keepHeader boo
 	revived = s.revive(r, meter)
 	s.Configure(r, meter, kind, keepHeader)
 	s.Doubts().settle(r)
+	delete(s.lapses, r)
 	m := s.edit(r)
 	m.Set(record.Superseded, false)
 	m.SetUnproved(0)
@@ -138,18 +139,20 @@ func (s *Store) Supersede(r table.Row, clock time.Duration) {
 	}
 }
 
-// NoteUse takes a reading with a superseded session's highest counter.
+// NoteUse takes a reading with a superseded session's highest counter. Those of one that has lapsed are all old.
 func (s *Store) NoteUse(r table.Row) {
-	s.edit(r).SetReadingsWhileReplaced(s.At(r).ReadingsWhileReplaced() + 1)
+	if _, lapsed := s.lapses[r]; !lapsed {
+		s.edit(r).SetReadingsWhileReplaced(s.At(r).ReadingsWhileReplaced() + 1)
+	}
 }
 
 // NextExpired takes a session whose Grace is over, which the caller must end.
 // It may spare those in a key conflict, since the twin would get their kept frames, which only an operator may decide.
-func (s *Store) NextExpired(clock time.Duration, spareTwins bool) (table.Row, bool) {
+func (s *Store) NextExpired(clock time.Duration, spareTwins bool) (_ table.Row, at time.Duration, _ bool) {
 	for len(s.expiries) > 0 && s.expiries[0].at <= clock {
-		r := s.expiries[0].session
-		if s.expiries = s.expiries[1:]; s.At(r).ReadingsWhileReplaced() == 0 && (!spareTwins || !s.At(r).Is(record.KeyConflict)) {
-			return r, true
+		r, at := s.expiries[0].session, s.expiries[0].at
+		if s.expiries = s.expiries[1:]; s.At(r).ReadingsWhileReplaced() == 0 && !isContested(s.At(r)) && (!spareTwins || !s.At(r).Is(record.KeyConflict)) {
+			return r, at, true
 		}
 		s.edit(r).SetReadingsWhileReplaced(0)
 		s.expiries = append(s.expiries, expiry{r, clock + Grace})
@@ -157,7 +160,7 @@ func (s *Store) NextExpired(clock time.Duration, spareTwins bool) (table.Row, bo
 	if len(s.expiries) == 0 {
 		s.expiries = nil // or a whole fleet's would stay in memory
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // DropExpiries must follow the early end, or the Start, of superseded sessions. They must not meet their old expiry.
@@ -192,6 +195,7 @@ func (s *Store) end(r table.Row) (conflicting []table.Row) {
 	}
 	clear(m[record.NwkSKeyAt:record.ProfileAt])
 	s.Doubts().settle(r)
+	delete(s.lapses, r)
 	m.Set(^(record.LastUsed | record.HeardEarlier), false)
 	m.SetUnproved(0)
 	m.Set(record.Ended, true)

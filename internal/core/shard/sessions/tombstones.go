@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/archive"
@@ -51,6 +52,19 @@ func printOf(addr frame.DevAddr, nwkSKey []byte) keyPrint {
 	copy(buf[4:], nwkSKey)
 	sum := sha256.Sum256(buf[:])
 	return keyPrint(sum[:])
+}
+
+func (p keyPrint) number() uint64 { return codec.Join(p[:]...) }
+
+// PrintOfKey returns a network key's print, as a number.
+func PrintOfKey(addr frame.DevAddr, nwkSKey []byte) uint64 { return printOf(addr, nwkSKey).number() }
+
+// PrintOf returns that of a session's, whether or not it has ended.
+func PrintOf(m record.Session) uint64 {
+	if m.Is(record.Ended) {
+		return keyPrint(m[keyPrintAt:]).number()
+	}
+	return PrintOfKey(m.Addr(), m.NwkSKey())
 }
 
 // Tombstones is a table of them, with at most one for each address and key.

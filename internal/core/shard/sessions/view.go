@@ -2,7 +2,8 @@
 // tombstones that outlive them, and the directory that lists each meter's.
 //
 // A session is live, then perhaps superseded, and then ended. Its row outlives it, without its
-// keys, and a tombstone outlives the row, so that adding it again cannot reopen a counter.
+// keys, and a tombstone outlives the row, so that adding it again cannot reopen a counter. Unless it was
+// removed, its keys go to package cold, from where it can thaw.
 //
 // The log names a session by its row. So every replica gives it the same one, and only
 // the leader, which knows what proofs are on their way, asks for a row to be freed.
@@ -29,6 +30,7 @@ type View struct {
 	kinds  kinds
 	// anyProfile says that a meter may send another profile than it is registered with.
 	anyProfile bool
+	lapses     Lapses
 
 	// These follow from the rows.
 	live      uint64

@@ -1,0 +1,91 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// RemoveMeters ends every session of some meters.
+func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
+	if err := checkCount(len(r.DevEuis)); err != nil {
+		return nil, err
+	}
+	atServer, err := fingerprintsOf(r.Sessions)
+	if err != nil {
+		return nil, err
+	}
+	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
+	if err := g.noteOffers(ctx, euis); err != nil {
+		return nil, err
+	}
+	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
+		return &control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis}}}
+	})
+	response := &api.RemoveMetersResponse{}
+	for _, home := range homes {
+		response.Removed += uint32(len(home.GetStruck()))
+	}
+	if err == nil {
+		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
+			refs.KeepSettings = r.KeepSettings
+			for _, ref := range refs.Refs {
+				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
+			}
+			return &control.Command{Op: &control.Command_End{End: refs}}
+		})
+	}
+	if err == nil && !r.KeepSettings {
+		err = g.destroyKeys(ctx, euis)
+	}
+	return response, withProgress(cmp.Or(err, unlessComplete(homes)), response)
+}
+
+func fingerprintsOf(sessions []*api.Meter) (map[name][]byte, error) {
+	all := map[name][]byte{}
+	for _, m := range sessions {
+		if err := checkKeys(m); err != nil {
+			return nil, invalid(m, err)
+		}
+		all[nameOf(record.RefOf(m))] = fingerprintOf(m)
+	}
+	return all, nil
+}
+
+// noteOffers must come before some meters are struck, since their homes then forget which sessions were pending.
+func (g Registry) noteOffers(ctx context.Context, euis []uint64) error {
+	rolls, err := g.listings(ctx, euis)
+	if err != nil {
+		return err
+	}
+	newest := newestIn(rolls)
+	offers := slices.DeleteFunc(rolls, func(ref *control.SessionRef) bool {
+		ref.Beside = newest[place{ref.DevEui, false}].shortID
+		return !ref.Pending || newest[place{ref.DevEui, true}] != nameOf(ref)
+	})
+	_, err = g.inSessionShards(ctx, offers, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_NoteOffers{NoteOffers: refs}}
+	})
+	return unlessUnimplemented(err)
+}
+
+// destroyKeys asks every shard, since no home lists a cold session for good.
+func (g Registry) destroyKeys(ctx context.Context, euis []uint64) error {
+	if cold, err := g.has(ctx, levels.ColdSessions); err != nil || !cold {
+		return err
+	}
+	const perCommand = 4096
+	for some := range slices.Chunk(euis, perCommand) {
+		if _, err := control.Scatter(ctx, g.Shards, g.Shards.Map.Live(), func(number int) int { return number }, func([]int) *control.Command {
+			return &control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: some}}}
+		}); unlessUnimplemented(err) != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,299 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/cold"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// chill has the rules by which sessions go cold, and thaw. Which session a meter uses is only
+// ever a guess, so no guess destroys keys: only a removal does. The journal's cold-sessions.md has the options that lost.
+type chill struct{ *lifecycle }
+
+// Cold returns what a shard has of its cold sessions.
+func Cold(s *State) *cold.View { return &s.cold.View }
+
+// ChillInto gives a State its archive of cold sessions, which must be as it was when the State's image was captured.
+func ChillInto(s *State, a cold.Archive) { s.cold.ArchiveInto(a) }
+
+// execute returns nil for a command that is not about cold sessions.
+func (c chill) execute(command *control.Command) *control.Result {
+	if !c.level.Has(levels.ColdSessions) {
+		return nil
+	}
+	if command.AsksAboutCold() && command.Exhumed.GetColdBatches() != c.cold.Batches() {
+		for _, ref := range command.GetThaw().GetRefs() { // nobody awaits its result
+			c.kept.TryAgain(kept.Due(ref.DevAddr))
+		}
+		return sessions.Stale
+	}
+	result := &control.Result{}
+	switch op := command.Op.(type) {
+	case *control.Command_Recall:
+		c.cold.Recall(op.Recall, c.clock)
+	case *control.Command_Thaw:
+		for _, ref := range op.Thaw.GetRefs() {
+			c.thaw(ref)
+		}
+	case *control.Command_Reprieve:
+		for _, ref := range op.Reprieve.GetRefs() {
+			c.reprieve(ref)
+		}
+	case *control.Command_DescribeFormer:
+		for _, ref := range op.DescribeFormer.GetRefs() {
+			result.Former = append(result.Former, c.describeFormer(ref))
+		}
+	case *control.Command_NoteOffers:
+		for _, ref := range op.NoteOffers.GetRefs() {
+			c.cold.NoteOffer(ref, c.clock)
+		}
+	case *control.Command_DestroyKeys:
+		c.destroyKeys(op.DestroyKeys.GetDevEuis())
+	default:
+		return nil
+	}
+	return result
+}
+
+// freezesPerSecond paces the ends of graces. An archive holds its new batches in memory until the next checkpoint,
+// and a whole fleet's would take gigabytes.
+const freezesPerSecond = 500
+
+// freezeExpired ends the sessions whose grace is over, as many as the time since the last entry allows.
+func (c chill) freezeExpired(since time.Duration) {
+	const each = time.Second / freezesPerSecond
+	for range c.clock/each - since/each {
+		r, at, ok := c.sessions.NextExpired(c.clock, true)
+		if !ok {
+			return
+		}
+		c.freeze(r, at)
+	}
+}
+
+// freeze ends a superseded session that has no twin. DropExpiries must follow, unless its grace is over.
+func (c chill) freeze(r table.Row, lapsedAt time.Duration) {
+	fingerprint := sessions.FingerprintOf(c.sessions.At(r))
+	c.saveKeys(r, &control.ColdKeys{Lapsed: &control.ColdKeys_Clock{Clock: int64(lapsedAt)}})
+	if !c.dormant.Has(r) {
+		c.endSession(r, sessions.KeepEnded)
+		return
+	}
+	c.endSession(r, keepDisabled)
+	c.sessions.Doubts().Remember(r, fingerprint)
+}
+
+// saveKeys must come just before a live session ends. It lapses as given, unless it has already.
+func (c chill) saveKeys(r table.Row, otherwise *control.ColdKeys) {
+	keys := sessions.ChillOf(c.sessions).Keys(r)
+	if keys.Lapsed == nil {
+		keys.Lapsed = otherwise.Lapsed
+	}
+	c.cold.AddKeys(keys, c.clock)
+	c.kept.TryAgain(kept.Due(keys.Meter.DevAddr)) // some of its frames may still wait
+}
+
+// saveDisabled is saveKeys for a session whose meter is disabled. A twin was disabled at a time
+// that is not known, and none of its frames was due a reading then.
+func (c chill) saveDisabled(r table.Row, wasTwin bool) {
+	at := &control.ColdKeys_UnixMs{UnixMs: c.nowMs}
+	if wasTwin {
+		at.UnixMs = 0
+	}
+	c.saveKeys(r, &control.ColdKeys{Lapsed: at})
+}
+
+func pairOf(m *api.Meter) cold.Pair {
+	return cold.Pair{Addr: frame.DevAddr(m.DevAddr), Print: sessions.PrintOfKey(frame.DevAddr(m.DevAddr), m.NwkSKey)}
+}
+
+// afterEnd makes sure that each row which has a claim to its keys has all their counters, even if its twins end in the same command.
+func (c chill) afterEnd(r table.Row, parted []twinRows) {
+	for _, pair := range parted {
+		c.join(r, pair.other)
+	}
+	if len(parted) == 0 {
+		c.saveCounters(r)
+	}
+}
+
+// saveCounters is for the last session of an address and network key, once it has ended. Its tombstone will
+// close all below its next counter. The value is | first delivered counter plus 1, or 0 (uvarint) | the set |.
+func (c chill) saveCounters(r table.Row) {
+	var first uint64
+	if fcnt, found := c.accounts.FirstDelivered(r); found {
+		first = uint64(fcnt) + 1
+	}
+	m := c.sessions.At(r)
+	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(binary.AppendUvarint(nil, first), c.counters, r, cold.MostCounterBytes), c.clock)
+}
+
+// takeOver gives a session that is about to start all that is cold of its address and network key.
+// It reports whether that included their counters, which then stand for the tombstones.
+func (c chill) takeOver(r table.Row, m *api.Meter, p *past) (hasCounters bool) {
+	if !c.cold.MayHave(p.Addr) {
+		return false
+	}
+	for _, keys := range c.cold.Keys(p.Addr) {
+		if bytes.Equal(keys.Meter.NwkSKey, m.NwkSKey) {
+			c.cold.PassKeys(keys, p.EUI, c.clock)
+		}
+	}
+	stored := codec.Cursor{Data: c.cold.Counters(pairOf(m))}
+	if len(stored.Data) == 0 {
+		return false
+	}
+	c.cold.SetCounters(pairOf(m), nil, c.clock)
+	first, set := stored.Uvarint(), counters.ReadStored(&stored)
+	// While the row that they were saved from lasts, it has them, and also those that are open to kept frames.
+	if !c.stillClaims(r) && !slices.ContainsFunc(p.endedOthers, c.stillClaims) {
+		stats.JoinFrom(c.accounts, r, uint32(first-1), first > 0, func() { set.JoinInto(c.counters, r, c.clock) })
+	}
+	return !slices.ContainsFunc([]sessions.Tombstone{p.archived, p.recent}, func(t sessions.Tombstone) bool { return t != nil && t.Next() > set.Next() })
+}
+
+// revive makes a cold session live and current, unless its frames may be another meter's, or the shard has no room.
+func (c chill) revive(keys *control.ColdKeys) (r table.Row, revived bool) {
+	m := keys.Meter
+	p := c.pastOf(m, sessions.NewTombstones()) // its counters were saved with its keys
+	if p.live || len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, c.stillClaims) || c.sessions.Used() >= sessions.Most || len(c.cold.Counters(pairOf(m))) == 0 {
+		return 0, false
+	}
+	kind, ok := c.sessions.KindFor(nil, m, sessions.Keeps{})
+	if !ok {
+		return 0, false
+	}
+	if r = p.row; !p.stored {
+		r = c.addRow(p.Origin, 0, m.Profile != api.Profile_PROFILE_PLAIN)
+	}
+	c.joinPast(r, m, &p)
+	c.start(r, m, kind, false, nil)
+	sessions.ChillOf(c.sessions).Resume(r, keys)
+	return r, true
+}
+
+// thaw lets a cold session deliver the frames that were heard before its reference's time.
+func (c chill) thaw(ref *control.SessionRef) {
+	keys := c.cold.KeysOf(ref)
+	if keys == nil {
+		return
+	}
+	lapse := sessions.Lapse{Cause: sessions.Thawed, UnixMs: ref.ExpectedUntilUnixMs}
+	r, revived := c.revive(keys)
+	if !revived {
+		return
+	}
+	if c.dormant.Has(r) {
+		lapse.Cause = sessions.Disabled
+		c.dormant.LendDoubt(c.sessions, r)
+	}
+	c.sessions.Supersede(r, c.clock)
+	sessions.ChillOf(c.sessions).SetLapse(r, lapse)
+}
+
+// wake makes a dormant session current, and reports whether it could.
+func (c chill) wake(r table.Row) (woken bool) {
+	if m := c.sessions.At(r); m.Live() {
+		c.start(r, sessions.ChillOf(c.sessions).Keys(r).Meter, m.Kind(), true, nil)
+		return true
+	} else if keys := c.cold.KeysOf(refTo(m)); keys != nil {
+		_, woken = c.revive(keys)
+	}
+	return woken
+}
+
+// lapseOnReturn lets a session that has woken deliver what its meter has sent until now, and nothing later.
+func (c chill) lapseOnReturn(r table.Row) {
+	sessions.ChillOf(c.sessions).SetLapse(r, sessions.Lapse{Cause: sessions.Returned, UnixMs: c.nowMs, KeptBefore: c.kept.End()})
+}
+
+// migrate takes the keys of disabled meters out of the table in which the fourth level has them.
+func (c chill) migrate() {
+	c.dormant.GiveUpKeys(c.sessions, func(r table.Row, keys *control.ColdKeys) {
+		c.cold.AddKeys(keys, c.clock)
+		c.saveCounters(r)
+	})
+}
+
+// reprieve is for a replaced session that a put has named.
+func (c chill) reprieve(ref *control.SessionRef) {
+	if r, ok := c.sessions.LookUp(ref); ok && c.dormant.Has(r) {
+		return
+	}
+	if ref.Contested {
+		c.thaw(ref)
+	}
+	if r, ok := c.sessions.LookUp(ref); ok && sessions.ChillOf(c.sessions).Reprieve(r) {
+		c.sessionChanged(r)
+	}
+}
+
+// describeThawed has a session that has thawed look as it did while it was cold.
+func (c chill) describeThawed(r table.Row, info *api.SessionInfo) {
+	switch c.sessions.Lapses()[r].Cause {
+	case sessions.Thawed:
+		info.State, info.AppSKeyFingerprint = api.SessionState_SESSION_STATE_ENDED, nil
+	case sessions.Disabled:
+		info.State = api.SessionState_SESSION_STATE_ENDED
+	default:
+	}
+}
+
+func (c chill) describeFormer(ref *control.SessionRef) *control.Former {
+	former := &control.Former{Ref: &control.SessionRef{DevEui: ref.DevEui, DevAddr: ref.DevAddr, ShortId: ref.ShortId, Beside: c.cold.OfferedBeside(ref)}}
+	r, stored := c.sessions.LookUp(ref)
+	switch keys := c.cold.KeysOf(ref); {
+	case stored && c.dormant.Has(r):
+	case keys != nil:
+		former.Cold, former.LastDay = true, keys.LastDay
+	case stored:
+		_, former.Thawed = c.sessions.Lapses()[r]
+		former.LastDay = uint32(c.sessions.At(r).LastDay())
+	}
+	return former
+}
+
+// makeWay freezes the thawed sessions whose address and network key a put gives to other meters. To users those have ended.
+func (c chill) makeWay(meters []*api.Meter) {
+	if len(c.sessions.Lapses()) == 0 {
+		return
+	}
+	frozen := map[table.Row]bool{}
+	for _, m := range meters {
+		if live, _ := c.sessions.SharingKeys(m.DevEui, frame.DevAddr(m.DevAddr), m.NwkSKey); len(live) == 1 && c.sessions.Lapses().IsThawed(live[0]) {
+			c.freeze(live[0], c.clock)
+			frozen[live[0]] = true
+		}
+	}
+	c.sessions.DropExpiries(frozen)
+}
+
+// destroyKeys ends a removal. A meter's home may no longer list the sessions that are cold, or have been.
+func (c chill) destroyKeys(euis []uint64) {
+	var unlisted control.SessionRefs
+	for _, eui := range euis {
+		for _, addr := range c.cold.Addresses(eui) {
+			c.cold.Destroy(eui, addr, c.clock)
+			for _, r := range slices.Sorted(c.sessions.Find(addr)) {
+				if m := c.sessions.At(r); m.EUI() == eui && m.Is(record.Superseded) {
+					unlisted.Refs = append(unlisted.Refs, refTo(m))
+				}
+			}
+		}
+	}
+	c.end(&unlisted)
+}

@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// offerHeard offers a frame that was heard at some time of the rig's, and returns its verdict once all retries are done.
+func (r *rig) offerHeard(at time.Duration, m meter, fcnt uint32) *api.Verdict {
+	return r.offerEdited(func(record.Report) {}, at, m, fcnt)
+}
+
+func (r *rig) offerEdited(edit func(record.Report), at time.Duration, m meter, fcnt uint32) *api.Verdict {
+	report := r.heard(m, fcnt, 0)
+	r.reports++
+	report.Id = r.reports
+	stored := record.AppendReport(nil, report, 1, at.Milliseconds())
+	edit(stored)
+	r.leader.Admit(r.now, mustTake, stored)
+	r.run(timing.HoldAtMost)
+	return r.verdictOf(report)
+}
+
+func (r *rig) removeForGood(m meter) {
+	r.remove(m)
+	r.execute(&control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: []uint64{m.DevEui}}}})
+}
+
+// age lets every grace end, and every row and cold record leave the memory.
+func (r *rig) age() {
+	for range 4 {
+		r.now += 8 * day
+		r.execute(&control.Command{Op: &control.Command_Ends{}})
+		r.run(time.Second)
+	}
+	r.elect()
+}
+
+func (r *rig) isInDoubt(m meter) bool {
+	return slices.ContainsFunc(r.leader.Troubled(), func(t *api.TroubledMeter) bool {
+		return t.DevEui == m.DevEui && t.Reason == api.Reason_REASON_KEY_IN_DOUBT
+	})
+}
+
+// newColdRig has a session that has delivered the counters 1 and 3, and was replaced long ago.
+func newColdRig(t *testing.T, profile frame.Profile) (*rig, meter) {
+	r, m := (&rig{t: t, archiveAt: 1}).start(), newMeter(1, profile, 0)
+	r.put(m)
+	r.send(m, 1, 3)
+	r.execute(m.replacement())
+	if r.age(); r.state.sessions.Used() > 0 {
+		t.Fatal("it still has a row")
+	}
+	return r, m
+}
+
+func TestAnUnusedCounterStaysOpenForGoodAcrossARejoin(t *testing.T) {
+	for _, profile := range allProfiles {
+		r, m := newColdRig(t, profile)
+		for _, fcnt := range []uint32{0, 1, 4, 2, 0, 4} {
+			r.offerHeard(time.Hour, m, fcnt)
+			r.age()
+		}
+		r.wantCounters(m, 1, 3, 0, 4, 2)
+		if totals := r.state.Totals(); totals.Sessions > 0 || r.state.sessions.Used() > 0 {
+			t.Errorf("it has not gone cold again: %v", totals)
+		}
+	}
+}
+
+func TestAnUnusedCounterStaysOpenForGoodAcrossARemoval(t *testing.T) {
+	r, m := (&rig{t: t, archiveAt: 1}).start(), newMeter(1, frame.Lean, 0)
+	for _, counters := range [][]uint32{{1, 100, 200, 300}, {1, 0, 299, 300}, {0, 2, 299}} {
+		r.put(m)
+		for _, fcnt := range counters {
+			r.offerHeard(0, m, fcnt)
+		}
+		r.removeForGood(m)
+		r.age()
+	}
+	r.wantCounters(m, 1, 100, 200, 300, 0, 299, 2)
+}
+
+func TestAFrameFromAfterItsSessionsGraceWaitsForAPut(t *testing.T) {
+	for _, profile := range allProfiles {
+		r, m := newColdRig(t, profile)
+		if r.offerHeard(r.now, m, 4); !r.isInDoubt(m) || r.state.sessions.Used() > 0 {
+			t.Fatal("one frame must name its meter, and thaw nothing")
+		}
+		r.offerEdited(record.Report.DoubtTime, time.Hour, m, 5)
+		if v := r.offerHeard(r.now, m, 6); v.Reason != api.Reason_REASON_KEY_IN_DOUBT || !r.isInDoubt(m) || r.leader.Retrying() {
+			t.Fatalf("its third frame got %v", v)
+		}
+		r.wantCounters(m, 1, 3)
+		r.elect()
+		r.execute(&control.Command{Op: &control.Command_Reprieve{Reprieve: m.refs()}})
+		r.run(time.Minute)
+		r.wantCounters(m, 1, 3, 4, 5, 6)
+	}
+}
+
+func TestAStrangersFramesThawNothing(t *testing.T) {
+	r, m := newColdRig(t, frame.Lean)
+	m.session.NwkSKey[5]++
+	for fcnt := range uint32(8) {
+		r.offerHeard(r.now, m, fcnt)
+	}
+	if r.isInDoubt(m) || r.state.sessions.Used() > 0 {
+		t.Error("the cold session is named, or has a row")
+	}
+}
+
+func TestARemovalDestroysColdKeys(t *testing.T) {
+	for _, thawed := range []bool{false, true} {
+		r, m := newColdRig(t, frame.Lean)
+		if thawed {
+			r.offerHeard(0, m, 1)
+		}
+		r.execute(&control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: []uint64{m.DevEui}}}})
+		r.offerHeard(0, m, 0)
+		r.age()
+		r.offerHeard(0, m, 2)
+		r.wantCounters(m, 1, 3)
+		if left, _ := r.cold.Page(0, nil); len(left) > 40 || Cold(r.state).PurgeBefore() == 0 {
+			t.Errorf("the archive is not purged, or has more than counters: %x", left)
+		}
+	}
+}
+
+func TestADisabledMetersKeysLeaveTheMemoryAndAcceptNothingNew(t *testing.T) {
+	for _, level := range []levels.Level{levels.Fourth, levels.Fifth} {
+		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)
+		m.session.AppSKey = frame.Key([]byte("a key to look for"))
+		m.AppSKey = m.session.AppSKey[:]
+		r.put(m)
+		r.wait(time.Hour)
+		r.disable(m)
+		r.upTo = 0
+		r.elect()
+		r.age()
+		if archived, _ := r.cold.Page(0, nil); len(archived) == 0 || bytes.Contains(append(imageBytes(t, r.state), archived...), m.AppSKey) {
+			t.Fatal("the key is in an image, or in the clear in the archive")
+		}
+		var want []uint32
+		if level == levels.Fifth { // which knows when it was disabled
+			r.offerHeard(time.Minute, m, 0)
+			want = append(want, 0)
+		}
+		if v := r.offerHeard(r.now, m, 1); v.Reason != api.Reason_REASON_UNKNOWN_METER || r.isInDoubt(m) || r.state.Totals().Sessions > 0 {
+			t.Errorf("while it is disabled, a frame got %v", v)
+		}
+		r.wantCounters(m, want...)
+		returned := r.now
+		r.wake(m)
+		r.offerHeard(returned+time.Second, m, 4)
+		r.offerHeard(returned-time.Second, m, 2)
+		r.age()
+		r.offerHeard(returned+time.Second, m, 5)
+		r.offerHeard(returned-time.Second, m, 3)
+		r.wantCounters(m, append(want, 1, 2, 3)...)
+		r.checkFollower()
+	}
+}

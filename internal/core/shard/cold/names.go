@@ -1,0 +1,191 @@
+package cold
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/store/archive"
+)
+
+// name is | key (4) | kind (1) | id (8) |. A meter appears only as a hash of its EUI.
+//
+//	kind      key          id                        value
+//	keys      address      session id                a control.ColdKeys
+//	counters  address      key print                 the open counters
+//	offer     address      short session id          that of the session beside which it was pending (4)
+//	pointer   meter's (4)  meter's (4), address (4)  1 (1)
+//	erasure   meter's (4)  meter's (8)               when, in Unix ms (8) and on the shard's clock (8)
+type name archive.Name
+
+type kind byte
+
+const (
+	keysKind kind = 1 + iota
+	countersKind
+	offerKind
+	pointerKind
+	erasureKind
+)
+
+func nameOf(key uint32, k kind, id uint64) (n name) {
+	le.AppendUint64(append(le.AppendUint32(n[:0], key), byte(k)), id)
+	return n
+}
+
+func (n name) key() uint32 { return le.Uint32(n[:]) }
+func (n name) kind() kind  { return kind(n[4]) }
+func (n name) id() uint64  { return le.Uint64(n[5:]) }
+
+// addr returns the address that a record is about, if any.
+func (n name) addr() (_ frame.DevAddr, has bool) {
+	if n.kind() == pointerKind {
+		return frame.DevAddr(n.id() >> 32), true
+	}
+	return frame.DevAddr(n.key()), n.kind() != erasureKind
+}
+
+// Belongs reports whether the shard with some range needs a record.
+func Belongs(own codec.Range, r archive.Record) bool {
+	addr, has := name(r.Name()).addr()
+	return !has || own.Has(uint64(addr.NwkAddr()))
+}
+
+// meter stands for an EUI.
+type meter struct {
+	key  uint32
+	rest uint64
+}
+
+func meterOf(eui uint64) meter {
+	sum := sha256.Sum256(le.AppendUint64(nil, eui))
+	return meter{le.Uint32(sum[:]), le.Uint64(sum[4:])}
+}
+
+func (m meter) pointer(addr frame.DevAddr) name {
+	return nameOf(m.key, pointerKind, uint64(addr)<<32|uint64(uint32(m.rest)))
+}
+
+func (m meter) erasure() name { return nameOf(m.key, erasureKind, m.rest) }
+
+// Keys returns the cold sessions at an address, by their ids.
+func (rs records) Keys(addr frame.DevAddr) (all []*control.ColdKeys) {
+	for _, r := range rs[uint32(addr)] {
+		keys, n := new(control.ColdKeys), name(r.Name())
+		if n.kind() == keysKind && keys.UnmarshalVT(r.Value()) == nil && keys.Meter != nil && keysName(keys) == n {
+			all = append(all, keys)
+		}
+	}
+	return all
+}
+
+// KeysOf returns one of those, or nil.
+func (rs records) KeysOf(ref *control.SessionRef) *control.ColdKeys {
+	for _, keys := range rs.Keys(frame.DevAddr(ref.GetDevAddr())) {
+		if own := record.RefOf(keys.Meter); own.DevEui == ref.GetDevEui() && own.ShortId == ref.GetShortId() {
+			return keys
+		}
+	}
+	return nil
+}
+
+func keysName(keys *control.ColdKeys) name {
+	return nameOf(keys.Meter.DevAddr, keysKind, record.SessionID(keys.Meter))
+}
+
+// AddKeys takes those of a session that ends.
+func (s *Store) AddKeys(keys *control.ColdKeys, clock time.Duration) {
+	s.set(keysName(keys), control.Encode(keys), clock)
+	s.set(meterOf(keys.Meter.DevEui).pointer(frame.DevAddr(keys.Meter.DevAddr)), []byte{1}, clock)
+}
+
+// PassKeys deletes those that a live session of some meter now has.
+func (s *Store) PassKeys(keys *control.ColdKeys, to uint64, clock time.Duration) {
+	s.set(keysName(keys), nil, clock)
+	s.purging = s.purging || to != keys.Meter.DevEui // whose removal would find no pointer
+}
+
+// Addresses returns those at which a meter has had cold sessions since it was last removed.
+func (rs records) Addresses(eui uint64) []frame.DevAddr { return rs.pointedAt(meterOf(eui)) }
+
+func (rs records) pointedAt(m meter) (addrs []frame.DevAddr) {
+	for _, r := range rs[m.key] {
+		n := name(r.Name())
+		if addr, _ := n.addr(); n == m.pointer(addr) && len(r.Value()) > 0 {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// Destroy deletes all of a meter's keys at one of its Addresses, and has them taken off the disk.
+func (s *Store) Destroy(eui uint64, addr frame.DevAddr, clock time.Duration) {
+	for _, keys := range s.Keys(addr) {
+		if keys.Meter.DevEui == eui {
+			s.set(keysName(keys), nil, clock)
+		}
+	}
+	s.set(meterOf(eui).pointer(addr), nil, clock)
+	s.purging = true
+}
+
+// Pair names an address and a network key, by the key's print.
+type Pair struct {
+	Addr  frame.DevAddr
+	Print uint64
+}
+
+func (p Pair) name() name { return nameOf(uint32(p.Addr), countersKind, p.Print) }
+
+// MostCounterBytes is the size of the longest value of SetCounters.
+const MostCounterBytes = archive.MostValueBytes
+
+// Counters returns what SetCounters was last given.
+func (rs records) Counters(p Pair) []byte {
+	value, _ := rs.find(p.name())
+	return value
+}
+
+// SetCounters stores those that a pair has left open, or with none deletes them.
+func (s *Store) SetCounters(p Pair, open []byte, clock time.Duration) { s.set(p.name(), open, clock) }
+
+func offerName(ref *control.SessionRef) name {
+	return nameOf(ref.GetDevAddr(), offerKind, uint64(ref.GetShortId()))
+}
+
+// OfferedBeside returns what NoteOffer was told of a session, or 0.
+func (rs records) OfferedBeside(ref *control.SessionRef) uint32 {
+	value, _ := rs.find(offerName(ref))
+	return (&codec.Cursor{Data: value}).U32()
+}
+
+// NoteOffer remembers the session beside which one was pending.
+func (s *Store) NoteOffer(ref *control.SessionRef, clock time.Duration) {
+	s.set(offerName(ref), le.AppendUint32(nil, ref.GetBeside()), clock)
+}
+
+// ForgetOffer undoes that.
+func (s *Store) ForgetOffer(o record.Origin, clock time.Duration) {
+	if ref := (&control.SessionRef{DevAddr: uint32(o.Addr), ShortId: record.ShortID(o.Session)}); s.OfferedBeside(ref) != 0 {
+		s.set(offerName(ref), nil, clock)
+	}
+}
+
+// Erasure returns the time of a meter's last.
+func (v *View) Erasure(eui uint64) (unixMs int64, clock time.Duration, erased bool) {
+	if !v.anyErasure {
+		return 0, 0, false
+	}
+	value, erased := v.find(meterOf(eui).erasure())
+	c := codec.Cursor{Data: value}
+	return int64(c.U64()), time.Duration(c.U64()), erased
+}
+
+// NoteErasure remembers one for good.
+func (s *Store) NoteErasure(eui uint64, unixMs int64, clock time.Duration) {
+	s.set(meterOf(eui).erasure(), codec.AppendWords(nil, uint64(unixMs), uint64(clock)), clock)
+	s.anyErasure = true
+}

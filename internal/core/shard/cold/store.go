@@ -1,0 +1,222 @@
+// Package cold has what a shard remembers, on disk, of the sessions that have left its memory: their keys
+// and settings, the counters that they left open, and a few marks.
+//
+// Changes gather in memory, and every replica moves them to its archive at the same entry. Apply never
+// reads the archive. The leader does, and recalls what a command needs into memory, through the log. These must stay true:
+//
+//  1. A name's value is the one in memory, if there is any, and otherwise the archive's last.
+//  2. No key reaches the archive unencrypted. Each batch has a secret of its own, which only a shard's head
+//     holds. So whatever protects a checkpoint, a snapshot or a backup protects the archive too.
+//  3. Keys are stored only for a session that is not live, and counters only for an address and network key that no live session has.
+//  4. A meter that has had keys here keeps a pointer to their address until it is removed, which purges the archive.
+package cold
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/store/archive"
+)
+
+var le = binary.LittleEndian
+
+// SpillAfter is how long a change may wait in memory. A purge rewrites the whole archive, and must still come within a day of a removal.
+const SpillAfter = 12 * time.Hour
+
+// Archive is an archive.Map.
+type Archive interface {
+	Add([]archive.Record)
+	Find(batches uint64, keys []uint32, visit func(archive.Record)) error
+}
+
+// In memory, a record's batch only says whether the archive has it.
+const (
+	changed uint64 = iota
+	recalled
+)
+
+// View reads the records in memory, and prepares searches of the archive.
+type View struct {
+	records
+	archive Archive
+	secrets
+	count int
+
+	dueAt       time.Duration // of the next spill, or 0 if there is nothing to do
+	purging     bool          // the next batch calls for a purge
+	purgeBefore uint64
+
+	// These spare the searches that can find nothing.
+	prefixes   [1 << frame.PrefixBits / 64]uint64
+	anyErasure bool
+}
+
+// Store holds a shard's cold records.
+type Store struct{ View }
+
+// New returns an empty one, whose archive is in memory.
+func New() *Store { return &Store{View{records: records{}, archive: archive.NewMap(nil, "")}} }
+
+// ArchiveInto gives it its archive, which must be as it was when the head was written.
+func (s *Store) ArchiveInto(a Archive) { s.archive = a }
+
+// PurgeBefore returns what archive.Image needs.
+func (v *View) PurgeBefore() uint64 { return v.purgeBefore }
+
+// Unspilled reports whether a spill will be due some time.
+func (v *View) Unspilled() bool { return v.dueAt != 0 }
+
+// SpillDue reports whether memory has so many records, or one that has waited for long enough.
+func (v *View) SpillDue(most int, clock time.Duration) bool {
+	return v.Unspilled() && (v.count >= most || clock >= v.dueAt)
+}
+
+// MayHave is false for an address of a range in which no session has ended.
+func (v *View) MayHave(addr frame.DevAddr) bool {
+	return v.prefixes[addr.Prefix()/64]>>(addr.Prefix()%64)&1 == 1
+}
+
+func (s *Store) hold(r archive.Record, clock time.Duration) {
+	if s.put(r) {
+		s.count++
+	}
+	s.spillBy(clock + SpillAfter)
+}
+
+func (s *Store) spillBy(clock time.Duration) {
+	if s.dueAt == 0 {
+		s.dueAt = clock
+	}
+}
+
+// set gives a name a value, or deletes it.
+func (s *Store) set(n name, value []byte, clock time.Duration) {
+	if addr, has := n.addr(); has {
+		s.prefixes[addr.Prefix()/64] |= 1 << (addr.Prefix() % 64)
+	}
+	s.hold(archive.Named(archive.Name(n), changed, value), clock)
+}
+
+// Recall takes records that the leader has read. Those in memory are newer.
+func (s *Store) Recall(r *control.Recall, clock time.Duration) {
+	if r.GetBatches() != s.Batches() {
+		return
+	}
+	for stored := range archive.Map.Records(r.GetRecords()) {
+		if _, has := s.find(name(stored.Name())); !has && stored.Batch() < s.Batches() {
+			s.hold(s.decrypt(stored), clock)
+		}
+	}
+}
+
+// Spill empties the memory into the archive.
+func (s *Store) Spill() {
+	batch := slices.DeleteFunc(s.inOrder(), func(r archive.Record) bool { return r.Batch() == recalled })
+	if len(batch) > 0 || s.purging {
+		s.secrets = s.with(batch)
+		for i, r := range batch {
+			batch[i] = s.encrypt(r)
+		}
+		s.archive.Add(batch)
+	}
+	if s.purging {
+		s.purgeBefore = s.Batches()
+	}
+	s.records, s.count, s.dueAt, s.purging = records{}, 0, 0, false
+}
+
+// Split moves all into two new stores. Each must be given the whole archive, and soon purges the other's keys from
+// its copy, where no removal would reach them.
+func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Store) {
+	all := s.inOrder()
+	for side, half := range [...]*Store{codec.Lower: lower, codec.Upper: upper} {
+		half.secrets, half.prefixes, half.anyErasure = s.secrets, s.prefixes, s.anyErasure
+		half.dueAt, half.purgeBefore, half.purging = s.dueAt, s.purgeBefore, s.purging || s.Batches() > 0
+		if half.purging {
+			half.spillBy(clock + SpillAfter)
+		}
+		for _, r := range all {
+			if Belongs(whole.Half(codec.Side(side)), r) {
+				half.hold(r, clock)
+			}
+		}
+	}
+	s.View = View{records: records{}, archive: s.archive}
+}
+
+// AppendHead appends nothing for a store that has never had a record, and otherwise:
+//
+//	| next spill (8) | purge before (8) | prefixes (16) | flags (8) | secrets | the records in memory |
+//
+// The secrets are a counted list, each | key (32) | end of its batches (8) |.
+func (s *Store) AppendHead(head []byte) []byte {
+	if s.prefixes == [len(s.prefixes)]uint64{} && !s.anyErasure {
+		return head
+	}
+	var flags uint64
+	for i, flag := range s.flags() {
+		if *flag {
+			flags |= 1 << i
+		}
+	}
+	head = codec.AppendWords(head, uint64(s.dueAt), s.purgeBefore, s.prefixes[0], s.prefixes[1], flags)
+	head = codec.AppendWords(head, uint64(len(s.secrets)))
+	for _, one := range s.secrets {
+		head = codec.AppendWords(append(head, one.key[:]...), one.end)
+	}
+	for _, r := range s.inOrder() {
+		head = append(head, r...)
+	}
+	return head
+}
+
+func (s *Store) flags() []*bool { return []*bool{&s.purging, &s.anyErasure} }
+
+// ReadHead reads what AppendHead wrote.
+func (s *Store) ReadHead(c *codec.Cursor) {
+	var flags uint64
+	s.dueAt = time.Duration(c.U64())
+	c.Words(&s.purgeBefore, &s.prefixes[0], &s.prefixes[1], &flags)
+	for i, flag := range s.flags() {
+		*flag = flags>>i&1 == 1
+	}
+	c.Counted(func() { s.secrets = append(s.secrets, secret{[32]byte(c.Take(32)), c.U64()}) })
+	for r := range archive.Map.Records(c.Data) {
+		s.hold(slices.Clone(c.Take(len(r))), 0)
+	}
+}
+
+// records has some, unencrypted, by their keys. A record is never changed in place.
+type records map[uint32][]archive.Record
+
+func (rs records) find(n name) (value []byte, has bool) {
+	for _, r := range rs[n.key()] {
+		if name(r.Name()) == n {
+			return r.Value(), true
+		}
+	}
+	return nil, false
+}
+
+func (rs records) put(r archive.Record) (added bool) {
+	all := rs[r.Key()]
+	if at := slices.IndexFunc(all, func(other archive.Record) bool { return other.Name() == r.Name() }); at >= 0 {
+		all[at] = r
+		return false
+	}
+	at, _ := slices.BinarySearchFunc(all, r, archive.Record.Compare)
+	rs[r.Key()] = slices.Insert(all, at, r)
+	return true
+}
+
+func (rs records) inOrder() (all []archive.Record) {
+	for _, key := range slices.Sorted(maps.Keys(rs)) {
+		all = append(all, rs[key]...)
+	}
+	return all
+}
