@@ -575,8 +575,10 @@ type PutMetersResponse struct {
 	SupersededDevEuis []uint64 `protobuf:"fixed64,50,rep,packed,name=superseded_dev_euis,json=supersededDevEuis,proto3" json:"superseded_dev_euis,omitempty"`
 	// Meters that were left out under unless_removed. They do not fail the call.
 	RemovedDevEuis []uint64 `protobuf:"fixed64,51,rep,packed,name=removed_dev_euis,json=removedDevEuis,proto3" json:"removed_dev_euis,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Stored sessions that a try whose answer was lost may have added or changed. Only the Go client sets it, in place of known.
+	PerhapsNew    uint32 `protobuf:"varint,80,opt,name=perhaps_new,json=perhapsNew,proto3" json:"perhaps_new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutMetersResponse) Reset() {
@@ -677,6 +679,13 @@ func (x *PutMetersResponse) GetRemovedDevEuis() []uint64 {
 		return x.RemovedDevEuis
 	}
 	return nil
+}
+
+func (x *PutMetersResponse) GetPerhapsNew() uint32 {
+	if x != nil {
+		return x.PerhapsNew
+	}
+	return 0
 }
 
 // MixedKeys is a meter that was given with one new key and one old one.
@@ -1038,7 +1047,9 @@ type SessionInfo struct {
 	// Only in GetMeter, and for a session whose readings are expected.
 	Silence *Silence `protobuf:"bytes,42,opt,name=silence,proto3" json:"silence,omitempty"`
 	// That of its latest frame with a tag, or else the one that it was registered with. 0 stands for 1.
-	FrameVersion  uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
+	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
+	// Only in GetMeter, from level 5 on, and if it has had a reading lost or rescued.
+	Trouble       *MeterTrouble `protobuf:"bytes,80,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1231,13 @@ func (x *SessionInfo) GetFrameVersion() uint32 {
 	return 0
 }
 
+func (x *SessionInfo) GetTrouble() *MeterTrouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
 // Silence is the time since a meter with an interval was last heard.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1368,9 +1386,11 @@ type Explanation struct {
 	// above it. A report that shows no counter is listed only if it came between them.
 	Neighbours []*Reading `protobuf:"bytes,5,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	// The meter has been erased, and its earlier records are withheld.
-	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Some readings or verdicts from before this time have been deleted. 0 if none.
+	KeptFromUnixMs int64 `protobuf:"varint,80,opt,name=kept_from_unix_ms,json=keptFromUnixMs,proto3" json:"kept_from_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Explanation) Reset() {
@@ -1443,6 +1463,13 @@ func (x *Explanation) GetErased() bool {
 		return x.Erased
 	}
 	return false
+}
+
+func (x *Explanation) GetKeptFromUnixMs() int64 {
+	if x != nil {
+		return x.KeptFromUnixMs
+	}
+	return 0
 }
 
 type MeterHistoryRequest struct {
@@ -2070,7 +2097,9 @@ type NodeStatus struct {
 	// Of the shards that it leads: for each reason, up to 100 meters with the most frames.
 	TroubledMeters []*TroubledMeter `protobuf:"bytes,70,rep,name=troubled_meters,json=troubledMeters,proto3" json:"troubled_meters,omitempty"`
 	// From level 5 on.
-	SecondPass    *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
+	SecondPass *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
+	// How long all stations may be silent before that is a problem. 0 stands for 30.
+	SilenceAfterS float64 `protobuf:"fixed64,180,opt,name=silence_after_s,json=silenceAfterS,proto3" json:"silence_after_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2377,13 @@ func (x *NodeStatus) GetSecondPass() *SecondPassStatus {
 		return x.SecondPass
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSilenceAfterS() float64 {
+	if x != nil {
+		return x.SilenceAfterS
+	}
+	return 0
 }
 
 // SecondPassStatus describes a node's part in searching reports again, after their keys or their siblings have come.
@@ -2905,7 +2941,7 @@ func (x *ReplicaStatus) GetKeptFeedBytes() uint64 {
 // Trend is what a replica has lately seen of its shard.
 type Trend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The median rate of verdicts, over the last ten minutes in which there were any. Absent until it is known.
+	// No longer set.
 	UsualVerdictsPerS *float64 `protobuf:"fixed64,20,opt,name=usual_verdicts_per_s,json=usualVerdictsPerS,proto3,oneof" json:"usual_verdicts_per_s,omitempty"`
 	// The counts are of this long: about ten minutes, or less after a start.
 	Seconds  float64 `protobuf:"fixed64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
@@ -3042,7 +3078,7 @@ type ShardTotals struct {
 	// Readings that were counted as lost, and those of them that were delivered after all.
 	Losses          uint64 `protobuf:"varint,42,opt,name=losses,proto3" json:"losses,omitempty"`
 	LossesTakenBack uint64 `protobuf:"varint,43,opt,name=losses_taken_back,json=lossesTakenBack,proto3" json:"losses_taken_back,omitempty"`
-	// Air time of the rescued readings as plain frames: the retries that were not needed.
+	// Air time of the rescued readings as plain frames. Their meters may have sent them again all the same.
 	AirtimeRetriesUs uint64 `protobuf:"varint,44,opt,name=airtime_retries_us,json=airtimeRetriesUs,proto3" json:"airtime_retries_us,omitempty"`
 	// How often a live session has been given another AppSKey.
 	AppKeyChanges uint64 `protobuf:"varint,60,opt,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
@@ -3059,8 +3095,10 @@ type ShardTotals struct {
 	Belated         uint64 `protobuf:"varint,55,opt,name=belated,proto3" json:"belated,omitempty"`
 	Witnessed       uint64 `protobuf:"varint,56,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	UncheckedCopies uint64 `protobuf:"varint,57,opt,name=unchecked_copies,json=uncheckedCopies,proto3" json:"unchecked_copies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The readings a second that had just fallen overdue by their meters' intervals, when unheard was worked out.
+	OverduePerS   float64 `protobuf:"fixed64,80,opt,name=overdue_per_s,json=overduePerS,proto3" json:"overdue_per_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
@@ -3331,12 +3369,21 @@ func (x *ShardTotals) GetUncheckedCopies() uint64 {
 	return 0
 }
 
+func (x *ShardTotals) GetOverduePerS() float64 {
+	if x != nil {
+		return x.OverduePerS
+	}
+	return 0
+}
+
 type ConsumerLag struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	OldestNeeded uint64                 `protobuf:"varint,2,opt,name=oldest_needed,json=oldestNeeded,proto3" json:"oldest_needed,omitempty"`
 	// It is past oldest_needed if readings are in doubt.
-	Confirmed     uint64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed uint64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// How many readings before confirmed are in doubt.
+	InDoubt       uint64 `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3388,6 +3435,13 @@ func (x *ConsumerLag) GetOldestNeeded() uint64 {
 func (x *ConsumerLag) GetConfirmed() uint64 {
 	if x != nil {
 		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *ConsumerLag) GetInDoubt() uint64 {
+	if x != nil {
+		return x.InDoubt
 	}
 	return 0
 }
@@ -3500,12 +3554,14 @@ func (x *StationStatus) GetLastBacklogUnixMs() int64 {
 // MeterTrouble counts, roughly, a meter's recent transmissions that no station
 // heard cleanly.
 type MeterTrouble struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
-	DevAddr       uint32                 `protobuf:"fixed32,2,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
-	Profile       Profile                `protobuf:"varint,3,opt,name=profile,proto3,enum=reweave.v1.Profile" json:"profile,omitempty"`
-	Recovered     uint32                 `protobuf:"varint,4,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	Lost          uint32                 `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DevEui    uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	DevAddr   uint32                 `protobuf:"fixed32,2,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
+	Profile   Profile                `protobuf:"varint,3,opt,name=profile,proto3,enum=reweave.v1.Profile" json:"profile,omitempty"`
+	Recovered uint32                 `protobuf:"varint,4,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Lost      uint32                 `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// How many counters those are among: at most 128.
+	Counters      uint32 `protobuf:"varint,6,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3571,6 +3627,13 @@ func (x *MeterTrouble) GetRecovered() uint32 {
 func (x *MeterTrouble) GetLost() uint32 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *MeterTrouble) GetCounters() uint32 {
+	if x != nil {
+		return x.Counters
 	}
 	return 0
 }
@@ -4168,7 +4231,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\x84\x03\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xa5\x03\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -4182,7 +4245,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\x12.\n" +
 	"\x13superseded_dev_euis\x182 \x03(\x06R\x11supersededDevEuis\x12(\n" +
-	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\"G\n" +
+	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\x12\x1f\n" +
+	"\vperhaps_new\x18P \x01(\rR\n" +
+	"perhapsNew\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +
@@ -4202,7 +4267,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xe2\x05\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\x96\x06\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -4227,7 +4292,8 @@ const file_admin_proto_rawDesc = "" +
 	"stillHeard\x12\x19\n" +
 	"\blast_day\x18) \x01(\rR\alastDay\x12-\n" +
 	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\x12#\n" +
-	"\rframe_version\x18G \x01(\rR\fframeVersion\"\xa0\x01\n" +
+	"\rframe_version\x18G \x01(\rR\fframeVersion\x122\n" +
+	"\atrouble\x18P \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"\xa0\x01\n" +
 	"\aSilence\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12!\n" +
 	"\flast_station\x18\x02 \x01(\x06R\vlastStation\x12\x1c\n" +
@@ -4236,7 +4302,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +
-	"\asession\x18\x03 \x01(\x06R\asession\"\x85\x02\n" +
+	"\asession\x18\x03 \x01(\x06R\asession\"\xb0\x02\n" +
 	"\vExplanation\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
@@ -4245,7 +4311,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"neighbours\x18\x05 \x03(\v2\x13.reweave.v1.ReadingR\n" +
 	"neighbours\x12\x16\n" +
-	"\x06erased\x18\x06 \x01(\bR\x06erased\"v\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x12)\n" +
+	"\x11kept_from_unix_ms\x18P \x01(\x03R\x0ekeptFromUnixMs\"v\n" +
 	"\x13MeterHistoryRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
@@ -4291,7 +4358,7 @@ const file_admin_proto_rawDesc = "" +
 	"\fwhole_roster\x18\x1f \x01(\bR\vwholeRoster\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xd4\v\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xfd\v\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -4330,7 +4397,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fcluster_reports\x184 \x01(\v2\x18.reweave.v1.ReportsSinceR\x0eclusterReports\x12B\n" +
 	"\x0ftroubled_meters\x18F \x03(\v2\x19.reweave.v1.TroubledMeterR\x0etroubledMeters\x12=\n" +
 	"\vsecond_pass\x18K \x01(\v2\x1c.reweave.v1.SecondPassStatusR\n" +
-	"secondPassB\x15\n" +
+	"secondPass\x12'\n" +
+	"\x0fsilence_after_s\x18\xb4\x01 \x01(\x01R\rsilenceAfterSB\x15\n" +
 	"\x13_spare_memory_bytes\"Y\n" +
 	"\x10SecondPassStatus\x12\x17\n" +
 	"\areach_s\x18\x01 \x01(\x01R\x06reachS\x12\x12\n" +
@@ -4391,7 +4459,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x17\n" +
-	"\x15_usual_verdicts_per_s\"\x80\n" +
+	"\x15_usual_verdicts_per_s\"\xa4\n" +
 	"\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
@@ -4429,11 +4497,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x06behind\x186 \x01(\bR\x06behind\x12\x18\n" +
 	"\abelated\x187 \x01(\x04R\abelated\x12\x1c\n" +
 	"\twitnessed\x188 \x01(\x04R\twitnessed\x12)\n" +
-	"\x10unchecked_copies\x189 \x01(\x04R\x0funcheckedCopies\"d\n" +
+	"\x10unchecked_copies\x189 \x01(\x04R\x0funcheckedCopies\x12\"\n" +
+	"\roverdue_per_s\x18P \x01(\x01R\voverduePerS\"\x7f\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\"\xa7\x02\n" +
+	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\x12\x19\n" +
+	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\"\xa7\x02\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
@@ -4442,13 +4512,14 @@ const file_admin_proto_rawDesc = "" +
 	"\adamaged\x18\x05 \x01(\x04R\adamaged\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\x04R\arefused\x12-\n" +
 	"\x13last_report_unix_ms\x18\x14 \x01(\x03R\x10lastReportUnixMs\x12/\n" +
-	"\x14last_backlog_unix_ms\x18\x15 \x01(\x03R\x11lastBacklogUnixMs\"\xa3\x01\n" +
+	"\x14last_backlog_unix_ms\x18\x15 \x01(\x03R\x11lastBacklogUnixMs\"\xbf\x01\n" +
 	"\fMeterTrouble\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
 	"\aprofile\x18\x03 \x01(\x0e2\x13.reweave.v1.ProfileR\aprofile\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\rR\trecovered\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xd8\x02\n" +
+	"\x04lost\x18\x05 \x01(\rR\x04lost\x12\x1a\n" +
+	"\bcounters\x18\x06 \x01(\rR\bcounters\"\xd8\x02\n" +
 	"\x0eTopologyChange\x12$\n" +
 	"\x03add\x18\x01 \x01(\v2\x10.reweave.v1.NodeH\x00R\x03add\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\rH\x00R\x05drain\x12\x18\n" +
@@ -4592,79 +4663,80 @@ var file_admin_proto_depIdxs = []int32{
 	2,  // 9: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
 	45, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	14, // 11: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	12, // 12: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	46, // 13: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	47, // 14: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	46, // 15: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	12, // 16: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	46, // 17: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	47, // 18: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	46, // 19: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	48, // 20: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	35, // 21: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	21, // 22: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	13, // 23: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	35, // 24: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	49, // 25: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	24, // 26: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	30, // 27: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	34, // 28: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	35, // 29: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	46, // 30: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	28, // 31: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	27, // 32: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	26, // 33: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	25, // 34: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	50, // 35: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	29, // 36: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	32, // 37: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	33, // 38: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	31, // 39: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	51, // 40: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	44, // 41: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 42: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	52, // 43: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	45, // 44: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	53, // 45: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	39, // 46: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	54, // 47: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	38, // 48: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	37, // 49: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	55, // 50: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	53, // 51: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 52: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 53: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 54: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 55: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 56: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	15, // 57: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	17, // 58: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	56, // 59: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	19, // 60: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	57, // 61: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	22, // 62: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	36, // 63: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	42, // 64: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	40, // 65: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 66: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 67: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 68: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 69: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 70: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	16, // 71: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	18, // 72: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	58, // 73: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	20, // 74: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	59, // 75: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	23, // 76: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	49, // 77: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	43, // 78: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	41, // 79: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	66, // [66:80] is the sub-list for method output_type
-	52, // [52:66] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 12: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	12, // 13: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	46, // 14: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	47, // 15: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	46, // 16: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	12, // 17: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	46, // 18: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	47, // 19: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	46, // 20: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	48, // 21: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	35, // 22: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	21, // 23: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	13, // 24: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	35, // 25: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	49, // 26: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	24, // 27: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	30, // 28: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	34, // 29: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	35, // 30: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	46, // 31: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	28, // 32: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	27, // 33: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	26, // 34: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	25, // 35: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	50, // 36: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	29, // 37: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	32, // 38: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	33, // 39: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	31, // 40: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	51, // 41: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	44, // 42: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 43: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	52, // 44: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	45, // 45: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	53, // 46: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	39, // 47: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	54, // 48: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	38, // 49: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	37, // 50: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	55, // 51: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	53, // 52: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 53: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 54: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 55: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 56: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 57: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	15, // 58: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	17, // 59: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	56, // 60: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	19, // 61: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	57, // 62: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	22, // 63: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	36, // 64: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	42, // 65: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	40, // 66: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 67: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 68: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 69: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 70: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 71: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	16, // 72: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	18, // 73: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	58, // 74: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	20, // 75: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	59, // 76: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	23, // 77: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	49, // 78: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	43, // 79: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	41, // 80: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	67, // [67:81] is the sub-list for method output_type
+	53, // [53:67] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

@@ -504,6 +504,13 @@ func (m *PutMetersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PerhapsNew != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PerhapsNew))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.RemovedDevEuis) > 0 {
 		for iNdEx := len(m.RemovedDevEuis) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -916,6 +923,18 @@ func (m *SessionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trouble != nil {
+		size, err := m.Trouble.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.FrameVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameVersion))
 		i--
@@ -1217,6 +1236,13 @@ func (m *Explanation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptFromUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFromUnixMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Erased {
 		i--
@@ -1860,6 +1886,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilenceAfterS != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.SilenceAfterS))))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.SecondPass != nil {
 		size, err := m.SecondPass.MarshalToSizedBufferVT(dAtA[:i])
@@ -2808,6 +2842,14 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverduePerS != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.OverduePerS))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.AppKeyChanges != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppKeyChanges))
 		i--
@@ -3088,6 +3130,11 @@ func (m *ConsumerLag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InDoubt))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Confirmed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Confirmed))
 		i--
@@ -3225,6 +3272,11 @@ func (m *MeterTrouble) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Counters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Counters))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Lost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
@@ -4045,6 +4097,9 @@ func (m *PutMetersResponse) SizeVT() (n int) {
 	if len(m.RemovedDevEuis) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RemovedDevEuis)*8)) + len(m.RemovedDevEuis)*8
 	}
+	if m.PerhapsNew != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PerhapsNew))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4230,6 +4285,10 @@ func (m *SessionInfo) SizeVT() (n int) {
 	if m.FrameVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameVersion))
 	}
+	if m.Trouble != nil {
+		l = m.Trouble.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4308,6 +4367,9 @@ func (m *Explanation) SizeVT() (n int) {
 	}
 	if m.Erased {
 		n += 2
+	}
+	if m.KeptFromUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFromUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4658,6 +4720,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.SecondPass != nil {
 		l = m.SecondPass.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SilenceAfterS != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5016,6 +5081,9 @@ func (m *ShardTotals) SizeVT() (n int) {
 	if m.AppKeyChanges != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppKeyChanges))
 	}
+	if m.OverduePerS != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5035,6 +5103,9 @@ func (m *ConsumerLag) SizeVT() (n int) {
 	}
 	if m.Confirmed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Confirmed))
+	}
+	if m.InDoubt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InDoubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5095,6 +5166,9 @@ func (m *MeterTrouble) SizeVT() (n int) {
 	}
 	if m.Lost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lost))
+	}
+	if m.Counters != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Counters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6644,6 +6718,25 @@ func (m *PutMetersResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedDevEuis", wireType)
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PerhapsNew", wireType)
+			}
+			m.PerhapsNew = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PerhapsNew |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7720,6 +7813,42 @@ func (m *SessionInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trouble", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trouble == nil {
+				m.Trouble = &MeterTrouble{}
+			}
+			if err := m.Trouble.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8158,6 +8287,25 @@ func (m *Explanation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Erased = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFromUnixMs", wireType)
+			}
+			m.KeptFromUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFromUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10333,6 +10481,17 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceAfterS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SilenceAfterS = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12698,6 +12857,17 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverduePerS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OverduePerS = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12815,6 +12985,25 @@ func (m *ConsumerLag) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Confirmed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			m.InDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InDoubt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13155,6 +13344,25 @@ func (m *MeterTrouble) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counters", wireType)
+			}
+			m.Counters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Counters |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

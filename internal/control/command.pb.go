@@ -1388,7 +1388,9 @@ type Put struct {
 	// Likewise: those of the session that it replaces, if that has another interval. From the fifth level on.
 	Arrears []*Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	// From the fifth level on: the shard has one in so many of the cluster's meters, which limits those at one address.
-	OneIn         uint32 `protobuf:"varint,71,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
+	OneIn uint32 `protobuf:"varint,71,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
+	// From the fifth level on, for each meter up to the last that has one: how well the session that it replaces was served.
+	Troubles      []*api.MeterTrouble `protobuf:"bytes,80,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1493,13 @@ func (x *Put) GetOneIn() uint32 {
 		return x.OneIn
 	}
 	return 0
+}
+
+func (x *Put) GetTroubles() []*api.MeterTrouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
 }
 
 // Arrears are the readings that a meter's earlier session counts as unheard as it ends: one for each interval since a time.
@@ -3024,7 +3033,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xe7\x02\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\x9d\x03\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -3036,7 +3045,8 @@ const file_command_proto_rawDesc = "" +
 	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\x12\x14\n" +
 	"\x05mends\x18  \x03(\bR\x05mends\x125\n" +
 	"\aarrears\x18( \x03(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\x12\x15\n" +
-	"\x06one_in\x18G \x01(\rR\x05oneIn\"\x83\x01\n" +
+	"\x06one_in\x18G \x01(\rR\x05oneIn\x124\n" +
+	"\btroubles\x18P \x03(\v2\x18.reweave.v1.MeterTroubleR\btroubles\"\x83\x01\n" +
 	"\aArrears\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
 	"\n" +
@@ -3212,11 +3222,12 @@ var file_command_proto_goTypes = []any{
 	(*api.HashRange)(nil),      // 32: reweave.v1.HashRange
 	(*api.Meter)(nil),          // 33: reweave.v1.Meter
 	(*api.Silence)(nil),        // 34: reweave.v1.Silence
-	(api.Profile)(0),           // 35: reweave.v1.Profile
-	(*api.Span)(nil),           // 36: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 37: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 38: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 39: reweave.v1.KeyConflict
+	(*api.MeterTrouble)(nil),   // 35: reweave.v1.MeterTrouble
+	(api.Profile)(0),           // 36: reweave.v1.Profile
+	(*api.Span)(nil),           // 37: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 38: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 39: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 40: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
@@ -3265,30 +3276,31 @@ var file_command_proto_depIdxs = []int32{
 	33, // 43: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
 	34, // 44: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
 	11, // 45: reweave.control.v1.Put.arrears:type_name -> reweave.control.v1.Arrears
-	13, // 46: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 47: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	33, // 48: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 49: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 50: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	33, // 51: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	35, // 52: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	6,  // 53: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	36, // 54: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 55: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 56: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	37, // 57: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	36, // 58: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	38, // 59: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	39, // 60: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 61: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 62: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	14, // 63: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	21, // 64: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	35, // 46: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	13, // 47: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 48: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	33, // 49: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 50: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 51: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	33, // 52: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	36, // 53: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	6,  // 54: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	37, // 55: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 56: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 57: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	38, // 58: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	37, // 59: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	39, // 60: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	40, // 61: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 62: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 63: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	14, // 64: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	21, // 65: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

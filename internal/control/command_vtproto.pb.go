@@ -1658,6 +1658,20 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Troubles) > 0 {
+		for iNdEx := len(m.Troubles) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Troubles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.OneIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OneIn))
 		i--
@@ -3214,6 +3228,10 @@ func (m *Put) ResetVT() {
 			mm.Reset()
 		}
 		f8 := m.Arrears[:0]
+		for _, mm := range m.Troubles {
+			mm.Reset()
+		}
+		f9 := m.Troubles[:0]
 		m.Reset()
 		m.Meters = f0
 		m.KeepSettings = f1
@@ -3224,6 +3242,7 @@ func (m *Put) ResetVT() {
 		m.Silences = f6
 		m.Mends = f7
 		m.Arrears = f8
+		m.Troubles = f9
 	}
 }
 func (m *Put) ReturnToVTPool() {
@@ -4045,6 +4064,12 @@ func (m *Put) SizeVT() (n int) {
 	}
 	if m.OneIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OneIn))
+	}
+	if len(m.Troubles) > 0 {
+		for _, e := range m.Troubles {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8208,6 +8233,47 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Troubles", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.Troubles) == cap(m.Troubles) {
+				m.Troubles = append(m.Troubles, &api.MeterTrouble{})
+			} else {
+				m.Troubles = m.Troubles[:len(m.Troubles)+1]
+				if m.Troubles[len(m.Troubles)-1] == nil {
+					m.Troubles[len(m.Troubles)-1] = &api.MeterTrouble{}
+				}
+			}
+			if err := m.Troubles[len(m.Troubles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
