@@ -2771,6 +2771,8 @@ type ReplicaStatus struct {
 	PayloadLooks []*PayloadLooks `protobuf:"bytes,60,rep,name=payload_looks,json=payloadLooks,proto3" json:"payload_looks,omitempty"`
 	// The size of its feed of kept frames, though that may share files with a sibling's.
 	KeptFeedBytes uint64 `protobuf:"varint,171,opt,name=kept_feed_bytes,json=keptFeedBytes,proto3" json:"kept_feed_bytes,omitempty"`
+	// Ready, or waiting only for a vote or for a change of membership to end. A leader that is current takes reports.
+	Current       bool `protobuf:"varint,180,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2936,6 +2938,13 @@ func (x *ReplicaStatus) GetKeptFeedBytes() uint64 {
 		return x.KeptFeedBytes
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
 }
 
 // Trend is what a replica has lately seen of its shard.
@@ -4425,7 +4434,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
 	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\x12!\n" +
-	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\x8b\x05\n" +
+	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\xa6\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -4447,7 +4456,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10unknown_children\x18\x1f \x03(\rR\x0funknownChildren\x12'\n" +
 	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\x12=\n" +
 	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\x12'\n" +
-	"\x0fkept_feed_bytes\x18\xab\x01 \x01(\x04R\rkeptFeedBytes\"\xdf\x02\n" +
+	"\x0fkept_feed_bytes\x18\xab\x01 \x01(\x04R\rkeptFeedBytes\x12\x19\n" +
+	"\acurrent\x18\xb4\x01 \x01(\bR\acurrent\"\xdf\x02\n" +
 	"\x05Trend\x124\n" +
 	"\x14usual_verdicts_per_s\x18\x14 \x01(\x01H\x00R\x11usualVerdictsPerS\x88\x01\x01\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x1a\n" +

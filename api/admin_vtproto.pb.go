@@ -2517,6 +2517,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Current {
+		i--
+		if m.Current {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KeptFeedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFeedBytes))
 		i--
@@ -4923,6 +4935,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.KeptFeedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFeedBytes))
+	}
+	if m.Current {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11788,6 +11803,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Current", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Current = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
