@@ -22,3 +22,5 @@ Mending a replaced session's interval likewise drops its count, and mending its 
 The count can also be one too low for a meter that has both late keys and a backlog, if it sent at once after its join.
 
 **The test.** `commands.TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, which also has the expected failure.
+
+**Ended at level 5.** A rejoin that changes the interval, and a mended interval or type, leave no delivered reading missing. See [the decision](../arrears.md).

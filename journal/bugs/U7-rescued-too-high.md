@@ -15,3 +15,5 @@ A further clean copy gets its verdict without a visit to its session. It now mak
 **What remains.** A copy that comes over 128 counters late may not be taken off. The report's page gives this limit, which in 94be405 was about a minute at 27M meters. The metrics and the API state none, so it is a known issue, and `TestACleanCopyFromBeforeTheLedgerTakesBackItsRescue` is an expected failure. The ledgers of an upgraded cluster begin with what the ring had.
 
 **The test.** `shard.TestALateCleanCopyTakesBackAnyRescue`, `TestTheWorstServedHaveTheRescuesOfTheirLastCounters` and `TestTheLedgersBeginWithWhatTheThirdLevelNoted`.
+
+**Ended at level 5.** A copy that is too late to be checked is counted, and `report` then gives a lower bound. See [the decision](../arrears.md).

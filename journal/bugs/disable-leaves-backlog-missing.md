@@ -1,4 +1,4 @@
-# A new session's backlog stayed missing after a disabling (partly open)
+# A new session's backlog stayed missing after a disabling
 
 **Found** by a model that tested the registry on e74a7c1b, as real processes. Of 200 random histories around a rejoin, 20 had delivered readings that counted as missing.
 
@@ -14,3 +14,5 @@ In both, counter 10 is heard first, and nothing moves the time of counters 0 to 
 Giving back all of the old session's silence passed 1,000 histories. By the code, though, it takes that session's backlog back twice, which would hide readings that are truly missing, so it was dropped too. A fix is not shown to be impossible.
 
 **Test.** `TestReadingsThatWaitedForARejoinsKeysAreNotMissing`, in which the last case is an expected failure.
+
+**Ended at level 5.** The pending session clears the readings that its own have disproved. See [the decision](../arrears.md).

@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(33), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(42), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -303,26 +303,71 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			}
 		}
 	}
-	knownbug.Expect(t, "U7-heard-pending-then-disabled", func() error {
-		if got := newlyMissing(func(old, rejoined meter) {
+	for name, comeBack := range map[string]func(old, rejoined meter){
+		"with that session": func(_, rejoined meter) { enable(rejoined, 0) },
+		"with a third":      func(meter, meter) { enable(newMeter(number, 2), 0) },
+		"with both, and is promoted": func(old, rejoined meter) {
+			current, pending := old.joined(), rejoined.joined()
+			current.InUse, pending.InUse, pending.Pending = true, true, true
+			must(s.admin.PutMeters(s.ctx, current, pending))
+			send(rejoined, 1, 8)
 			s.delivered(delivered)
-			put(rejoined, 0, true)
-			send(rejoined, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-			s.delivered(delivered)
-			must(s.admin.DisableMeters(s.ctx, old.eui))
-			enable(rejoined, 0)
-		}); got > 0 {
-			return fmt.Errorf("every reading came, and %d are missing", got)
+			put(rejoined, 9, false)
+		},
+	} {
+		for unheard := range 2 {
+			if got := newlyMissing(func(old, rejoined meter) {
+				s.delivered(delivered)
+				put(rejoined, 0, true)
+				if send(rejoined, 1, 5, 6, 7); !strings.HasSuffix(name, "promoted") {
+					send(rejoined, 1, 8)
+				}
+				s.delivered(delivered)
+				for range 2 {
+					must(s.admin.DisableMeters(s.ctx, old.eui))
+				}
+				comeBack(old, rejoined)
+				send(rejoined, 1, []uint32{0, 1, 2, 3, 4}[unheard:]...)
+			}); got != unheard {
+				t.Errorf("if a meter is disabled while it uses a pending session, and returns %s, %d are missing, want %d", name, got, unheard)
+			}
 		}
-		return nil
-	})
-	knownbug.Expect(t, "U7-rejoin-changes-interval", func() error {
+	}
+	if got := newlyMissing(func(old, rejoined meter) {
+		s.delivered(delivered)
+		put(rejoined, 0, true)
+		send(rejoined, 3, 1, 2, 3, 4, 5, 6)
+		s.delivered(delivered)
+		must(s.admin.RemoveMeters(s.ctx, old.eui))
+	}); got != 3 {
+		t.Errorf("if a meter is removed while it uses a pending session, %d are missing, want 3", got)
+	}
+	for _, c := range []struct {
+		intervalS  uint32
+		wasPending bool
+	}{{3601, false}, {3601, true}, {0, false}} {
 		if got := newlyMissing(func(_, rejoined meter) {
 			s.delivered(delivered)
-			send(rejoined, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 			row := rejoined.joined()
-			row.IntervalS = new(uint32(3601))
+			row.IntervalS, row.Pending = &c.intervalS, c.wasPending
+			send(rejoined, 3, 0, 1, 2, 3, 4, 5, 6)
 			must(s.admin.PutMeters(s.ctx, row))
+			s.delivered(delivered)
+			row.Pending = false
+			must(s.admin.PutMeters(s.ctx, row))
+		}); got != 2 {
+			t.Errorf("if a rejoin changes the interval, as in %+v, %d are missing, want the 2 from before it", c, got)
+		}
+	}
+	knownbug.Expect(t, "interval-changes-in-unused-session", func() error {
+		if got := newlyMissing(func(_, unused meter) {
+			s.delivered(delivered)
+			used := newMeter(number, 2)
+			send(used, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+			for _, row := range []*api.Meter{unused.joined(), used.joined()} {
+				row.IntervalS = new(uint32(3601))
+				must(s.admin.PutMeters(s.ctx, row))
+			}
 		}); got > 0 {
 			return fmt.Errorf("every reading came, and %d are missing", got)
 		}

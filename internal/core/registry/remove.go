@@ -32,6 +32,9 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		response.Removed += uint32(len(home.GetStruck()))
 	}
 	if err == nil {
+		err = g.giveArrears(ctx, allRefs(homes))
+	}
+	if err == nil {
 		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
 			refs.KeepSettings = r.KeepSettings
 			for _, ref := range refs.Refs {

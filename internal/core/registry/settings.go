@@ -78,6 +78,7 @@ type completed struct {
 	replaces                                bool         // its meter has another session
 	mends                                   bool         // it has been replaced, and stays so
 	silence                                 *api.Silence // that it inherits
+	arrears                                 *control.Arrears
 }
 
 // complete gives m the settings that it lacks, from its earlier session if it had one.
@@ -149,6 +150,12 @@ func (g Registry) putCommand(meters []completed) *control.Command {
 		put.Replaces, put.SetInterval = append(put.Replaces, m.replaces), append(put.SetInterval, !m.noInterval)
 		if m.mends {
 			put.Mends = append(append(put.Mends, make([]bool, len(put.Meters)-1-len(put.Mends))...), true)
+		}
+		if m.arrears != nil {
+			for len(put.Arrears) < len(put.Meters)-1 {
+				put.Arrears = append(put.Arrears, &control.Arrears{})
+			}
+			put.Arrears = append(put.Arrears, m.arrears)
 		}
 		if m.silence != nil {
 			for len(put.Silences) < len(put.Meters)-1 {

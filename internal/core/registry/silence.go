@@ -1,7 +1,11 @@
 package registry
 
 import (
+	"context"
+	"slices"
+
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -12,14 +16,19 @@ func (k kin) handOverSilences(sessions []completed, listed enrolment, known know
 	for _, ref := range listed.overtaken {
 		overtaken[nameOf(ref)] = true
 	}
-	expectedUntil = map[name]int64{}
+	expectedUntil, inArrears := map[name]int64{}, map[uint64]bool{}
 	for i, c := range sessions {
 		was := replaced[c.DevEui]
-		if was == nil || c.Pending || c.GetIntervalS() != was.IntervalS {
+		if was == nil || c.Pending {
 			continue
 		}
 		switch own, old := nameOf(record.RefOf(c.Meter)), nameOfSession(c.DevEui, was); {
 		case overtaken[own]:
+		case c.GetIntervalS() != was.IntervalS && own == old:
+		case c.GetIntervalS() != was.IntervalS: // the old one counts its silence, and this one clears what its readings disprove
+			if !inArrears[c.DevEui] {
+				sessions[i].arrears, inArrears[c.DevEui] = arrearsOf(was), true
+			}
 		case own == old && !isLive(was): // it returns, and its shard takes its silence up again
 			delete(replaced, c.DevEui)
 		case own == old:
@@ -37,6 +46,35 @@ func (k kin) handOverSilences(sessions []completed, listed enrolment, known know
 		}
 	}
 	return expectedUntil
+}
+
+func arrearsOf(s *api.SessionInfo) *control.Arrears {
+	return &control.Arrears{SinceUnixMs: s.Silence.SinceUnixMs, IntervalS: s.IntervalS, LastStation: s.Silence.LastStation, Type: s.Type}
+}
+
+// giveArrears is for all sessions of some meters, oldest first, which are about to end. If a meter has moved on to its pending
+// session, no promotion will now divide the current one's silence. So the pending one is told what that counts as it ends.
+func (g Registry) giveArrears(ctx context.Context, ending []*control.SessionRef) error {
+	count := make(map[uint64]int, len(ending))
+	for _, ref := range ending {
+		count[ref.DevEui]++
+	}
+	several := slices.DeleteFunc(slices.Clone(ending), func(ref *control.SessionRef) bool { return count[ref.DevEui] == 1 })
+	current := map[uint64]*api.SessionInfo{}
+	var changes []*control.SettingsChange
+	_, err := g.describe(ctx, several, func(eui uint64, s *api.SessionInfo) {
+		if !isLive(s) || !s.Silence.GetHeritable() {
+			return
+		}
+		if was := current[eui]; was != nil && s.LastDay > 0 && s.Silence.SinceUnixMs > was.Silence.SinceUnixMs {
+			changes = append(changes, &control.SettingsChange{Ref: &control.SessionRef{DevEui: eui, DevAddr: s.DevAddr, ShortId: record.ShortID(s.Session), Arrears: arrearsOf(was)}})
+		}
+		current[eui] = s
+	})
+	if err != nil {
+		return err
+	}
+	return g.configure(ctx, changes)
 }
 
 // silentBefore returns, by meter, the session whose silence a new one goes on with: one that it replaces, or else the last that was disabled.

@@ -141,10 +141,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	sessions, changes := s.plan(meters, listed, k)
 	s.expectedUntil = k.handOverSilences(sessions, listed, known)
 	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
-	_, err = control.Scatter(ctx, g.Shards, changes, func(c *control.SettingsChange) int { return g.shardOf(c.Ref.DevAddr) }, func(changes []*control.SettingsChange) *control.Command {
-		return &control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: changes}}}
-	})
-	if unlessUnimplemented(err) != nil {
+	if err := g.configure(ctx, changes); err != nil {
 		return storing{}, err
 	}
 	for _, some := range k.firstImportsAhead(sessions) {
@@ -157,6 +154,13 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		}
 	}
 	return s, nil
+}
+
+func (g Registry) configure(ctx context.Context, changes []*control.SettingsChange) error {
+	_, err := control.Scatter(ctx, g.Shards, changes, func(c *control.SettingsChange) int { return g.shardOf(c.Ref.DevAddr) }, func(changes []*control.SettingsChange) *control.Command {
+		return &control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: changes}}}
+	})
+	return unlessUnimplemented(err)
 }
 
 // firstImportsAhead holds back the other sessions of each meter whose first one closes counters, until that is stored.

@@ -73,8 +73,12 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	if h == nil || !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return h.Since }) {
 		f, _ = d.deliver(&o)
 	}
-	f.Frame = nil
-	d.judge(r, &f)
+	if f.Frame = nil; d.level.Has(levels.UncheckedCopies) { // deliver has told the accounts, if this is a further copy
+		d.record = f.Append(append(d.record[:0], r...))
+		d.storeVerdict(d.record, f.Reason)
+	} else {
+		d.judge(r, &f)
+	}
 	if h != nil {
 		d.release(h)
 	}
@@ -216,11 +220,15 @@ func (d *delivery) judge(r record.Report, f *record.Finding) {
 // appendVerdict takes a record of the verdict feed, and the place of its finding.
 func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
 	reason, session, fcnt, rebuilt := record.Peek(verdict[findingAt:])
-	d.verdicts.Append(verdict)
-	d.totals.CountVerdict(reason)
-	if reason == api.Reason_REASON_UNSPECIFIED && !rebuilt {
+	d.storeVerdict(verdict, reason)
+	if !rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.UncheckedCopies)) {
 		d.heardClean(session, fcnt, verdict[:findingAt])
 	}
+}
+
+func (d *delivery) storeVerdict(verdict []byte, reason api.Reason) {
+	d.verdicts.Append(verdict)
+	d.totals.CountVerdict(reason)
 }
 
 // release is for a held copy that has just been given its verdict.

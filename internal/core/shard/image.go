@@ -71,7 +71,11 @@ func (p *parts) tables() table.Tables {
 	if p.level.Has(levels.DormantKeys) {
 		first = append(first, p.dormant.Table())
 	}
-	return slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
+	all := slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
+	if p.level.Has(levels.Arrears) {
+		all = append(all, p.accounts.Schedule.Arrears().Table)
+	}
+	return all
 }
 
 // Capture returns the present state, sharing the tables' memory with it until

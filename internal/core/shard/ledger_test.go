@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // pastTheNotes is more than any ring of the accounts has room for.
@@ -97,28 +95,36 @@ func TestALateCleanCopyTakesBackAnyRescue(t *testing.T) {
 	}
 }
 
-func TestACleanCopyFromBeforeTheLedgerTakesBackItsRescue(t *testing.T) {
-	takenBack := func(countersLate uint32) bool {
-		r := (&rig{t: t, ample: true}).start()
-		fleet := r.putFleet(1 + pastTheNotes) // the others push the first one's note out of the ring
-		for _, m := range fleet {
-			r.rebuild(m, 0, 1, 100)
+// A ledger has 128 counters. A copy from before those takes nothing back, and the figures say how far off they may then be.
+func TestACleanCopyTakesBackItsRescueOrIsCountedAsUnchecked(t *testing.T) {
+	for countersLate, wantUnchecked := range map[uint32]uint64{127: 0, 200: 1} {
+		for _, between := range []string{"nothing", "an election", "a split", "a damaged copy"} {
+			r := (&rig{t: t, ample: true}).start()
+			fleet := r.putFleet(1 + pastTheNotes) // the others push the first one's note out of the ring
+			for _, m := range fleet {
+				r.rebuild(m, 0, 1, 100)
+			}
+			r.rebuild(fleet[0], countersLate, 1, 100)
+			r.wait(timing.Hold)
+			rescued, shards, own := tallyOf(r).Rescued-1, []*rig{r}, r
+			switch between {
+			case "an election":
+				r.elect()
+			case "a split":
+				children, childOf := r.halve()
+				shards, own = append(children, r), childOf(fleet[0])
+			case "a damaged copy":
+				if r.elect(); wantUnchecked == 0 { // repair reaches no further back
+					r.rebuild(fleet[0], 0, 3, 100)
+				}
+			}
+			own.bring(fleet[0], 1, 2, 100) // which is a reading, and no copy
+			own.bring(fleet[0], 0, 2, 100)
+			if got := tallyOf(shards...); got.UncheckedCopies != wantUnchecked || got.Rescued != rescued+wantUnchecked {
+				t.Errorf("%d counters late, after %s, %d are rescued, and the figures are %v", countersLate, between, rescued, got)
+			}
 		}
-		r.rebuild(fleet[0], countersLate, 1, 100)
-		r.wait(timing.Hold)
-		before := tallyOf(r).Rescued
-		r.bring(fleet[0], 0, 2, 100)
-		return tallyOf(r).Rescued == before-1
 	}
-	if !takenBack(127) {
-		t.Fatal("a copy within the ledger took nothing back")
-	}
-	knownbug.Expect(t, "U7-rescued-too-high", func() error {
-		if late := uint32(200); !takenBack(late) {
-			return fmt.Errorf("a reading stays rescued, though its clean copy came %d counters late", late)
-		}
-		return nil
-	})
 }
 
 func TestAChildTakesBackEveryLossOfItsMeters(t *testing.T) {

@@ -203,7 +203,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		if !l.level.Has(levels.KeptUntilDelivered) || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
 			l.counters.Free(r)
 			l.dormant.Drop(r)
-			l.accounts.Schedule.StopExpecting(r, 0)
+			l.accounts.Schedule.Free(r)
 			l.accounts.Ledgers.Free(r)
 			l.sessions.Free(r, l.tombstones)
 		}

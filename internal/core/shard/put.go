@@ -22,6 +22,7 @@ type past struct {
 	row          table.Row // of its own session, if that is stored
 	stored, live bool
 	succeeds     bool // it inherits another session's silence
+	arrears      *control.Arrears
 	mended       bool // it has been replaced, and stays so
 	// Other meters' sessions.
 	liveOthers, endedOthers []table.Row
@@ -68,6 +69,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		p := l.pastOf(m, archived)
 		p.succeeds = l.level.Has(levels.Ledgers) && i < len(put.Silences) && put.Silences[i].GetHeritable()
 		p.mended = l.level.Has(levels.Ledgers) && flagged(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
+		if i < len(put.Arrears) && put.Arrears[i].GetIntervalS() > 0 {
+			p.arrears = put.Arrears[i]
+		}
 		if p.mended {
 			mended = append(mended, p.row)
 		}
@@ -111,7 +115,7 @@ func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
 	case !l.level.Has(levels.Ledgers) || !p.live || l.lastNew != p.Session || l.sessions.At(p.row).Next() > 0:
 	case first && !l.level.Has(levels.ProvedVerdicts):
 		legacy{l.parts}.noteAge(p.row, m.NextFcnt)
-	case first && !p.succeeds:
+	case first && !p.succeeds && p.arrears == nil:
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt)
 	default:
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-min(m.NextFcnt, counters.FurthestBacklog))
@@ -148,8 +152,9 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	} else {
 		l.joinPast(r, m, p)
 	}
-	if p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
-		l.accounts.Schedule.StopExpecting(r, l.nowMs)
+	retyped := p.mended && !keep.Type && l.sessions.TypeOf(was) != m.GetType() && l.level.Has(levels.Arrears)
+	if retyped || p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
+		l.accounts.Schedule.Arrears().SetAside(r, l.nowMs)
 	}
 	var proved sessions.Proved
 	if m.Pending && p.live {
@@ -167,6 +172,7 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	case replaced:
 		l.accounts.Schedule.StopExpecting(r, 0)
 	}
+	l.accounts.Schedule.Arrears().Adopt(r, p.arrears, l.nowMs)
 	if len(p.liveOthers) > 0 {
 		l.sessions.NoteTwin(r)
 	}
@@ -246,6 +252,9 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result {
 	for _, c := range changes {
 		r, ok := l.sessions.LookUp(cmp.Or(c.GetRef(), &control.SessionRef{}))
+		if ok && l.sessions.At(r).Live() {
+			l.accounts.Schedule.Arrears().Adopt(r, c.Ref.GetArrears(), l.nowMs)
+		}
 		if !ok || !sessions.IsCurrent(l.sessions.At(r)) || c.Settings == nil {
 			continue
 		}

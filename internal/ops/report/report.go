@@ -87,6 +87,8 @@ type Report struct {
 	// Until is the last day, if one was asked for.
 	Until string `json:"until,omitempty"`
 	Figures
+	// RescuedAtLeast is set if some clean copies came too late to tell whether their readings had been rescued. Rescued is then the most.
+	RescuedAtLeast *uint64 `json:"rescued_at_least,omitempty"`
 	// Silent counts the meters that have stopped, whatever the period.
 	Silent uint64 `json:"silent_meters"`
 	// Days are in order. The first is named "earlier" if it has readings whose day is no longer known.
@@ -192,7 +194,18 @@ func New(asked *api.AccountsRequest, accounts *api.Accounts, now time.Time) Repo
 		})
 	}
 	r.Figures = FiguresOf(total)
+	if doubted := min(total.UncheckedCopies, total.Rescued); doubted > 0 {
+		r.RescuedAtLeast = new(total.Rescued - doubted)
+	}
 	return r
+}
+
+// Doubt says how far the rescued readings may be too many. It is empty if they are exact.
+func (r Report) Doubt() string {
+	if r.RescuedAtLeast == nil {
+		return ""
+	}
+	return fmt.Sprintf("Some clean copies came too late to be checked, so from %s to %s readings were rescued.", count(*r.RescuedAtLeast), count(r.Rescued))
 }
 
 // division is one way of dividing the readings.

@@ -39,6 +39,17 @@ func TestAReportSaysWhereItsStationsStart(t *testing.T) {
 	}
 }
 
+func TestAReportBoundsItsRescuesOnlyIfCopiesWentUnchecked(t *testing.T) {
+	for unchecked, want := range map[uint64]string{0: "", 3: "from 7 to 10 readings", 50: "from 0 to 10 readings"} {
+		tally := &api.Tally{Delivered: 100, Rescued: 10, UncheckedCopies: unchecked}
+		r := New(&api.AccountsRequest{}, &api.Accounts{Days: []*api.DayAccount{{Day: 20_000, Tally: tally}}}, time.Unix(20_000*daySeconds, 0))
+		var page strings.Builder
+		if err := r.WritePage(&page); err != nil || r.Rescued != 10 || (r.RescuedAtLeast == nil) != (want == "") || !strings.Contains(r.String(), want) || !strings.Contains(page.String(), want) {
+			t.Errorf("with %d unchecked copies: %v\n%s", unchecked, err, r)
+		}
+	}
+}
+
 func TestSince(t *testing.T) {
 	now := time.Date(2026, 12, 3, 10, 0, 0, 0, time.UTC)
 	for text, back := range map[string]time.Duration{"90m": 90 * time.Minute, "2d": 48 * time.Hour, "2026-12-02": 34 * time.Hour, "2026-12-03T10:00:00+01:00": time.Hour} {

@@ -33,6 +33,9 @@ func (r Row) label() string { return cmp.Or(Printable(r.Name), "(none)") }
 func (r Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s.\nExpected readings: %s.\nAirtime saved: %s.\n", r.period(), r.Summary(), r.Collection(), r.saved())
+	if doubt := r.Doubt(); doubt != "" {
+		fmt.Fprintln(&b, doubt)
+	}
 	if r.Silent > 0 {
 		fmt.Fprintf(&b, "Silent meters, which have missed two intervals, or have none and no reading yesterday or today: %s. `reweave meters export --silent` lists them.\n", count(r.Silent))
 	}

@@ -5,6 +5,7 @@ package stats
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -41,7 +42,7 @@ type Sessions struct {
 type Accounts struct {
 	sessions        Sessions
 	types, stations dailyTotals
-	typeNames       []string // by owner, less one
+	typeNames       typeNames // by owner, less one
 	typeOfKind      []namedType
 
 	rescues notes
@@ -87,7 +88,6 @@ func (as *Accounts) open(o origin) [2]account {
 
 // typeOf numbers a session's type. Numbers are never used again, and 0 is for no type, or one too many.
 func (as *Accounts) typeOf(m record.Session) uint16 {
-	const mostTypes = 4096
 	if m.Kind() == 0 {
 		return 0
 	}
@@ -100,12 +100,19 @@ func (as *Accounts) typeOf(m record.Session) uint16 {
 	}
 	known := &as.typeOfKind[m.Kind()]
 	if known.name != name {
-		if len(as.typeNames) < mostTypes && !slices.Contains(as.typeNames, name) {
-			as.typeNames = append(as.typeNames, name)
-		}
-		*known = namedType{name, uint16(1 + slices.Index(as.typeNames, name))}
+		*known = namedType{name, as.typeNames.number(name)}
 	}
 	return known.number
+}
+
+type typeNames []string
+
+func (names *typeNames) number(name string) uint16 {
+	const mostTypes = 4096
+	if name != "" && len(*names) < mostTypes && !slices.Contains(*names, name) {
+		*names = append(*names, strings.Clone(name)) // a command's strings lie in its entry
+	}
+	return uint16(1 + slices.Index(*names, name))
 }
 
 func (as *Accounts) originOf(m record.Session, first record.Report) origin {
@@ -197,13 +204,17 @@ func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRes
 // That spares nearly all clean copies a visit to their sessions.
 func (as *Accounts) MayLackNote(r record.Report) bool {
 	const retransmittedWithinMs = 30_000
-	return as.fourthLevel && as.rescues.added > mostNotes && r.UnixMs() <= int64(as.rebuiltMs[2])+retransmittedWithinMs
+	return as.fourthLevel && as.rescues.added > mostNotes &&
+		(r.UnixMs() <= int64(as.rebuiltMs[2])+retransmittedWithinMs || r.TimeUncertain() && as.Level.Has(levels.UncheckedCopies))
 }
 
 // Unrescue must follow HeardClean, if the session's row is known. wasRescue is what that returned.
-// It takes back a rescue that has no note, from accounts of the copy's type and day.
+// It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
 func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) {
-	if !as.Ledgers.of(r).isRescued(fcnt) {
+	if l, m := as.Ledgers.of(r), record.Session(as.sessions.Rows.At(r)); !l.isRescued(fcnt) {
+		if fcnt < l.top() && !l.covers(fcnt) && as.Level.Has(levels.UncheckedCopies) && as.rescues.about(m.ID(), fcnt) == nil {
+			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
+		}
 		return
 	}
 	as.Ledgers.edit(r).unmark(fcnt)
@@ -263,6 +274,7 @@ func appendAccounts(all *api.Accounts, as *Accounts, r *api.AccountsRequest, typ
 func (as *Accounts) Describe(t *api.ShardTotals) {
 	t.AirtimeRetriesUs, t.Unheard = as.retryAirtime, as.Schedule.unheard
 	t.Belated, t.Witnessed = as.Schedule.belated.total(unheardAt), as.Schedule.belated.total(deliveredAt)
+	t.UncheckedCopies = as.Schedule.belated.total(rescuedAt)
 	t.Rescues, t.RescuesTakenBack, t.Losses, t.LossesTakenBack = as.rescued.counted, as.rescued.back, as.lost.counted, as.lost.back
 }
 

@@ -12,7 +12,7 @@ import (
 // isRetired reports whether a beat is that of a replaced or ended session. It owes nothing, and counts the readings that may yet be belated.
 func (b beat) isRetired() bool { return b != nil && b.is(beatExact) && !b.is(beatKnown) }
 
-// belated has accounts of its own, with those as the unheard readings, and with the ones that a restore has learnt of as the delivered.
+// belated has accounts of its own, with those as the unheard readings, the ones that a restore has learnt of as the delivered, and unchecked copies as the rescued.
 // They never fall, so a sealed shard keeps them all.
 type belated struct{ types, stations dailyTotals }
 
@@ -35,7 +35,7 @@ func (b *belated) total(f figure) (readings uint64) {
 }
 
 func (a account) belatedTally() *api.Tally {
-	return &api.Tally{Belated: a.get(unheardAt), Witnessed: a.get(deliveredAt)}
+	return &api.Tally{Belated: a.get(unheardAt), Witnessed: a.get(deliveredAt), UncheckedCopies: a.get(rescuedAt)}
 }
 
 // Retire is StopExpecting for a session that is being replaced or ended. Its successor counts the readings that were due after untilMs.

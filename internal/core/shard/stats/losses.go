@@ -81,12 +81,19 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 	if lo|hi == 0 && !isBelowWindow(m, fcnt) {
 		as.Ledgers.legacyMeet(r, first)
 	}
+	if as.Schedule.arrears.Used() > 0 {
+		as.Schedule.Arrears().beforeTake(r, m, fcnt, first)
+	}
 	if m.Is(record.Superseded) {
 		as.Schedule.beforeReplaced(r, m, fcnt, first)
 	}
 	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
 		as.Schedule.beforeScheduled(r, m, fcnt, first, intervalMs)
 	} else if fcnt != m.Next() {
+		if fcnt < m.Next() && as.Level.Has(levels.Arrears) { // it may have been expected when its first reading came
+			lowest, _ := as.FirstDelivered(r)
+			as.Schedule.takeEarlyBack(r, m, max(lowest, fcnt)-fcnt, first, intervalMs)
+		}
 		as.countGap(r, m, fcnt, as.originOf(m, first))
 	}
 	if lo|hi == 0 && m.Is(record.CounterUnknown) && !m.Is(record.HeardEarlier) && as.Level.Has(levels.ProvedVerdicts) {
@@ -144,6 +151,9 @@ func (as *Accounts) CountPassed(r table.Row, next uint32, nowMs int64) {
 			o = as.Schedule.passedOrigin(r, m, next-m.Next(), nowMs)
 		}
 		as.lose(r, m.Next(), next, o)
+		if next > m.Next() {
+			as.Schedule.Arrears().pass(r, next-m.Next())
+		}
 	}
 }
 

@@ -82,10 +82,14 @@ type Schedule struct {
 	numbers  map[uint64]uint16
 	unheard  uint64 // in all
 	belated  belated
+	arrears  arrearsTable
 }
 
 func newSchedule(as *Accounts) Schedule {
-	return Schedule{accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{}, belated: newBelated()}
+	return Schedule{
+		accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{},
+		belated: newBelated(), arrears: arrearsTable{table.New(arrearsBytes, table.First4Bytes)},
+	}
 }
 
 // of returns nil for a row that has no beat.
@@ -315,6 +319,7 @@ func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 
 // MoveSession follows a session to a lower row.
 func (s *Schedule) MoveSession(from, to table.Row) {
+	s.arrears.Rekey(uint32(from), uint32(to))
 	if s.of(from).isSet() || s.of(from).isRetired() {
 		copy(s.edit(to), s.of(from))
 		clear(s.edit(from))

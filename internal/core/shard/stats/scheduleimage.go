@@ -36,5 +36,10 @@ func (s *Schedule) check() error {
 			return fmt.Errorf("row %d has a beat that does not fit its session", r)
 		}
 	}
-	return nil
+	for at := range table.Row(s.arrears.Rows()) {
+		if a := s.arrears.At(at); !table.IsFree(a) && (int(le.Uint32(a)) >= s.sessions.Rows.Rows() || table.IsFree(s.sessions.Rows.At(table.Row(le.Uint32(a))))) {
+			return fmt.Errorf("row %d has arrears, and no session", le.Uint32(a))
+		}
+	}
+	return s.arrears.Check()
 }

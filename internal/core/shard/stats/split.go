@@ -31,6 +31,7 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 	parent{as}.splitUnheard(sessions, halves)
 	lower.typeNames, upper.typeNames = slices.Clone(as.typeNames), slices.Clone(as.typeNames)
 	sessions.Split(as.Schedule.beats, lower.Schedule.beats, upper.Schedule.beats)
+	sessions.SplitOwned(as.Schedule.arrears.Table, 0, lower.Schedule.arrears.Table, upper.Schedule.arrears.Table)
 	sessions.Split(as.Ledgers.Table, lower.Ledgers.Table, upper.Ledgers.Table)
 	parent{as}.splitOlderRescues(halves)
 	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
