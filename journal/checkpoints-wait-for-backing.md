@@ -35,3 +35,4 @@ and on whole nodes `TestReadingsAfterAGapAreRemadeFromTheLog` and `TestReadingsT
 
 The old form of `TestEntriesAfterAGapOutlastTheLog` set a flag to say that a snapshot with holes had filled the gap, which is what can no longer happen. Its machine has no feeds, so the two tests on whole nodes took over that half.
 Two other tests waited for such a snapshot. They now lose a file from before the gap.
+`TestTheSameDamageToEveryFeedErasesNoShard` stopped losing any reading, since all three nodes made them again. That is now a test of its own, and the old one spoils the logs too.

@@ -38,12 +38,32 @@ func (s *site) fillFeed(m meter, readings uint32) (number uint32, paths []string
 	return number, paths
 }
 
+func TestReadingsThatEveryFeedHasLostAreRemadeFromTheLog(t *testing.T) {
+	s := newSite(t)
+	const readings = 12000 // enough for the first blocks to leave memory
+	number, paths := s.fillFeed(s.register(1)[0], readings)
+	for _, path := range paths {
+		s.check(os.WriteFile(path, nil, 0o600))
+	}
+	came := 0
+	s.check(s.admin.Replay(s.oneStep(), &api.Span{Shard: number, To: readings}, func(b *api.ReadingBatch) error {
+		came += len(b.Readings)
+		return nil
+	}))
+	if came != readings {
+		t.Errorf("%d readings came", came)
+	}
+}
+
 func TestTheSameDamageToEveryFeedErasesNoShard(t *testing.T) {
 	s := newSite(t)
 	const readings = 12000 // enough for the first blocks to leave memory
 	m := s.register(1)[0]
 	s.run("consumers register billing")
 	number, paths := s.fillFeed(m, readings)
+	for _, n := range s.Nodes() { // or else each would make the readings again
+		paths = append(paths, must(filepath.Glob(filepath.Join(s.Dir.NodeData(n.ID), "replicas", "log", "*")))...)
+	}
 	for _, path := range paths {
 		s.check(os.WriteFile(path, nil, 0o600))
 	}
