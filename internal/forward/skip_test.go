@@ -29,7 +29,7 @@ func hasBytes(path string, least int64) bool {
 	return err == nil && info.Size() >= least
 }
 
-// loseFirstReadings empties every replica's first segment of a meter's shard, once that is written.
+// loseFirstReadings empties every replica's first segment of a meter's shard, once that is written, and the log that could make it again.
 func (c *cluster) loseFirstReadings(meter uint32) {
 	number := record.OfAddr(fleet.Session(meter).Addr.NwkAddr(), len(must(c.admin.Topology(c.t.Context())).Shards))
 	var paths []string
@@ -39,6 +39,7 @@ func (c *cluster) loseFirstReadings(meter uint32) {
 			return hasBytes(path+".packed", 256<<10) || hasBytes(path, 1<<20)
 		})
 		paths = append(paths, path, path+".packed")
+		paths = append(paths, must(filepath.Glob(filepath.Join(n.Data, "replicas", "log", "*")))...)
 	}
 	for _, path := range paths {
 		check(os.WriteFile(path, nil, 0o600))
