@@ -875,8 +875,13 @@ func (x *RemoveMetersRequest) GetSessions() []*Meter {
 }
 
 type RemoveMetersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Removed       uint32                 `protobuf:"varint,1,opt,name=removed,proto3" json:"removed,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Removed uint32                 `protobuf:"varint,1,opt,name=removed,proto3" json:"removed,omitempty"`
+	// From EraseMeters: the nodes that have set data aside, or that do not answer in a cluster which has
+	// had a loss or a restore. They may keep a copy until DiscardSetAside.
+	UnreachedNodes []uint32 `protobuf:"varint,2,rep,packed,name=unreached_nodes,json=unreachedNodes,proto3" json:"unreached_nodes,omitempty"`
+	// From EraseMeters: the nodes that do not answer. Each erases its replicas' copies when it returns.
+	SilentNodes   []uint32 `protobuf:"varint,3,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +923,222 @@ func (x *RemoveMetersResponse) GetRemoved() uint32 {
 	return 0
 }
 
+func (x *RemoveMetersResponse) GetUnreachedNodes() []uint32 {
+	if x != nil {
+		return x.UnreachedNodes
+	}
+	return nil
+}
+
+func (x *RemoveMetersResponse) GetSilentNodes() []uint32 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
+type ListKeptRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Count only the frames that have waited at least so long.
+	WaitedS uint32 `protobuf:"varint,2,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	// The lowest address to list.
+	FromDevAddr   uint32 `protobuf:"fixed32,3,opt,name=from_dev_addr,json=fromDevAddr,proto3" json:"from_dev_addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeptRequest) Reset() {
+	*x = ListKeptRequest{}
+	mi := &file_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeptRequest) ProtoMessage() {}
+
+func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeptRequest.ProtoReflect.Descriptor instead.
+func (*ListKeptRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListKeptRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListKeptRequest) GetWaitedS() uint32 {
+	if x != nil {
+		return x.WaitedS
+	}
+	return 0
+}
+
+func (x *ListKeptRequest) GetFromDevAddr() uint32 {
+	if x != nil {
+		return x.FromDevAddr
+	}
+	return 0
+}
+
+type KeptPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order. A shard that has been split has none, and names its children.
+	Addresses []*KeptAddress `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Children  []uint32       `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
+	// There are higher addresses.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptPage) Reset() {
+	*x = KeptPage{}
+	mi := &file_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptPage) ProtoMessage() {}
+
+func (x *KeptPage) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptPage.ProtoReflect.Descriptor instead.
+func (*KeptPage) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeptPage) GetAddresses() []*KeptAddress {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *KeptPage) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *KeptPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type KeptAddress struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevAddr uint32                 `protobuf:"fixed32,1,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
+	Frames  uint32                 `protobuf:"varint,2,opt,name=frames,proto3" json:"frames,omitempty"`
+	// How soon the oldest of them may expire.
+	ExpiresInS uint32 `protobuf:"varint,3,opt,name=expires_in_s,json=expiresInS,proto3" json:"expires_in_s,omitempty"`
+	// Of the one that was heard last.
+	LastHeardUnixMs int64  `protobuf:"varint,4,opt,name=last_heard_unix_ms,json=lastHeardUnixMs,proto3" json:"last_heard_unix_ms,omitempty"`
+	Station         uint64 `protobuf:"fixed64,5,opt,name=station,proto3" json:"station,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeptAddress) Reset() {
+	*x = KeptAddress{}
+	mi := &file_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptAddress) ProtoMessage() {}
+
+func (x *KeptAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptAddress.ProtoReflect.Descriptor instead.
+func (*KeptAddress) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeptAddress) GetDevAddr() uint32 {
+	if x != nil {
+		return x.DevAddr
+	}
+	return 0
+}
+
+func (x *KeptAddress) GetFrames() uint32 {
+	if x != nil {
+		return x.Frames
+	}
+	return 0
+}
+
+func (x *KeptAddress) GetExpiresInS() uint32 {
+	if x != nil {
+		return x.ExpiresInS
+	}
+	return 0
+}
+
+func (x *KeptAddress) GetLastHeardUnixMs() int64 {
+	if x != nil {
+		return x.LastHeardUnixMs
+	}
+	return 0
+}
+
+func (x *KeptAddress) GetStation() uint64 {
+	if x != nil {
+		return x.Station
+	}
+	return 0
+}
+
 type GetMeterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
@@ -927,7 +1148,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1160,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1173,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -973,7 +1194,7 @@ type MeterInfo struct {
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1206,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1219,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -1056,7 +1277,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1289,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1302,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -1255,7 +1476,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1488,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1501,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Silence) GetSinceUnixMs() int64 {
@@ -1323,7 +1544,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1556,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1569,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -1395,7 +1616,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1628,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1641,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -1484,7 +1705,7 @@ type MeterHistoryRequest struct {
 
 func (x *MeterHistoryRequest) Reset() {
 	*x = MeterHistoryRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1717,7 @@ func (x *MeterHistoryRequest) String() string {
 func (*MeterHistoryRequest) ProtoMessage() {}
 
 func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1730,7 @@ func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MeterHistoryRequest) GetDevEui() uint64 {
@@ -1559,7 +1780,7 @@ type MeterHistory struct {
 
 func (x *MeterHistory) Reset() {
 	*x = MeterHistory{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1792,7 @@ func (x *MeterHistory) String() string {
 func (*MeterHistory) ProtoMessage() {}
 
 func (x *MeterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1805,7 @@ func (x *MeterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
 func (*MeterHistory) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MeterHistory) GetMeter() *MeterInfo {
@@ -1679,7 +1900,7 @@ type ListMetersRequest struct {
 
 func (x *ListMetersRequest) Reset() {
 	*x = ListMetersRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1912,7 @@ func (x *ListMetersRequest) String() string {
 func (*ListMetersRequest) ProtoMessage() {}
 
 func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1925,7 @@ func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
 func (*ListMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListMetersRequest) GetShard() uint32 {
@@ -1772,7 +1993,7 @@ type MeterPage struct {
 
 func (x *MeterPage) Reset() {
 	*x = MeterPage{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2005,7 @@ func (x *MeterPage) String() string {
 func (*MeterPage) ProtoMessage() {}
 
 func (x *MeterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2018,7 @@ func (x *MeterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
 func (*MeterPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MeterPage) GetSessions() []*ListedSession {
@@ -1853,7 +2074,7 @@ type ListedSession struct {
 
 func (x *ListedSession) Reset() {
 	*x = ListedSession{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2086,7 @@ func (x *ListedSession) String() string {
 func (*ListedSession) ProtoMessage() {}
 
 func (x *ListedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2099,7 @@ func (x *ListedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
 func (*ListedSession) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListedSession) GetInfo() *SessionInfo {
@@ -1938,7 +2159,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2171,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2184,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1998,7 +2219,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2231,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2244,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -2106,7 +2327,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2339,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2352,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2401,7 +2622,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2634,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2647,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -2467,7 +2688,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2700,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2713,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -2534,7 +2755,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2767,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2780,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -2595,7 +2816,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2828,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2841,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -2669,7 +2890,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2902,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2915,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -2779,7 +3000,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3012,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3025,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2967,7 +3188,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3200,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3213,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -3112,7 +3333,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3345,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3358,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -3399,7 +3620,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3632,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3645,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -3476,7 +3697,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3709,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3722,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -3577,7 +3798,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3810,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3823,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -3666,7 +3887,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3899,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3912,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -3847,7 +4068,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +4080,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +4093,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -3923,7 +4144,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4156,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4169,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -3969,7 +4190,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4202,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4215,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -4020,7 +4241,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4253,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4266,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -4063,7 +4284,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4296,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4309,87 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{43}
+}
+
+type DiscardSetAsideRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardSetAsideRequest) Reset() {
+	*x = DiscardSetAsideRequest{}
+	mi := &file_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardSetAsideRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardSetAsideRequest) ProtoMessage() {}
+
+func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
+func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *DiscardSetAsideRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+type DiscardSetAsideResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardSetAsideResponse) Reset() {
+	*x = DiscardSetAsideResponse{}
+	mi := &file_admin_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardSetAsideResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardSetAsideResponse) ProtoMessage() {}
+
+func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
+func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type AcceptLossRequest struct {
@@ -4103,7 +4404,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4416,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4429,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -4155,7 +4456,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4468,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4481,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -4269,9 +4570,26 @@ const file_admin_proto_rawDesc = "" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12#\n" +
 	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\x12-\n" +
-	"\bsessions\x18\x04 \x03(\v2\x11.reweave.v1.MeterR\bsessions\"0\n" +
+	"\bsessions\x18\x04 \x03(\v2\x11.reweave.v1.MeterR\bsessions\"|\n" +
 	"\x14RemoveMetersResponse\x12\x18\n" +
-	"\aremoved\x18\x01 \x01(\rR\aremoved\"*\n" +
+	"\aremoved\x18\x01 \x01(\rR\aremoved\x12'\n" +
+	"\x0funreached_nodes\x18\x02 \x03(\rR\x0eunreachedNodes\x12!\n" +
+	"\fsilent_nodes\x18\x03 \x03(\rR\vsilentNodes\"f\n" +
+	"\x0fListKeptRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
+	"\bwaited_s\x18\x02 \x01(\rR\awaitedS\x12\"\n" +
+	"\rfrom_dev_addr\x18\x03 \x01(\aR\vfromDevAddr\"q\n" +
+	"\bKeptPage\x125\n" +
+	"\taddresses\x18\x01 \x03(\v2\x17.reweave.v1.KeptAddressR\taddresses\x12\x1a\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa9\x01\n" +
+	"\vKeptAddress\x12\x19\n" +
+	"\bdev_addr\x18\x01 \x01(\aR\adevAddr\x12\x16\n" +
+	"\x06frames\x18\x02 \x01(\rR\x06frames\x12 \n" +
+	"\fexpires_in_s\x18\x03 \x01(\rR\n" +
+	"expiresInS\x12+\n" +
+	"\x12last_heard_unix_ms\x18\x04 \x01(\x03R\x0flastHeardUnixMs\x12\x18\n" +
+	"\astation\x18\x05 \x01(\x06R\astation\"*\n" +
 	"\x0fGetMeterRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
@@ -4553,7 +4871,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x03new\x18\x02 \x01(\v2\x10.reweave.v1.NodeR\x03new\"$\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x0f\n" +
-	"\rVouchResponse\"J\n" +
+	"\rVouchResponse\",\n" +
+	"\x16DiscardSetAsideRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"\x19\n" +
+	"\x17DiscardSetAsideResponse\"J\n" +
 	"\x11AcceptLossRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x1d\n" +
 	"\n" +
@@ -4565,7 +4886,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\xeb\a\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\x86\t\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
@@ -4576,13 +4897,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12N\n" +
 	"\x0fCorrectReadings\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12B\n" +
 	"\n" +
-	"ListMeters\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12@\n" +
+	"ListMeters\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12=\n" +
+	"\bListKept\x12\x1b.reweave.v1.ListKeptRequest\x1a\x14.reweave.v1.KeptPage\x12@\n" +
 	"\vGetAccounts\x12\x1b.reweave.v1.AccountsRequest\x1a\x14.reweave.v1.Accounts\x12A\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x19.reweave.v1.ClusterStatus\x12B\n" +
 	"\x0eChangeTopology\x12\x1a.reweave.v1.TopologyChange\x1a\x14.reweave.v1.Topology\x12K\n" +
 	"\n" +
 	"AcceptLoss\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
-	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
+	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12Z\n" +
+	"\x0fDiscardSetAside\x12\".reweave.v1.DiscardSetAsideRequest\x1a#.reweave.v1.DiscardSetAsideResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -4597,156 +4920,166 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_admin_proto_goTypes = []any{
-	(SessionState)(0),              // 0: reweave.v1.SessionState
-	(*Meter)(nil),                  // 1: reweave.v1.Meter
-	(*UplinkFormat)(nil),           // 2: reweave.v1.UplinkFormat
-	(*GetTicketRequest)(nil),       // 3: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),                 // 4: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),       // 5: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),      // 6: reweave.v1.PutMetersResponse
-	(*MixedKeys)(nil),              // 7: reweave.v1.MixedKeys
-	(*KeyConflict)(nil),            // 8: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),    // 9: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil),   // 10: reweave.v1.RemoveMetersResponse
-	(*GetMeterRequest)(nil),        // 11: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),              // 12: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),            // 13: reweave.v1.SessionInfo
-	(*Silence)(nil),                // 14: reweave.v1.Silence
-	(*ExplainRequest)(nil),         // 15: reweave.v1.ExplainRequest
-	(*Explanation)(nil),            // 16: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),    // 17: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),           // 18: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),      // 19: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),              // 20: reweave.v1.MeterPage
-	(*ListedSession)(nil),          // 21: reweave.v1.ListedSession
-	(*StatusRequest)(nil),          // 22: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),          // 23: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),             // 24: reweave.v1.NodeStatus
-	(*SecondPassStatus)(nil),       // 25: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),          // 26: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),           // 27: reweave.v1.ReportsSince
-	(*Credentials)(nil),            // 28: reweave.v1.Credentials
-	(*Holder)(nil),                 // 29: reweave.v1.Holder
-	(*ReplicaStatus)(nil),          // 30: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                  // 31: reweave.v1.Trend
-	(*ShardTotals)(nil),            // 32: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),            // 33: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),          // 34: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),           // 35: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),         // 36: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),           // 37: reweave.v1.RecoveryStep
-	(*Split)(nil),                  // 38: reweave.v1.Split
-	(*Replacement)(nil),            // 39: reweave.v1.Replacement
-	(*VouchRequest)(nil),           // 40: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),          // 41: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),      // 42: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 43: reweave.v1.AcceptLossResponse
-	nil,                            // 44: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                   // 45: reweave.v1.Profile
-	(*Reading)(nil),                // 46: reweave.v1.Reading
-	(*Verdict)(nil),                // 47: reweave.v1.Verdict
-	(*Forgotten)(nil),              // 48: reweave.v1.Forgotten
-	(*Topology)(nil),               // 49: reweave.v1.Topology
-	(Reason)(0),                    // 50: reweave.v1.Reason
-	(*PayloadLooks)(nil),           // 51: reweave.v1.PayloadLooks
-	(*Position)(nil),               // 52: reweave.v1.Position
-	(*Node)(nil),                   // 53: reweave.v1.Node
-	(*Revocation)(nil),             // 54: reweave.v1.Revocation
-	(*NamedCount)(nil),             // 55: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil), // 56: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),        // 57: reweave.v1.AccountsRequest
-	(*Corrections)(nil),            // 58: reweave.v1.Corrections
-	(*Accounts)(nil),               // 59: reweave.v1.Accounts
+	(SessionState)(0),               // 0: reweave.v1.SessionState
+	(*Meter)(nil),                   // 1: reweave.v1.Meter
+	(*UplinkFormat)(nil),            // 2: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),        // 3: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),                  // 4: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),        // 5: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),       // 6: reweave.v1.PutMetersResponse
+	(*MixedKeys)(nil),               // 7: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),             // 8: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),     // 9: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil),    // 10: reweave.v1.RemoveMetersResponse
+	(*ListKeptRequest)(nil),         // 11: reweave.v1.ListKeptRequest
+	(*KeptPage)(nil),                // 12: reweave.v1.KeptPage
+	(*KeptAddress)(nil),             // 13: reweave.v1.KeptAddress
+	(*GetMeterRequest)(nil),         // 14: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),               // 15: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),             // 16: reweave.v1.SessionInfo
+	(*Silence)(nil),                 // 17: reweave.v1.Silence
+	(*ExplainRequest)(nil),          // 18: reweave.v1.ExplainRequest
+	(*Explanation)(nil),             // 19: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),     // 20: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),            // 21: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),       // 22: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),               // 23: reweave.v1.MeterPage
+	(*ListedSession)(nil),           // 24: reweave.v1.ListedSession
+	(*StatusRequest)(nil),           // 25: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),           // 26: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 27: reweave.v1.NodeStatus
+	(*SecondPassStatus)(nil),        // 28: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 29: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 30: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 31: reweave.v1.Credentials
+	(*Holder)(nil),                  // 32: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 33: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 34: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 35: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 36: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 37: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 38: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 39: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 40: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 41: reweave.v1.Split
+	(*Replacement)(nil),             // 42: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 43: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 44: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 45: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 46: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 47: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 48: reweave.v1.AcceptLossResponse
+	nil,                             // 49: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 50: reweave.v1.Profile
+	(*Reading)(nil),                 // 51: reweave.v1.Reading
+	(*Verdict)(nil),                 // 52: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 53: reweave.v1.Forgotten
+	(*Topology)(nil),                // 54: reweave.v1.Topology
+	(Reason)(0),                     // 55: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 56: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 57: reweave.v1.Position
+	(*Node)(nil),                    // 58: reweave.v1.Node
+	(*Revocation)(nil),              // 59: reweave.v1.Revocation
+	(*NamedCount)(nil),              // 60: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 61: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 62: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 63: reweave.v1.Corrections
+	(*Accounts)(nil),                // 64: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	45, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	50, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
 	1,  // 5: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
-	13, // 6: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	45, // 7: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 8: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	2,  // 9: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	45, // 10: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	14, // 11: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	35, // 12: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
-	12, // 13: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	46, // 14: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	47, // 15: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	46, // 16: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	12, // 17: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	46, // 18: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	47, // 19: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	46, // 20: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	48, // 21: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	35, // 22: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	21, // 23: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	13, // 24: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	35, // 25: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	49, // 26: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	24, // 27: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	30, // 28: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	34, // 29: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	35, // 30: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	46, // 31: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	28, // 32: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	27, // 33: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	26, // 34: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	25, // 35: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	50, // 36: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	29, // 37: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	32, // 38: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	33, // 39: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	31, // 40: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	51, // 41: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	44, // 42: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 43: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	52, // 44: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	45, // 45: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	53, // 46: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	39, // 47: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	54, // 48: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	38, // 49: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	37, // 50: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	55, // 51: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	53, // 52: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 53: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 54: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 55: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 56: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 57: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	15, // 58: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	17, // 59: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	56, // 60: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	19, // 61: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	57, // 62: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	22, // 63: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	36, // 64: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	42, // 65: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	40, // 66: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 67: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 68: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 69: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 70: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 71: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	16, // 72: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	18, // 73: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	58, // 74: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	20, // 75: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	59, // 76: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	23, // 77: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	49, // 78: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	43, // 79: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	41, // 80: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	67, // [67:81] is the sub-list for method output_type
-	53, // [53:67] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	13, // 6: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
+	16, // 7: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	50, // 8: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 9: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	2,  // 10: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	50, // 11: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	17, // 12: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	38, // 13: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	15, // 14: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	51, // 15: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	52, // 16: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	51, // 17: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	15, // 18: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	51, // 19: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	52, // 20: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	51, // 21: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	53, // 22: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	38, // 23: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	24, // 24: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	16, // 25: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	38, // 26: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	54, // 27: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	27, // 28: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	33, // 29: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	37, // 30: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	38, // 31: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	51, // 32: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	31, // 33: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	30, // 34: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	29, // 35: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	28, // 36: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	55, // 37: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	32, // 38: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	35, // 39: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	36, // 40: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	34, // 41: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	56, // 42: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	49, // 43: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 44: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	57, // 45: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	50, // 46: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	58, // 47: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	42, // 48: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	59, // 49: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	41, // 50: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	40, // 51: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	60, // 52: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	58, // 53: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 54: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 55: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 56: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 57: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	14, // 58: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	18, // 59: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	20, // 60: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	61, // 61: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	22, // 62: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	11, // 63: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	62, // 64: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	25, // 65: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	39, // 66: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	47, // 67: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	43, // 68: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	45, // 69: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	4,  // 70: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 71: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 72: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 73: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	15, // 74: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	19, // 75: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	21, // 76: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	63, // 77: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	23, // 78: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	12, // 79: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	64, // 80: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	26, // 81: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	54, // 82: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	48, // 83: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	44, // 84: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	46, // 85: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	70, // [70:86] is the sub-list for method output_type
+	54, // [54:70] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4760,9 +5093,9 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[30].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[35].OneofWrappers = []any{
+	file_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[38].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -4778,7 +5111,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,11 +28,13 @@ const (
 	Admin_GetMeterHistory_FullMethodName = "/reweave.v1.Admin/GetMeterHistory"
 	Admin_CorrectReadings_FullMethodName = "/reweave.v1.Admin/CorrectReadings"
 	Admin_ListMeters_FullMethodName      = "/reweave.v1.Admin/ListMeters"
+	Admin_ListKept_FullMethodName        = "/reweave.v1.Admin/ListKept"
 	Admin_GetAccounts_FullMethodName     = "/reweave.v1.Admin/GetAccounts"
 	Admin_GetStatus_FullMethodName       = "/reweave.v1.Admin/GetStatus"
 	Admin_ChangeTopology_FullMethodName  = "/reweave.v1.Admin/ChangeTopology"
 	Admin_AcceptLoss_FullMethodName      = "/reweave.v1.Admin/AcceptLoss"
 	Admin_Vouch_FullMethodName           = "/reweave.v1.Admin/Vouch"
+	Admin_DiscardSetAside_FullMethodName = "/reweave.v1.Admin/DiscardSetAside"
 )
 
 // AdminClient is the client API for Admin service.
@@ -54,7 +56,7 @@ type AdminClient interface {
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
 	// EraseMeters removes meters, and once it returns no call gives their readings or
-	// reports so far. It fails with FAILED_PRECONDITION while an upgrade is not final.
+	// reports so far. The erasure is incomplete if the response names any node.
 	EraseMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
 	GetMeter(ctx context.Context, in *GetMeterRequest, opts ...grpc.CallOption) (*MeterInfo, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*Explanation, error)
@@ -64,6 +66,8 @@ type AdminClient interface {
 	CorrectReadings(ctx context.Context, in *CorrectReadingsRequest, opts ...grpc.CallOption) (*Corrections, error)
 	// ListMeters returns a page of one shard's live sessions, without their keys.
 	ListMeters(ctx context.Context, in *ListMetersRequest, opts ...grpc.CallOption) (*MeterPage, error)
+	// ListKept returns a page of the addresses at which one shard keeps intact frames that no session verifies.
+	ListKept(ctx context.Context, in *ListKeptRequest, opts ...grpc.CallOption) (*KeptPage, error)
 	// GetAccounts fails with UNAVAILABLE unless every shard answers.
 	GetAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*Accounts, error)
 	GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
@@ -77,6 +81,9 @@ type AdminClient interface {
 	// ready. Waiting groups with a majority among them then go on, and lose nothing.
 	// It fails with FAILED_PRECONDITION if one of the nodes does not answer.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
+	// DiscardSetAside deletes what accepted losses have overruled on one node. No erasure reaches
+	// that data, and it may be the only copy of lost readings.
+	DiscardSetAside(ctx context.Context, in *DiscardSetAsideRequest, opts ...grpc.CallOption) (*DiscardSetAsideResponse, error)
 }
 
 type adminClient struct {
@@ -177,6 +184,16 @@ func (c *adminClient) ListMeters(ctx context.Context, in *ListMetersRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ListKept(ctx context.Context, in *ListKeptRequest, opts ...grpc.CallOption) (*KeptPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeptPage)
+	err := c.cc.Invoke(ctx, Admin_ListKept_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) GetAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*Accounts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Accounts)
@@ -227,6 +244,16 @@ func (c *adminClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) DiscardSetAside(ctx context.Context, in *DiscardSetAsideRequest, opts ...grpc.CallOption) (*DiscardSetAsideResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiscardSetAsideResponse)
+	err := c.cc.Invoke(ctx, Admin_DiscardSetAside_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -246,7 +273,7 @@ type AdminServer interface {
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
 	// EraseMeters removes meters, and once it returns no call gives their readings or
-	// reports so far. It fails with FAILED_PRECONDITION while an upgrade is not final.
+	// reports so far. The erasure is incomplete if the response names any node.
 	EraseMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
 	GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error)
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
@@ -256,6 +283,8 @@ type AdminServer interface {
 	CorrectReadings(context.Context, *CorrectReadingsRequest) (*Corrections, error)
 	// ListMeters returns a page of one shard's live sessions, without their keys.
 	ListMeters(context.Context, *ListMetersRequest) (*MeterPage, error)
+	// ListKept returns a page of the addresses at which one shard keeps intact frames that no session verifies.
+	ListKept(context.Context, *ListKeptRequest) (*KeptPage, error)
 	// GetAccounts fails with UNAVAILABLE unless every shard answers.
 	GetAccounts(context.Context, *AccountsRequest) (*Accounts, error)
 	GetStatus(context.Context, *StatusRequest) (*ClusterStatus, error)
@@ -269,6 +298,9 @@ type AdminServer interface {
 	// ready. Waiting groups with a majority among them then go on, and lose nothing.
 	// It fails with FAILED_PRECONDITION if one of the nodes does not answer.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// DiscardSetAside deletes what accepted losses have overruled on one node. No erasure reaches
+	// that data, and it may be the only copy of lost readings.
+	DiscardSetAside(context.Context, *DiscardSetAsideRequest) (*DiscardSetAsideResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -306,6 +338,9 @@ func (UnimplementedAdminServer) CorrectReadings(context.Context, *CorrectReading
 func (UnimplementedAdminServer) ListMeters(context.Context, *ListMetersRequest) (*MeterPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMeters not implemented")
 }
+func (UnimplementedAdminServer) ListKept(context.Context, *ListKeptRequest) (*KeptPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListKept not implemented")
+}
 func (UnimplementedAdminServer) GetAccounts(context.Context, *AccountsRequest) (*Accounts, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccounts not implemented")
 }
@@ -320,6 +355,9 @@ func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) 
 }
 func (UnimplementedAdminServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedAdminServer) DiscardSetAside(context.Context, *DiscardSetAsideRequest) (*DiscardSetAsideResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardSetAside not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -504,6 +542,24 @@ func _Admin_ListMeters_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListKept_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListKeptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListKept(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListKept_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListKept(ctx, req.(*ListKeptRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_GetAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AccountsRequest)
 	if err := dec(in); err != nil {
@@ -594,6 +650,24 @@ func _Admin_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_DiscardSetAside_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscardSetAsideRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).DiscardSetAside(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_DiscardSetAside_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).DiscardSetAside(ctx, req.(*DiscardSetAsideRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -638,6 +712,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_ListMeters_Handler,
 		},
 		{
+			MethodName: "ListKept",
+			Handler:    _Admin_ListKept_Handler,
+		},
+		{
 			MethodName: "GetAccounts",
 			Handler:    _Admin_GetAccounts_Handler,
 		},
@@ -656,6 +734,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Admin_Vouch_Handler,
+		},
+		{
+			MethodName: "DiscardSetAside",
+			Handler:    _Admin_DiscardSetAside_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

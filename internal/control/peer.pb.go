@@ -1716,7 +1716,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05types\x18\x01 \x03(\tR\x05types\"]\n" +
 	"\x12RelayStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
-	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xaf\f\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xca\r\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12M\n" +
@@ -1725,13 +1725,15 @@ const file_peer_proto_rawDesc = "" +
 	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12K\n" +
 	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12G\n" +
 	"\bGetTypes\x12 .reweave.control.v1.TypesRequest\x1a\x19.reweave.control.v1.Types\x12D\n" +
-	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12R\n" +
+	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12=\n" +
+	"\bListKept\x12\x1b.reweave.v1.ListKeptRequest\x1a\x14.reweave.v1.KeptPage\x12R\n" +
 	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12L\n" +
 	"\bListDays\x12#.reweave.control.v1.ListDaysRequest\x1a\x1b.reweave.control.v1.DayList\x12A\n" +
 	"\x06GetDay\x12\x1e.reweave.control.v1.DayRequest\x1a\x17.reweave.control.v1.Day\x12D\n" +
 	"\fEnterHistory\x12\x14.reweave.v1.Topology\x1a\x1e.reweave.v1.AcceptLossResponse\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
-	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12C\n" +
+	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12Z\n" +
+	"\x0fDiscardSetAside\x12\".reweave.v1.DiscardSetAsideRequest\x1a#.reweave.v1.DiscardSetAsideResponse\x12C\n" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
 	"\tGetModels\x12$.reweave.control.v1.GetModelsRequest\x1a\x1a.reweave.control.v1.Models\x12J\n" +
 	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12\\\n" +
@@ -1754,54 +1756,58 @@ func file_peer_proto_rawDescGZIP() []byte {
 
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_peer_proto_goTypes = []any{
-	(*Replica)(nil),                    // 0: reweave.control.v1.Replica
-	(*BlocksRequest)(nil),              // 1: reweave.control.v1.BlocksRequest
-	(*TombstonesRequest)(nil),          // 2: reweave.control.v1.TombstonesRequest
-	(*Blocks)(nil),                     // 3: reweave.control.v1.Blocks
-	(*Needed)(nil),                     // 4: reweave.control.v1.Needed
-	(*GetModelsRequest)(nil),           // 5: reweave.control.v1.GetModelsRequest
-	(*Models)(nil),                     // 6: reweave.control.v1.Models
-	(*Clock)(nil),                      // 7: reweave.control.v1.Clock
-	(*TraceRequest)(nil),               // 8: reweave.control.v1.TraceRequest
-	(*HistoryRequest)(nil),             // 9: reweave.control.v1.HistoryRequest
-	(*ShardAccountsRequest)(nil),       // 10: reweave.control.v1.ShardAccountsRequest
-	(*ListDaysRequest)(nil),            // 11: reweave.control.v1.ListDaysRequest
-	(*DayList)(nil),                    // 12: reweave.control.v1.DayList
-	(*DayRequest)(nil),                 // 13: reweave.control.v1.DayRequest
-	(*Day)(nil),                        // 14: reweave.control.v1.Day
-	(*Beacon)(nil),                     // 15: reweave.control.v1.Beacon
-	(*Lead)(nil),                       // 16: reweave.control.v1.Lead
-	(*Candidates)(nil),                 // 17: reweave.control.v1.Candidates
-	(*Candidate)(nil),                  // 18: reweave.control.v1.Candidate
-	(*Resolution)(nil),                 // 19: reweave.control.v1.Resolution
-	(*Stray)(nil),                      // 20: reweave.control.v1.Stray
-	(*TypesRequest)(nil),               // 21: reweave.control.v1.TypesRequest
-	(*Origin)(nil),                     // 22: reweave.control.v1.Origin
-	(*Types)(nil),                      // 23: reweave.control.v1.Types
-	(*RelayStatusRequest)(nil),         // 24: reweave.control.v1.RelayStatusRequest
-	nil,                                // 25: reweave.control.v1.DayList.AsOfUnixMsEntry
-	(*api.SessionInfo)(nil),            // 26: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil),    // 27: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),               // 28: reweave.v1.Accounts
-	(*api.StatusRequest)(nil),          // 29: reweave.v1.StatusRequest
-	(*api.GetTopologyRequest)(nil),     // 30: reweave.v1.GetTopologyRequest
-	(*api.CorrectReadingsRequest)(nil), // 31: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),      // 32: reweave.v1.ListMetersRequest
-	(*api.Topology)(nil),               // 33: reweave.v1.Topology
-	(*api.AcceptLossRequest)(nil),      // 34: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),           // 35: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),       // 36: reweave.v1.GetTicketRequest
-	(*UnexplainedQuery)(nil),           // 37: reweave.control.v1.UnexplainedQuery
-	(*SearchAgainRequest)(nil),         // 38: reweave.control.v1.SearchAgainRequest
-	(*api.NodeStatus)(nil),             // 39: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),            // 40: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),           // 41: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),            // 42: reweave.v1.Corrections
-	(*api.MeterPage)(nil),              // 43: reweave.v1.MeterPage
-	(*api.AcceptLossResponse)(nil),     // 44: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),          // 45: reweave.v1.VouchResponse
-	(*UnexplainedPage)(nil),            // 46: reweave.control.v1.UnexplainedPage
-	(*SearchAgainReply)(nil),           // 47: reweave.control.v1.SearchAgainReply
+	(*Replica)(nil),                     // 0: reweave.control.v1.Replica
+	(*BlocksRequest)(nil),               // 1: reweave.control.v1.BlocksRequest
+	(*TombstonesRequest)(nil),           // 2: reweave.control.v1.TombstonesRequest
+	(*Blocks)(nil),                      // 3: reweave.control.v1.Blocks
+	(*Needed)(nil),                      // 4: reweave.control.v1.Needed
+	(*GetModelsRequest)(nil),            // 5: reweave.control.v1.GetModelsRequest
+	(*Models)(nil),                      // 6: reweave.control.v1.Models
+	(*Clock)(nil),                       // 7: reweave.control.v1.Clock
+	(*TraceRequest)(nil),                // 8: reweave.control.v1.TraceRequest
+	(*HistoryRequest)(nil),              // 9: reweave.control.v1.HistoryRequest
+	(*ShardAccountsRequest)(nil),        // 10: reweave.control.v1.ShardAccountsRequest
+	(*ListDaysRequest)(nil),             // 11: reweave.control.v1.ListDaysRequest
+	(*DayList)(nil),                     // 12: reweave.control.v1.DayList
+	(*DayRequest)(nil),                  // 13: reweave.control.v1.DayRequest
+	(*Day)(nil),                         // 14: reweave.control.v1.Day
+	(*Beacon)(nil),                      // 15: reweave.control.v1.Beacon
+	(*Lead)(nil),                        // 16: reweave.control.v1.Lead
+	(*Candidates)(nil),                  // 17: reweave.control.v1.Candidates
+	(*Candidate)(nil),                   // 18: reweave.control.v1.Candidate
+	(*Resolution)(nil),                  // 19: reweave.control.v1.Resolution
+	(*Stray)(nil),                       // 20: reweave.control.v1.Stray
+	(*TypesRequest)(nil),                // 21: reweave.control.v1.TypesRequest
+	(*Origin)(nil),                      // 22: reweave.control.v1.Origin
+	(*Types)(nil),                       // 23: reweave.control.v1.Types
+	(*RelayStatusRequest)(nil),          // 24: reweave.control.v1.RelayStatusRequest
+	nil,                                 // 25: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),             // 26: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil),     // 27: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),                // 28: reweave.v1.Accounts
+	(*api.StatusRequest)(nil),           // 29: reweave.v1.StatusRequest
+	(*api.GetTopologyRequest)(nil),      // 30: reweave.v1.GetTopologyRequest
+	(*api.CorrectReadingsRequest)(nil),  // 31: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),       // 32: reweave.v1.ListMetersRequest
+	(*api.ListKeptRequest)(nil),         // 33: reweave.v1.ListKeptRequest
+	(*api.Topology)(nil),                // 34: reweave.v1.Topology
+	(*api.AcceptLossRequest)(nil),       // 35: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),            // 36: reweave.v1.VouchRequest
+	(*api.DiscardSetAsideRequest)(nil),  // 37: reweave.v1.DiscardSetAsideRequest
+	(*api.GetTicketRequest)(nil),        // 38: reweave.v1.GetTicketRequest
+	(*UnexplainedQuery)(nil),            // 39: reweave.control.v1.UnexplainedQuery
+	(*SearchAgainRequest)(nil),          // 40: reweave.control.v1.SearchAgainRequest
+	(*api.NodeStatus)(nil),              // 41: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),             // 42: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),            // 43: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),             // 44: reweave.v1.Corrections
+	(*api.MeterPage)(nil),               // 45: reweave.v1.MeterPage
+	(*api.KeptPage)(nil),                // 46: reweave.v1.KeptPage
+	(*api.AcceptLossResponse)(nil),      // 47: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),           // 48: reweave.v1.VouchResponse
+	(*api.DiscardSetAsideResponse)(nil), // 49: reweave.v1.DiscardSetAsideResponse
+	(*UnexplainedPage)(nil),             // 50: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),            // 51: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
@@ -1822,42 +1828,46 @@ var file_peer_proto_depIdxs = []int32{
 	31, // 15: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
 	21, // 16: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
 	32, // 17: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	10, // 18: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 19: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 20: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	33, // 21: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
-	34, // 22: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	35, // 23: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	36, // 24: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 25: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 26: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	37, // 27: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
-	38, // 28: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
-	0,  // 29: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 30: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	33, // 31: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	39, // 32: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	39, // 33: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	40, // 34: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	41, // 35: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	42, // 36: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 37: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	43, // 38: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	28, // 39: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 40: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 41: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	44, // 42: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	44, // 43: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	45, // 44: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 45: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 46: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 47: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	46, // 48: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
-	47, // 49: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
-	4,  // 50: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 51: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	31, // [31:52] is the sub-list for method output_type
-	10, // [10:31] is the sub-list for method input_type
+	33, // 18: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
+	10, // 19: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 20: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 21: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	34, // 22: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
+	35, // 23: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	36, // 24: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	37, // 25: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	38, // 26: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 27: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 28: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	39, // 29: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	40, // 30: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 31: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 32: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	34, // 33: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	41, // 34: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	41, // 35: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	42, // 36: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	43, // 37: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	44, // 38: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 39: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	45, // 40: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	46, // 41: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
+	28, // 42: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 43: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 44: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	47, // 45: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	47, // 46: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	48, // 47: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	49, // 48: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	7,  // 49: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 50: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 51: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	50, // 52: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	51, // 53: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 54: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 55: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	33, // [33:56] is the sub-list for method output_type
+	10, // [10:33] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

@@ -28,12 +28,14 @@ const (
 	Peer_DecryptAgain_FullMethodName     = "/reweave.control.v1.Peer/DecryptAgain"
 	Peer_GetTypes_FullMethodName         = "/reweave.control.v1.Peer/GetTypes"
 	Peer_ListSessions_FullMethodName     = "/reweave.control.v1.Peer/ListSessions"
+	Peer_ListKept_FullMethodName         = "/reweave.control.v1.Peer/ListKept"
 	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
 	Peer_ListDays_FullMethodName         = "/reweave.control.v1.Peer/ListDays"
 	Peer_GetDay_FullMethodName           = "/reweave.control.v1.Peer/GetDay"
 	Peer_EnterHistory_FullMethodName     = "/reweave.control.v1.Peer/EnterHistory"
 	Peer_Force_FullMethodName            = "/reweave.control.v1.Peer/Force"
 	Peer_Vouch_FullMethodName            = "/reweave.control.v1.Peer/Vouch"
+	Peer_DiscardSetAside_FullMethodName  = "/reweave.control.v1.Peer/DiscardSetAside"
 	Peer_GetClock_FullMethodName         = "/reweave.control.v1.Peer/GetClock"
 	Peer_GetModels_FullMethodName        = "/reweave.control.v1.Peer/GetModels"
 	Peer_GetBlocks_FullMethodName        = "/reweave.control.v1.Peer/GetBlocks"
@@ -59,6 +61,7 @@ type PeerClient interface {
 	// GetTypes fails with UNAVAILABLE in a sealed shard.
 	GetTypes(ctx context.Context, in *TypesRequest, opts ...grpc.CallOption) (*Types, error)
 	ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error)
+	ListKept(ctx context.Context, in *api.ListKeptRequest, opts ...grpc.CallOption) (*api.KeptPage, error)
 	GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error)
 	// These read the node's day book.
 	ListDays(ctx context.Context, in *ListDaysRequest, opts ...grpc.CallOption) (*DayList, error)
@@ -68,6 +71,7 @@ type PeerClient interface {
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error)
+	DiscardSetAside(ctx context.Context, in *api.DiscardSetAsideRequest, opts ...grpc.CallOption) (*api.DiscardSetAsideResponse, error)
 	GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error)
 	GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
@@ -168,6 +172,16 @@ func (c *peerClient) ListSessions(ctx context.Context, in *api.ListMetersRequest
 	return out, nil
 }
 
+func (c *peerClient) ListKept(ctx context.Context, in *api.ListKeptRequest, opts ...grpc.CallOption) (*api.KeptPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.KeptPage)
+	err := c.cc.Invoke(ctx, Peer_ListKept_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.Accounts)
@@ -222,6 +236,16 @@ func (c *peerClient) Vouch(ctx context.Context, in *api.VouchRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.VouchResponse)
 	err := c.cc.Invoke(ctx, Peer_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) DiscardSetAside(ctx context.Context, in *api.DiscardSetAsideRequest, opts ...grpc.CallOption) (*api.DiscardSetAsideResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.DiscardSetAsideResponse)
+	err := c.cc.Invoke(ctx, Peer_DiscardSetAside_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -314,6 +338,7 @@ type PeerServer interface {
 	// GetTypes fails with UNAVAILABLE in a sealed shard.
 	GetTypes(context.Context, *TypesRequest) (*Types, error)
 	ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
+	ListKept(context.Context, *api.ListKeptRequest) (*api.KeptPage, error)
 	GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error)
 	// These read the node's day book.
 	ListDays(context.Context, *ListDaysRequest) (*DayList, error)
@@ -323,6 +348,7 @@ type PeerServer interface {
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error)
+	DiscardSetAside(context.Context, *api.DiscardSetAsideRequest) (*api.DiscardSetAsideResponse, error)
 	GetClock(context.Context, *api.GetTicketRequest) (*Clock, error)
 	GetModels(context.Context, *GetModelsRequest) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
@@ -367,6 +393,9 @@ func (UnimplementedPeerServer) GetTypes(context.Context, *TypesRequest) (*Types,
 func (UnimplementedPeerServer) ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
 }
+func (UnimplementedPeerServer) ListKept(context.Context, *api.ListKeptRequest) (*api.KeptPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListKept not implemented")
+}
 func (UnimplementedPeerServer) GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardAccounts not implemented")
 }
@@ -384,6 +413,9 @@ func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*
 }
 func (UnimplementedPeerServer) Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedPeerServer) DiscardSetAside(context.Context, *api.DiscardSetAsideRequest) (*api.DiscardSetAsideResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardSetAside not implemented")
 }
 func (UnimplementedPeerServer) GetClock(context.Context, *api.GetTicketRequest) (*Clock, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
@@ -571,6 +603,24 @@ func _Peer_ListSessions_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ListKept_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.ListKeptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ListKept(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ListKept_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ListKept(ctx, req.(*api.ListKeptRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_GetShardAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ShardAccountsRequest)
 	if err := dec(in); err != nil {
@@ -675,6 +725,24 @@ func _Peer_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).Vouch(ctx, req.(*api.VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_DiscardSetAside_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.DiscardSetAsideRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).DiscardSetAside(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_DiscardSetAside_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).DiscardSetAside(ctx, req.(*api.DiscardSetAsideRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -845,6 +913,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Peer_ListSessions_Handler,
 		},
 		{
+			MethodName: "ListKept",
+			Handler:    _Peer_ListKept_Handler,
+		},
+		{
 			MethodName: "GetShardAccounts",
 			Handler:    _Peer_GetShardAccounts_Handler,
 		},
@@ -867,6 +939,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Peer_Vouch_Handler,
+		},
+		{
+			MethodName: "DiscardSetAside",
+			Handler:    _Peer_DiscardSetAside_Handler,
 		},
 		{
 			MethodName: "GetClock",
