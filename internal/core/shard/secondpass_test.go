@@ -118,3 +118,21 @@ func TestNoSecondPassIsOwedBelowTheFifthLevel(t *testing.T) {
 		t.Error("one is owed, which no checkpoint would have")
 	}
 }
+
+func TestCopiesThatMeetInASecondPassThawTheirSession(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.offer(r.heard(m, 1, 0))
+	r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
+	if r.age(); r.state.sessions.AnyAt(m.session.Addr) {
+		t.Fatal("the session is not cold")
+	}
+	request := r.searched(m, 0, true)
+	for source := range record.Reports(request.Reports) {
+		source.MarkLate()
+	}
+	request.Again = true
+	r.tryInVain(request)
+	r.run(5 * time.Second)
+	r.wantRebuilt(0)
+}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
@@ -297,5 +299,51 @@ func TestKeysFindOldReportsInAShardThatHasBeenSplit(t *testing.T) {
 		c.splitAll()
 		k.importKeys()
 		k.awaitReadings(len(k.sent))
+	})
+}
+
+// hearWithoutAddress gives each frame one copy that shows another address, and whose repair is too unsure to be kept.
+func (k *secondChance) hearWithoutAddress() {
+	for _, tx := range k.sent {
+		for {
+			data := k.garbled(tx, 0, 2+k.IntN(2))
+			if found := k.candidates(tx, data, repair.NoMeters()); len(found) > 0 && !found[0].Firm && bytes.Equal(found[0].Frame, tx.frame) {
+				k.hear(0, tx, data, 0)
+				break
+			}
+		}
+	}
+}
+
+func TestKeysFindALoneCopyWithADamagedAddress(t *testing.T) {
+	t.Parallel()
+	behind := func(traffic time.Duration) (recovered, sent int) {
+		c := newCluster(1)
+		quietUndamagedFleet(&c.shape)
+		c.nodes, c.fleetSize = 3, 500
+		if err := c.run(func() {
+			k, usual := c.newSecondChance(sim.AddrPrefix), c.rate
+			k.awaitReadings(0)
+			k.hearWithoutAddress()
+			k.awaitVerdicts()
+			c.rate = 1500
+			c.wait(traffic)
+			c.rate = usual
+			k.importKeys()
+			c.wait(patience / 2)
+			recovered, sent = k.rebuilt(), len(k.sent)
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return recovered, sent
+	}
+	if recovered, sent := behind(0); recovered != sent {
+		t.Errorf("%d of %d recent ones were recovered", recovered, sent)
+	}
+	knownbug.Expect(t, "damaged-address-before-keys", func() error {
+		if recovered, sent := behind(5 * time.Second); recovered != sent {
+			return fmt.Errorf("%d of %d older ones were recovered", recovered, sent)
+		}
+		return nil
 	})
 }

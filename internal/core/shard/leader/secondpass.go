@@ -85,9 +85,15 @@ func (k *keeper) keepAgain(r record.Report, sources []byte, afterErasure bool) {
 	if afterErasure {
 		step.Number = 1
 	}
-	if changes := uint64(k.shard.Kept.ChangesAt(addr)); k.shard.Sessions.AnyAt(addr) && k.copies.Add(r.Frame(), k.copyKey(r)^changes, noMinute) && k.reserve(k.KeptRoom, r, sources) {
+	if changes := uint64(k.shard.Kept.ChangesAt(addr)); k.mayHaveSender(addr, sources) && k.copies.Add(r.Frame(), k.copyKey(r)^changes, noMinute) && k.reserve(k.KeptRoom, r, sources) {
 		k.step(step)
 	}
+}
+
+// mayHaveSender is false for a frame that can wait for the pass which its keys will bring. None comes
+// for a cold session, whose frame has not been kept before if its copies have only now met.
+func (t *term) mayHaveSender(addr frame.DevAddr, sources []byte) bool {
+	return t.shard.Sessions.AnyAt(addr) || t.shard.Cold.MayHave(addr) && slices.ContainsFunc(slices.Collect(record.Reports(sources)), record.Report.Late)
 }
 
 // wasErased reports whether any erasure is still listed of a session's meter, or of another that has had its keys.

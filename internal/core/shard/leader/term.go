@@ -58,8 +58,6 @@ type term struct {
 // level is the one at which what is written now is applied.
 func (t *term) level() entry.Level { return max(entry.Second, t.raisedTo, t.shard.Level()) }
 
-func (t *term) third() bool { return t.level() >= entry.Third }
-
 // nudge writes an operation that does nothing, so that an idle shard gets an entry, and its clock moves.
 func (t *term) nudge() { t.log.GiveUp(0) }
 
