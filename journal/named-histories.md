@@ -43,3 +43,8 @@ The end of each era is also what a restore lacked for counting a witness's readi
 Cursors that an earlier release stored have no names. The tools take them to be of the cluster that they first meet, once. So does a forwarder that may not add columns to its cursor table, at each start.
 
 **Cost.** A program that stores only offsets stops at its first reconnection after a restore or an accepted loss, until it stores the names too.
+
+## Two survivors
+
+The review proposed to vouch for any two credible survivors, and to delete the fetching of logs. Only damaged ones vouch, and the fetching stays.
+A survivor with a gap may be unable to elect anyone, and former members fetch too. And an operator who accepts a loss instead of vouching doubts a disk. If that disk's newer copy were put back later, only a new lineage would show that its entries conflict.

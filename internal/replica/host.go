@@ -55,6 +55,8 @@ type Config struct {
 	Zone func(NodeID) string
 	// TakenEra, if set, is consensus.Options.TakenEra for each group.
 	TakenEra func(group GroupID, empty bool) uint64
+	// GivesUp is consensus.Options.GivesUp.
+	GivesUp func() bool
 	// Final, if set, says whether the cluster has reached the third level of formats. Until then no replica skips entries.
 	Final func() bool
 	// Fourth, if set, says whether it has reached the fourth. Until then a checkpoint does not say where terms ended.

@@ -1,4 +1,4 @@
-# An accepted loss does not join two damaged survivors (open)
+# An accepted loss does not join two damaged survivors
 
 **Found** by the model that fixed [the choice of a sound survivor](accept-loss-prefers-holes.md). It was staged in the simulation of consensus.
 
@@ -12,3 +12,7 @@ A survivor with a gap greets as a damaged one does, so it causes that wait too. 
 Letting the one that is behind go on would lose what it lacks instead. A fix must join the feeds of both before either is set aside.
 
 **Test.** `TestAnAcceptedLossJoinsTwoDamagedSurvivors` is expected to fail, as `both-survivors-damaged`.
+
+**Ending.** Survivors that are all damaged now vouch for themselves and hold an election, before any begins a lineage. That is safe since [the absent nodes never return](../named-histories.md), and the leader takes its fork from the history.
+The test now demands that the one behind applies the whole log, with no snapshot, and passed on 50 seeds of 50. `TestAnAcceptedLossKeepsWhatEitherDamagedSurvivorHas` covers whole nodes.
+If one survivor's log is known to be old, or has a gap, as well, they may elect nobody. The best log then goes on as before, and the other replica is set aside.

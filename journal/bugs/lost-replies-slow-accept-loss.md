@@ -1,4 +1,4 @@
-# Lost replies slow a survivor's fetch (open)
+# Lost replies slow a survivor's fetch
 
 **Found** by a model that ran `TestAnAcceptedLossKeepsTheEntriesAfterAGap` on 1,000 seeds. It shows on 03077ee7 too.
 
@@ -10,3 +10,6 @@
 A reply does not say which repeat it answers, so a slow one and one after a loss look alike. Nodes talk over TCP, where a slow link is the likelier of the two.
 
 **Test.** `TestAFetchKeepsItsPaceAfterLostReplies` is expected to fail, as `lost-replies-slow-accept-loss`.
+
+**Ending.** A request now counts its tries in four flag bits that it did not use, and the reply repeats them, so the time is that of the try which was answered. A node of level 4 repeats none, which gives the old behaviour.
+The test passes on 50 seeds, as does the one of a slow link.

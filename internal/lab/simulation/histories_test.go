@@ -140,3 +140,44 @@ func TestNoEraIsBegunTwiceWhileTheMetadataGroupIsDown(t *testing.T) {
 		})
 	})
 }
+
+// Each survivor has the file that the other lacks, and cannot hand it over before the loss is accepted.
+func TestAnAcceptedLossKeepsWhatEitherDamagedSurvivorHas(t *testing.T) {
+	scenario(t, 100, fillsFiles(3), func(c *cluster) {
+		pair := c.machines[:2]
+		c.archive.stalled = true
+		c.awaitReadingFiles(pair[0], 8)
+		c.quietly(func() {
+			for _, m := range pair {
+				m.shutDown()
+			}
+			for _, m := range c.machines {
+				m.unplug()
+			}
+			files := pair[0].segments(readingsDir)
+			var mends []func()
+			for i, m := range pair {
+				m.lose(files[1+2*i:][:1])
+				m.start()
+			}
+			c.sever(pair[0], pair[1])
+			c.await("two damaged replicas", patience, func() bool { return c.replicaOn(pair[0], 0).GetDamaged() && c.replicaOn(pair[1], 0).GetDamaged() })
+			for i, m := range pair {
+				mends = append(mends, m.refuseOpens(files[3-2*i], 1))
+			}
+			clear(c.cut)
+			c.wait(4 * time.Second)
+			c.acceptLoss()
+			c.wait(15 * time.Second)
+			for _, mend := range mends {
+				mend()
+			}
+			for _, m := range pair {
+				c.await("the mending", patience, func() bool { r := c.replicaOn(m, 0); return r.GetReady() && !r.Damaged })
+			}
+		})
+		if !api.Jumps(0, c.billing.cursors[0]) {
+			c.fail("the offsets have not jumped")
+		}
+	})
+}

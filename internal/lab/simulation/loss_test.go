@@ -90,7 +90,7 @@ func acceptedLoss(c *cluster) error {
 
 func TestAcceptedLoss(t *testing.T) {
 	long.Skip(t)
-	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 {
-		t.Errorf("no group was forced: %+v", total)
+	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 || total.seen[givenUpExits] == 0 {
+		t.Errorf("no group was forced, or no node given up: %+v", total)
 	}
 }

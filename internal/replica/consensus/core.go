@@ -133,6 +133,8 @@ type Options struct {
 	// TakenEra, if set, gives a replica that is forced the newest era that the group, or a child of it, can have had. An empty
 	// one knows none, and if it began an older one, the lost replicas would overrule it on their return.
 	TakenEra func(empty bool) uint64
+	// GivesUp, if set, says whether a Force bars the absent members' disks for good, and reaches the machine even without a new lineage.
+	GivesUp func() bool
 	// Truncated, if set, tells a replica that is forced whether its machine's side files seem to have lost their start.
 	Truncated func() bool
 	// Explain, if set, is told why the replica asks for votes in a term, or gives one up.

@@ -94,7 +94,7 @@ func (c *Core) tickForce() {
 			c.hello(id, flagForce)
 		}
 	}
-	if c.now < c.forceAt {
+	if c.now < c.forceAt || c.electsInstead() {
 		return
 	}
 	c.forceAt = 0
@@ -125,6 +125,20 @@ func (c *Core) tickForce() {
 		c.saving = true
 		c.env.Save()
 	}
+}
+
+// electsInstead gives survivors that are all damaged one try at an election, and reports whether that is under way.
+// Each may have, or be able to make again, what another lacks. A new lineage would keep only one's.
+// A Vouch for an old disk may lose entries, but no more than the Force would.
+func (c *Core) electsInstead() bool {
+	if c.leader != 0 || !c.yields || c.opts.GivesUp == nil || !c.opts.GivesUp() {
+		return false
+	}
+	if !c.triedElection && c.soundSurvivor() == 0 && slices.ContainsFunc(c.known(), c.offersEntries) {
+		c.triedElection = true
+		c.Vouch()
+	}
+	return c.triedElection && c.now < c.vouchEnds
 }
 
 // Saved ends what Env.Save began, with a checkpoint at p. The replica gives up all that it stored after its gap.

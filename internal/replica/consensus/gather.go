@@ -29,8 +29,10 @@ const (
 type gathering struct {
 	source NodeID
 	// shared is the last entry that both logs are known to have.
-	shared              uint64
-	askedAt, answeredAt ticks
+	shared uint64
+	// askedAt has the time of each try of the request for what follows shared. A reply says which it answers.
+	askedAt    []ticks
+	answeredAt ticks
 	// slack is added to fetchAgainAfter. It grows with the time that replies take, or their copies would fill a slow link.
 	slack     ticks
 	exhausted []NodeID
@@ -39,6 +41,8 @@ type gathering struct {
 	lentAt ticks
 	// awaited is the last sound survivor that this one has seen since it began to yield.
 	awaited NodeID
+	// triedElection says that it has vouched for itself, since no survivor is sound.
+	triedElection bool
 }
 
 type gathered uint8
@@ -52,7 +56,7 @@ const (
 // gather should be called at each tick.
 func (c *Core) gather() gathered {
 	if c.source == 0 {
-		c.shared, c.askedAt, c.answeredAt, c.slack = c.commit, 0, c.now, 0
+		c.shared, c.askedAt, c.answeredAt, c.slack = c.commit, nil, c.now, 0
 		c.source = first(c.known(), func(id NodeID) bool {
 			return c.offersEntries(id) && !slices.Contains(c.exhausted, id)
 		})
@@ -65,12 +69,13 @@ func (c *Core) gather() gathered {
 	case c.now-c.answeredAt >= gatherFor && !c.offersEntries(c.source):
 		c.source = 0
 		return sourceSilent
-	case c.askedAt == 0 || c.now-c.askedAt >= fetchAgainAfter+c.slack:
-		if c.askedAt != 0 {
+	case c.askedAt == nil || c.now-c.askedAt[len(c.askedAt)-1] >= fetchAgainAfter+c.slack:
+		if c.askedAt != nil {
 			c.slack = 2*c.slack + fetchAgainAfter
 		}
-		c.askedAt = c.now
-		c.send(c.source, Message{Kind: Fetch, Term: c.Term, Hint: c.shared, Config: EntryID{Term: c.termInDoubt()}})
+		try := Flags(min(len(c.askedAt)*int(flagTry), int(flagsTry)))
+		c.askedAt = append(c.askedAt, c.now)
+		c.send(c.source, Message{Kind: Fetch, Flags: try, Term: c.Term, Hint: c.shared, Config: EntryID{Term: c.termInDoubt()}})
 	}
 	return gatheredSome
 }
@@ -123,7 +128,7 @@ func (c *Core) onFetch(from NodeID, m *Message) {
 		c.lentAt = c.now
 	}
 	c.send(from, Message{
-		Kind: FetchReply, Term: c.Term, Echo: m.Boot, Hint: m.Hint, Config: c.endOf(m.Config.Term),
+		Kind: FetchReply, Flags: m.Flags & flagsTry, Term: c.Term, Echo: m.Boot, Hint: m.Hint, Config: c.endOf(m.Config.Term),
 		Log: c.log.id(after), Commit: c.commit, Entries: entries,
 	})
 }
@@ -138,8 +143,10 @@ func (c *Core) onFetchReply(from NodeID, m *Message) {
 		c.restartRaft()
 	}
 	if len(m.Entries) > 0 && c.log.holds(m.Log) && c.join(m.Log, m.Entries, m.Commit) {
-		c.slack = 2 * (c.now - c.answeredAt)
-		c.shared, c.askedAt, c.answeredAt = m.Log.Index+uint64(len(m.Entries)), 0, c.now
+		if try := int(m.Flags & flagsTry / flagTry); try < len(c.askedAt) {
+			c.slack = 2 * (c.now - c.askedAt[try])
+		}
+		c.shared, c.askedAt, c.answeredAt = m.Log.Index+uint64(len(m.Entries)), nil, c.now
 	} else {
 		c.source, c.exhausted = 0, append(c.exhausted, from)
 	}

@@ -76,6 +76,10 @@ const (
 	flagLends   = flagReject   // a Hello from a replica with entries that the receiver may be the only one able to apply
 	flagDamaged = flagLed      // a Skip from a leader whose snapshots would have holes
 	flagSpared  = flagAnswer   // a Heartbeat to a replica, while the group can do without it
+
+	// These four bits of a Fetch count its earlier tries, and its reply repeats them.
+	flagsTry = flagAnswer | flagLed | flagOutsider | flagForce
+	flagTry  = flagAnswer
 )
 
 // Message passes between two replicas of a group. On the wire it is the format

@@ -1,13 +1,10 @@
 package simulation
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -69,52 +66,37 @@ func TestAnAcceptedLossWaitsForTheSoundSurvivorsDisk(t *testing.T) {
 
 // The one that is behind has older damage of its own, but could make the other's lost readings again from that one's log.
 func TestAnAcceptedLossJoinsTwoDamagedSurvivors(t *testing.T) {
-	knownbug.Expect(t, "both-survivors-damaged", func() (lost error) {
-		w := newWorld(1, newToy)
-		w.keepVote = timing.MarksLast
-		if err := w.play(3, trio, func() {
-			w.settle()
-			behind, ahead := w.loseOneOfTwoWithHoles(true)
-			behind.damaged = true
-			w.wait(time.Second)
-			if w.forceEither(behind, ahead, time.Minute) == ahead {
-				lost = errors.New("the log was given up before the one that is behind had applied it")
-			}
-		}); err != nil {
-			t.Fatal(err)
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		behind, ahead := w.loseOneOfTwoWithHoles(true)
+		behind.damaged, w.givesUp, w.vouched = true, true, true
+		w.wait(time.Second)
+		before, owed := w.counts, ahead.status().LastIndex
+		w.force([]*node{behind, ahead}[w.IntN(2)])
+		w.awaitAck(2 * verdictLimit)
+		w.wait(5 * time.Second)
+		if w.counts.snapshots > before.snapshots || w.counts.skips > before.skips || behind.appliedTo < owed || ahead.status().Lineage != 0 {
+			w.fail("lost: the log was given up before the one that is behind had applied it")
 		}
-		return lost
 	})
 }
 
-// A reply that was lost is taken for a slow one, so each loss lengthens the wait after the next.
+// A reply that was lost must not be taken for a slow one, or each loss lengthens the wait after the next.
 func TestAFetchKeepsItsPaceAfterLostReplies(t *testing.T) {
-	knownbug.Expect(t, "lost-replies-slow-accept-loss", func() (slow error) {
-		w := newWorld(1, newToy)
-		w.keepVote = timing.MarksLast
-		if err := w.play(3, trio, func() {
-			w.settle()
-			a, b, _ := w.leaveGap()
-			w.cutPowerAndLose(a)
-			lost := map[uint64]bool{}
-			w.intercept = func(from, to id, m consensus.Message) bool {
-				switch {
-				case m.Kind != consensus.FetchReply || len(m.Entries) <= 1 || len(lost) == 4:
-					return false
-				case lost[m.Hint]:
-					m.Entries = m.Entries[:1]
-					w.send(from, to, m)
-				}
-				lost[m.Hint] = true
-				return true
+	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+		a, b, _ := w.leaveGap()
+		w.cutPowerAndLose(a)
+		lost := map[uint64]bool{}
+		w.intercept = func(from, to id, m consensus.Message) bool {
+			switch {
+			case m.Kind != consensus.FetchReply || len(m.Entries) <= 1 || len(lost) == 4:
+				return false
+			case lost[m.Hint]:
+				m.Entries = m.Entries[:1]
+				w.send(from, to, m)
 			}
-			began := w.now
-			if w.forceEither(b, b, time.Minute); w.now-began > verdictLimit {
-				slow = fmt.Errorf("four lost replies cost %v", w.now-began)
-			}
-		}); err != nil {
-			t.Fatal(err)
+			lost[m.Hint] = true
+			return true
 		}
-		return slow
+		w.forceEither(b, b, verdictLimit)
 	})
 }

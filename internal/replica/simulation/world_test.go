@@ -105,6 +105,7 @@ type world struct {
 	history map[[2]uint64]appliedEntry // by lineage and index
 	leaders map[uint64]uint64          // the boot that led, by term
 	forced  bool                       // so acknowledged writes that a survivor lacks may be lost
+	givesUp bool                       // no lost disk returns after a Force
 	vouched bool                       // so no more disks may go bad
 	digest  uint32                     // of every message sent
 	counts  counts

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
@@ -107,7 +108,8 @@ func (n *Node) Open() (err error) {
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(topology.Third), Fourth: n.layout.Reached(topology.Fourth),
-		Zone: func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
+		Zone:    func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
+		GivesUp: func() bool { return topology.Has(n.layout.Get(), levels.NamedHistories) },
 		TakenEra: func(group replica.GroupID, empty bool) uint64 {
 			return topology.TakenEra(n.layout.Get(), int(group), empty)
 		},
