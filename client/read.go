@@ -319,7 +319,7 @@ func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.Re
 	return unlessComplete(stream[api.ReadingBatch]{
 		shard: span.Shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
-			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To}})
+			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To}, PassesErased: true})
 		},
 		take: func(b *api.ReadingBatch) error {
 			if news, err := at.advance(readingsExtent(b)); !news {

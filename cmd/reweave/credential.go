@@ -83,6 +83,8 @@ type credentialIssueCmd struct {
 	Role  pki.Role `arg:"" enum:"station,consumer,admin,node" help:"station, consumer, admin or node."`
 	Names []string `arg:"" name:"name" help:"For a station, its gateway EUI; for a node, its id."`
 	Out   string   `default:"." placeholder:"DIR" help:"Where to write the files, each named ROLE-NAME.pem."`
+
+	EmptyDisk bool `help:"The nodes will start with empty data directories, so their credentials need not open any data."`
 }
 
 func (c *credentialIssueCmd) Run() error {
@@ -93,6 +95,10 @@ func (c *credentialIssueCmd) Run() error {
 	issuer, err := c.issuer()
 	if err != nil {
 		return err
+	}
+	if c.Role == pki.Node && !c.EmptyDisk && issuer.Authority.LacksOldStorageKeys() {
+		return errors.New("nothing was issued: release 0.4 took the second step of this rotation and kept no old storage key, so a new credential might not open its node's data. " +
+			"Renew the node's own credential instead. If that is lost, add --empty-disk, move the node's data directory aside, and let it fetch its data from the others")
 	}
 	path := func(id pki.Identity) string { return filepath.Join(c.Out, fmt.Sprintf("%s-%s.pem", id.Role, id.Name)) }
 	for _, id := range ids {

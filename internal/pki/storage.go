@@ -53,6 +53,12 @@ func (a *Authority) StorageKey(node uint32) (StorageKey, error) {
 	return deriveStorageKey(a.pair.PrivateKey, node)
 }
 
+// LacksOldStorageKeys reports whether release 0.4 took the second step of a rotation that is under way. It kept
+// nothing of the old root's key, so only a node's own credential still opens its data from before that step.
+func (a *Authority) LacksOldStorageKeys() bool {
+	return a.other != nil && a.other.PrivateKey == nil && a.retired == nil
+}
+
 // StorageKeys returns a node's, with the one for new data first.
 func (c *Credential) StorageKeys() []StorageKey {
 	c.current()

@@ -9,3 +9,6 @@
 **The fix.** None exists, and [the attempt and the proof](waits-for-a-catching-up.md) say why. It stays open as `T3`.
 
 **The test.** `TestANodeThatMayNotSkipStandsInAtOnce` is an expected failure.
+
+**The end.** The proof assumed a way back to level 2, which no longer exists: a cluster [leaves that level by itself](../leaving-old-levels.md).
+The test of one group, whose level was fixed, gave way to `TestAReturningNodeStandsInAtOnceInAClusterFromTheSecondLevel`, which stages the same failures on whole nodes.

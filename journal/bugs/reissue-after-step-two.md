@@ -11,3 +11,6 @@
 **The test.** `pki.TestACredentialThatIsIssuedAgainOpensTheDataOfTheStepBefore`.
 
 **Open, as `reissue-after-step-two`.** No later program can derive a key from a root that 94be405 has thrown away. The authority's file then has only that root's public half, and if that gave the storage keys, every holder of a credential could read the nodes' data. `pki.TestACredentialThatIsIssuedAgainOpensItsDataAfterTheLastReleasesSecondStep` is the expected failure.
+
+**The end.** The key cannot be had, but the authority's file shows that it is missing. So `credential issue node` now refuses in that state, and says to renew the node's own file, or to give `--empty-disk`.
+A review proposed to refuse the upgrade, but no node sees the authority, and the old release has the same fault. `TestANodesCredentialIsIssuedAgainOnlyIfItOpensItsData` replaces the test that demanded the key.

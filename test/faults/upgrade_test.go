@@ -64,6 +64,10 @@ func (r *rig) finalize() {
 	}
 }
 
+func saysTooOld(output []byte) bool {
+	return bytes.Contains(output, []byte("this release is too old for its cluster")) && !bytes.Contains(output, []byte("panic"))
+}
+
 // goBackTooLate starts the last release in a final cluster: on a node's own directory, on an empty one, and on a copy from before.
 func (r *rig) goBackTooLate(n *node, before string) {
 	n.stop()
@@ -73,7 +77,7 @@ func (r *rig) goBackTooLate(n *node, before string) {
 		argv := slices.Clone(n.process.Argv)
 		argv[slices.Index(argv, "serve")-1] = *earlierProgram
 		said, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput()
-		if err == nil || ctx.Err() != nil || !bytes.Contains(said, []byte("this release is too old for its cluster")) || bytes.Contains(said, []byte("panic")) {
+		if err == nil || ctx.Err() != nil || !saysTooOld(said) {
 			r.Errorf("in a final cluster the last release said: %s", said)
 		}
 		cancel()
@@ -85,8 +89,10 @@ func (r *rig) goBackTooLate(n *node, before string) {
 		said, _ := r.reweave("status")
 		return strings.Contains(said, fmt.Sprintf("node %d runs a release that is too old", n.id))
 	})
-	time.Sleep(audit.Lag)
-	n.stop() // which fails the test if it has crashed
+	r.await("it learns of the level, and exits", patience, func() bool { return !n.process.Running() })
+	if log, _ := os.ReadFile(n.process.Log); !saysTooOld(log) {
+		r.Errorf("on an old disk, the last release's log ends: %s", log[max(0, len(log)-3000):])
+	}
 	n.install(os.Getenv(binaryVariable))
 	n.start()
 	r.awaitReady(r.nodes...)

@@ -2,6 +2,7 @@ package formats
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,32 +14,34 @@ import (
 )
 
 // filesWithKeys searches the nodes' directories for the text that every test key begins with.
-func (s *site) filesWithKeys() (paths []string) {
-	s.check(filepath.WalkDir(string(s.Dir), func(path string, _ fs.DirEntry, _ error) error {
+func filesWithKeys(dir string) (paths []string) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // a running node deletes files
 		if bytes.Contains(content, []byte("TEST KEY")) && filepath.Base(path) != "README" {
 			paths = append(paths, path)
 		}
 		return nil
-	}))
+	}) // its function never fails
 	return paths
 }
 
 // The stored credentials have no storage keys, until they are renewed.
-func TestStoredKeysAreEncryptedOnceTheUpgradeIsFinalAndOutlastARenewal(t *testing.T) {
+func TestStoredKeysAreEncryptedByTheUpgradeAndOutlastARenewal(t *testing.T) {
+	t.Parallel()
 	golden := versions[2]
-	s := openStored(t, golden)
-	aside := filepath.Join(s.Dir.NodeData(1), "replicas", "set-aside", "group-0")
-	s.check(os.MkdirAll(filepath.Dir(aside), 0o700))
-	s.check(os.WriteFile(aside, []byte("TEST KEY"), 0o600))
-	if len(s.filesWithKeys()) < 4 {
-		t.Fatalf("before the upgrade is final, only %v have keys", s.filesWithKeys())
+	dir := unpackStored(t, golden)
+	aside := filepath.Join(provision.Dir(dir).NodeData(1), "replicas", "set-aside", "group-0")
+	if err := errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.WriteFile(aside, []byte("TEST KEY"), 0o600)); err != nil {
+		t.Fatal(err)
 	}
-	s.finalize()
+	if len(filesWithKeys(dir)) < 4 {
+		t.Fatalf("before the upgrade, only %v have keys", filesWithKeys(dir))
+	}
+	s := openUnpacked(t, dir)
 	for _, n := range s.Nodes() {
 		await.Until(s, "a node to say that it is done", func() bool { return bytes.Contains(must(os.ReadFile(n.Log)), []byte("keys of meters are encrypted")) })
 	}
-	if paths := s.filesWithKeys(); len(paths) > 0 {
+	if paths := filesWithKeys(dir); len(paths) > 0 {
 		t.Fatalf("%v still have keys", paths)
 	}
 
@@ -52,7 +55,7 @@ func TestStoredKeysAreEncryptedOnceTheUpgradeIsFinalAndOutlastARenewal(t *testin
 	}
 	noDeliveredCounterReopens(t, golden, s)
 	s.wantNoDamageLogged()
-	if paths := s.filesWithKeys(); len(paths) > 0 {
+	if paths := filesWithKeys(dir); len(paths) > 0 {
 		t.Errorf("%v have keys", paths)
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
@@ -30,9 +31,14 @@ import (
 // nodes were killed at once.
 func openStored(t *testing.T, golden string) *site {
 	t.Parallel()
-	dir := unpackStored(t, golden)
+	return openUnpacked(t, unpackStored(t, golden))
+}
+
+func openUnpacked(t *testing.T, dir string) *site {
 	moveToFreePorts(t, dir)
-	return start(t, localcluster.Config{Dir: dir})
+	s := start(t, localcluster.Config{Dir: dir})
+	await.Until(s, "the cluster leaves the old levels", func() bool { return topology.TakesReports(must(s.admin.Topology(s.ctx)).Level) })
+	return s
 }
 
 func unpackStored(t *testing.T, golden string) (dir string) {
@@ -133,8 +139,11 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 				session.LastDay = 0 // which no earlier release gave
 			}
 		}
-		if top, is := want.(*api.Topology); is && s.final {
-			want = topology.Raise(top, topology.Level)
+		if top, is := want.(*api.Topology); is {
+			if top = topology.Raise(top, levels.Previous); s.final {
+				top = topology.Raise(top, levels.Newest)
+			}
+			want = top
 		}
 		if !proto.Equal(got, want) {
 			t.Errorf("%s has changed:\n got %.2000v\nwant %.2000v", name, got, want)

@@ -10,9 +10,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // searched returns what the search makes of two damaged copies of a transmission, with which it has grouped a stranger's.
@@ -153,7 +153,8 @@ func (r *rig) rebuildBeforeKeys() error {
 }
 
 func TestARebuiltFrameIsKeptBeforeTheUpgradeIsFinal(t *testing.T) {
-	knownbug.Expect(t, "L12", func() error { return (&rig{t: t, thirdLevel: true}).start().rebuildBeforeKeys() })
+	r := (&rig{t: t, upTo: levels.Previous}).start()
+	r.must(r.rebuildBeforeKeys())
 }
 
 func TestARebuiltFrameOfANewRangeIsKept(t *testing.T) {

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,4 +53,20 @@ func CheckRaise(cluster *api.ClusterStatus, level uint32) error {
 		}
 	}
 	return nil
+}
+
+// TakesReports says whether this release does at a level. The earlier ones have rules that lose
+// readings, and no release that can run beside this one needs them, so a cluster leaves them by itself.
+func TakesReports(level uint32) bool { return level >= levels.Previous }
+
+// Outdated returns the running nodes that keep a cluster at a level which takes no reports. One whose
+// release is unknown counts if any node hears it. One that is down does not: its release is checked when it returns.
+func Outdated(nodes []*api.NodeStatus) (ids []uint32) {
+	for _, node := range nodes {
+		hears := func(other *api.NodeStatus) bool { return other.Error == "" && !slices.Contains(other.Unheard, node.Id) }
+		if !TakesReports(node.Level) && slices.ContainsFunc(nodes, hears) {
+			ids = append(ids, node.Id)
+		}
+	}
+	return ids
 }

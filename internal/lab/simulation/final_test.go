@@ -6,20 +6,27 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 // A client gives up on a refusal, and tries another node after an answer that this one cannot tell.
 func TestNodeWithAnOldTopologyDoesNotCallAnUpgradeUnfinished(t *testing.T) {
-	scenario(t, 33, func(s *shape) { s.nodes, s.shards, s.level = 3, 1, topology.Second }, func(c *cluster) {
+	scenario(t, 33, func(s *shape) { s.nodes, s.shards, s.level = 3, 1, levels.Second }, func(c *cluster) {
 		m := c.anyMachine()
-		backup := m.disk.Copy()
-		c.do("the end of the upgrade", c.finalize)
+		old := proto.CloneOf(c.topology())
+		old.Version, old.Level = 1, levels.Second
 		m.kill()
-		m.restore(backup)
+		m.restore(fake.Image{})
+		c.do("a disk from before the upgrade", func() {
+			c.check(hosted.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, old, m.storageKeys()...))
+			m.disk.Kill()
+		})
 		c.isolate(m, true, true)
 		m.start()
 		c.wait(time.Second)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // upgradeProblems tells of an upgrade that has begun and is not final.
@@ -14,6 +15,12 @@ func upgradeProblems(r Report) []Problem {
 	}
 	if newest <= r.Level {
 		return nil
+	}
+	if newest > levels.Previous && !topology.TakesReports(r.Level) {
+		return []Problem{{Kind: "level_too_old", State: Unavailable, Risk: AtRisk, Data: spooled,
+			What: fmt.Sprintf("The cluster is still at level %d of formats, so the upgraded nodes take no reports for the shards that they lead.", r.Level),
+			Do: fmt.Sprintf("Upgrade or stop every node whose `reweave version` gives a level below %d. The cluster then takes up that level by itself, once the metadata group has a leader.",
+				levels.Previous)}}
 	}
 	var left []uint32
 	for _, n := range r.Nodes {

@@ -18,7 +18,8 @@ func TestStatusFollowsAnUpgrade(t *testing.T) {
 	}{
 		{topology.LastLevel, [3]uint32{last, last, last}, Healthy, Healthy, "healthy"},
 		{topology.LastLevel, [3]uint32{last, this, last}, Degraded, Healthy, "still runs on nodes 1, 3"},
-		{topology.Second, [3]uint32{last, this, last}, Degraded, Healthy, levels.Level(topology.Second).Lacks()[0]},
+		{topology.Second, [3]uint32{last, this, last}, Unavailable, Unavailable, "take no reports"},
+		{topology.Second, [3]uint32{last, last, last}, Degraded, Healthy, levels.Level(topology.Second).Lacks()[0]},
 		{topology.LastLevel, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
 		{this, [3]uint32{this, this, this}, Healthy, Healthy, "healthy"},
 	} {

@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -73,22 +71,6 @@ func TestALogIsAppliedToItsVeryEnd(t *testing.T) {
 		if _, stored, applied := w.returnToADamagedLeader(w.chance(0.5), w.IntN(3)); applied < stored {
 			w.fail("lost: the entries after %d, up to %d", applied, stored)
 		}
-	})
-}
-
-// Until the fourth level of formats, no checkpoint says where the terms ended.
-func TestALogIsAppliedToItsVeryEndBeforeTheUpgradeIsFinal(t *testing.T) {
-	knownbug.Expect(t, "L12", func() (lost error) {
-		w := newWorld(1, newToy)
-		w.keepVote, w.unfinished = timing.MarksLast, true
-		if err := w.play(3, trio, func() {
-			if _, stored, applied := w.returnToADamagedLeader(false, 2); applied < stored {
-				lost = errors.New("a snapshot took the place of entries that were not applied")
-			}
-		}); err != nil {
-			t.Fatal(err)
-		}
-		return lost
 	})
 }
 

@@ -44,17 +44,6 @@ func TestANodeThatWasLongAwayStandsInAtOnce(t *testing.T) {
 	expectWait(t, "T2", voteTimes[0], func(w *world) { w.loseOneAndThenAnother(timing.Demote + 2*time.Second) })
 }
 
-// No replica may skip at level 2 of the formats.
-func TestANodeThatMayNotSkipStandsInAtOnce(t *testing.T) {
-	expectWait(t, "T3", timing.MarksLast, func(w *world) {
-		_, b, c := w.cast()
-		w.unfinished = true
-		w.fallBehind(c)
-		b.kill()
-		c.start()
-	})
-}
-
 func TestANodeStandsInAtOnceForOneWithAGap(t *testing.T) {
 	expectWait(t, "T5", timing.MarksLast, func(w *world) {
 		_, b, c := w.leaveGap()

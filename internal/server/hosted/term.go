@@ -90,7 +90,7 @@ func (t *term) serve(r routing.Request) {
 		r.Decline() // its sender then takes it to the children
 	case r.Kind == routing.Store && t.diskFull:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
-	case r.Kind == routing.Store && behind:
+	case r.Kind == routing.Store && behind, r.Kind == routing.Store && !topology.TakesReports(t.env.Layout.Level()):
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
 	case len(t.unsent)+t.leader.Full() > maxUnsent:
 		r.Decline()
