@@ -1,7 +1,6 @@
 package commands_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestAFrameFromBeforeAnErasureIsNotDeliveredAfterIt(t *testing.T) {
@@ -24,10 +22,10 @@ func TestAFrameFromBeforeAnErasureIsNotDeliveredAfterIt(t *testing.T) {
 		return slices.ContainsFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt == fcnt })
 	}
 	await.Until(t, "the later reading", func() bool { return delivered(1) })
-	knownbug.Expect(t, "U10-spooled-frame-outlives-erasure", func() error {
-		if delivered(0) {
-			return errors.New("a frame that was heard before the erasure was delivered")
-		}
-		return nil
-	})
+	if delivered(0) {
+		t.Error("a frame that was heard before the erasure was delivered")
+	}
+	if audit := s.lines("tail --audit --no-follow"); len(audit) != 1 {
+		t.Errorf("the audit shows %v", audit)
+	}
 }

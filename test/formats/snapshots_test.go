@@ -112,7 +112,7 @@ func (s *site) recordSnapshots(path string) {
 }
 
 // A shard's replica answers with a frame of what it has, and an empty one once it has the snapshot.
-const haveBytes, answerBytes = 48, 8 + haveBytes + 8
+const haveBytes, answerBytes = 56, 8 + haveBytes + 8
 
 // framed gives each payload its length, and a CRC that goes on from the one before.
 func framed(payloads ...[]byte) (stream []byte) {
@@ -184,9 +184,9 @@ func (s *site) sendSnapshot(stream []byte, said consensus.Message) bool {
 	} else if err != nil {
 		s.Fatalf("the snapshot was not installed: %v\n%s", err, s.Node(1).LogTail())
 	}
-	// It has no blocks of its feeds, its room for history, and no kept frames or tombstones.
+	// It has no blocks of its feeds, its room for history, and no kept frames, tombstones or cold sessions.
 	none := make([]byte, 16)
-	if want := framed(slices.Concat(none, answer[8+16:][:16], none), nil); !bytes.Equal(answer, want) {
+	if want := framed(slices.Concat(none, answer[8+16:][:16], none, none[:8]), nil); !bytes.Equal(answer, want) {
 		s.Fatalf("the answer is %x, want %x", answer, want)
 	}
 	return true

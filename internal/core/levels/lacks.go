@@ -26,6 +26,8 @@ var lackedBelow = [Newest + 1][]string{
 		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
 		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",
 		"A backlog with a wrong time can be taken for a meter's restart and lose readings, and a fleet that sends often loses open counters within the week.",
+		"A frame that was heard before its meter's erasure is not withheld if it arrives afterwards.",
+		"The frames of a suspended session, and of twins, are lost after 72 hours.",
 		"A reading that was spooled across a gateway's reboot does not say that its time is only a guess.",
 		"A replaced session loses its keys after seven silent days, so a later backlog is lost, and a disabled device's old keys are accepted again when it returns.",
 	},

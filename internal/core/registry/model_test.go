@@ -98,7 +98,7 @@ func (w *world) call(call func(context.Context) error) {
 func (w *world) put(meters ...*api.Meter) {
 	for _, m := range meters {
 		for _, h := range w.devices[m.DevEui-1].all {
-			h.lapsed = h.lapsed && record.SessionID(h.meter()) != record.SessionID(m)
+			h.lapsed = h.lapsed && (record.SessionID(h.meter()) != record.SessionID(m) || h.doubted != nil) // which is refused
 		}
 	}
 	w.call(func(ctx context.Context) error {

@@ -107,6 +107,9 @@ var ofErasedMeter = record.Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
 // being one step of the log is what makes it happen at most once. The finding is valid until the next call.
 func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	m := d.sessions.At(o.Session)
+	if (lateErasure{d.parts}).withholds(o) {
+		return ofErasedMeter, counters.Receipt{}
+	}
 	if reason := d.whyUnusable(o); reason != api.Reason_REASON_UNSPECIFIED {
 		return record.Finding{Reason: reason}, counters.Receipt{}
 	}
@@ -227,6 +230,9 @@ func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
 }
 
 func (d *delivery) storeVerdict(verdict []byte, reason api.Reason) {
+	if record.Report(verdict).MayPrecedeErasure() {
+		verdict = lateErasure{d.parts}.blank(verdict)
+	}
 	d.verdicts.Append(verdict)
 	d.totals.CountVerdict(reason)
 }

@@ -34,6 +34,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
 		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded())}
 	}
+	lateErasure{l.parts}.note(e, l.nowMs)
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)

@@ -71,6 +71,9 @@ func (p *parts) tables() table.Tables {
 	if p.level.Has(levels.DormantKeys) {
 		first = append(first, p.dormant.Table())
 	}
+	if p.level.Has(levels.ErasureMarks) {
+		first = append(first, p.marks.Table)
+	}
 	all := slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
 	if p.level.Has(levels.Arrears) {
 		all = append(all, p.accounts.Schedule.Arrears().Table)

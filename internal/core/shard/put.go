@@ -163,7 +163,9 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	next, returns, replaced := l.sessions.At(r).Next(), !p.live || l.dormant.Has(r), l.sessions.At(r).Is(record.Superseded)
 	l.dormant.Drop(r)
 	l.cold.ForgetOffer(p.Origin, l.clock)
-	l.start(r, m, kind, keep.Header, proved)
+	if l.start(r, m, kind, keep.Header, proved); !p.live {
+		lateErasure{l.parts}.noteStart(l.sessions.At(r))
+	}
 	switch passed := l.sessions.At(r).Next() - next; {
 	case p.mended:
 		l.accounts.Schedule.PassRetired(r, passed, l.nowMs)

@@ -146,6 +146,7 @@ func (p *parts) divide(whole codec.Range, lower, upper *parts) {
 		})
 	}, func() {
 		p.directory.Split(whole, lower.directory, upper.directory)
+		p.marks.Split(whole, lower.marks, upper.marks)
 		p.cold.Split(whole, p.clock, lower.cold, upper.cold)
 		p.tombstones.Split(whole, lower.tombstones, upper.tombstones)
 	})

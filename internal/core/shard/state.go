@@ -65,6 +65,7 @@ type parts struct {
 	passes     passes.Queue
 	consumers  *consumers.Registry
 	erased     *erased.List
+	marks      erased.Marks
 	totals     stats.Totals
 	accounts   *stats.Accounts
 	traces     stats.Traces
@@ -94,7 +95,7 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
 		format: format, level: levels.First, log: entry.NewReader(),
 		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
-		cold: cold.New(), kept: kept.New(), erased: new(erased.List),
+		cold: cold.New(), kept: kept.New(), erased: new(erased.List), marks: erased.NewMarks(),
 	}}
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)

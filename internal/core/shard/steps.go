@@ -45,6 +45,8 @@ func (d *delivery) step(data []byte) error {
 			}
 			d.erased = d.erased.Moved(s.Number, floor, d.kept.End())
 		}
+	case entry.RenewFrame:
+		d.renew(&s, layout.Addr(s.Report.Frame()))
 	case entry.DeliverFrame:
 		return d.deliverKept(&s, layout)
 	case entry.PlainDelivered:
@@ -91,6 +93,16 @@ func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 	}
 }
 
+// renew leaves a frame to expire if it may be an erased meter's, since its bytes have a deadline.
+func (d *delivery) renew(s *entry.Step, addr frame.DevAddr) {
+	for r := range d.sessions.Find(addr) {
+		if d.erased.HasKept(d.sessions.At(r).EUI(), s.Number) {
+			return
+		}
+	}
+	kept.Renew(d.kept, s.Number, addr, s.Report, s.Data, d.clock)
+}
+
 // deliverKept offers a kept frame, which goes on waiting unless its counter then has a reading.
 func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
@@ -103,7 +115,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 		return err
 	case !d.level.Has(levels.KeptUntilDelivered):
 		legacy{d.parts}.deliverKept(d, &o, s.Number)
-	case d.kept.Waits(s.Number) && d.isKeptErased(d.sessions.At(o.Session), s.Number):
+	case d.kept.Waits(s.Number) && (d.isKeptErased(d.sessions.At(o.Session), s.Number) || lateErasure{d.parts}.withholds(&o)):
 		d.kept.Erase(s.Number)
 	case d.kept.Waits(s.Number):
 		o.Kept, o.Offset = true, s.Number

@@ -27,6 +27,9 @@ type erasures struct {
 	readings, verdicts map[place]uint64
 	// withheldFrom is when an erasure returned, for the verdicts that had been seen to name its meter before it began.
 	withheldFrom map[place]time.Duration
+	// lastAt is when the last one returned, on the calendar, and running counts those that have yet to.
+	lastAt  time.Duration
+	running int
 }
 
 func newErasures() erasures {
@@ -57,6 +60,7 @@ func (k *cohort) erase(some []*resident) {
 			verdicts = append(verdicts, at)
 		}
 	}
+	k.erasures.running++
 	k.removeBy(some, func() {
 		k.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
 			request.Ticket = ticket
@@ -64,6 +68,7 @@ func (k *cohort) erase(some []*resident) {
 			return err
 		})
 	})
+	k.erasures.lastAt, k.erasures.running = k.calendar(), k.erasures.running-1
 	for _, at := range verdicts {
 		k.erasures.withheldFrom[at] = k.Now()
 	}
@@ -82,6 +87,16 @@ func (k *cohort) erase(some []*resident) {
 		}
 	}
 	k.pry(request.DevEuis)
+}
+
+// excuseIfBackdated takes a frame that a station sends with some wait, which may be that of an older one in its batch. If its meter has
+// been erased, and the wait reaches back to within seconds of an erasure, only the nodes' times of day tell which came first. Here those are far off.
+func (c *cluster) excuseIfBackdated(tx *transmission, wait time.Duration) {
+	const inTransit = 8 * time.Second
+	if tx != nil && c.erasures.begun[tx.eui] && (c.erasures.running > 0 || c.calendar()-wait <= c.erasures.lastAt+inTransit) {
+		c.forgo("it was dated before its meter's erasure", tx)
+		c.history.Erased(tx.origin)
+	}
 }
 
 // pry asks every holder for the first reading of some erased meters. It waits even for one that is paused.

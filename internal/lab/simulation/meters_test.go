@@ -38,6 +38,7 @@ type meter struct {
 // transmission is one frame on the air, and what has become of it.
 type transmission struct {
 	origin  audit.Origin
+	eui     uint64
 	addr    frame.DevAddr
 	fcnt    uint32
 	frame   []byte
@@ -255,7 +256,7 @@ func (c *cluster) encodeUplink(eui uint64, s *frame.Session, uplink frame.Uplink
 	}
 	phy, err := frame.AppendPHYPayload(nil, s, uplink)
 	c.check(err)
-	return &transmission{addr: s.Addr, fcnt: fcnt, frame: sent, profile: profile, layout: layout, origin: c.history.Sent(audit.Transmission{
+	return &transmission{eui: eui, addr: s.Addr, fcnt: fcnt, frame: sent, profile: profile, layout: layout, origin: c.history.Sent(audit.Transmission{
 		DevEUI: eui, Session: record.SessionID(listing(eui, *s)), FCnt: fcnt, Payload: uplink.Payload, Frame: sent, PHYPayload: phy, Kept: mayBeKept,
 	})}
 }

@@ -244,7 +244,7 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 				k.awaitVerdicts()
 				request := &api.RemoveMetersRequest{}
 				for _, m := range k.meters[:len(k.meters)/2] {
-					request.DevEuis = append(request.DevEuis, m.eui)
+					request.DevEuis, c.erasures.begun[m.eui] = append(request.DevEuis, m.eui), true
 				}
 				c.do("the erasure", func() {
 					c.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {

@@ -144,6 +144,14 @@ func (s *station) sendDue(stream *call, room int) (sent int) {
 			sent++
 		}
 	}
+	for _, o := range s.waiting {
+		if wait := time.Duration(live.WaitedMs) * ms; o.sentAt == now {
+			if now-o.heardAt > wait+ms {
+				wait = time.Duration(backlog.WaitedMs) * ms
+			}
+			s.c.excuseIfBackdated(o.of, wait)
+		}
+	}
 	for _, batch := range []*api.ReportBatch{&live, &backlog} {
 		if len(batch.Reports) > 0 {
 			s.c.check(stream.SendMsg(batch))

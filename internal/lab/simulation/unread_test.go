@@ -17,6 +17,9 @@ func (c *cluster) mayBeUnread(o *offer) bool {
 	if c.skippedOn > 0 && c.skippedOn+clockSlack >= o.heardOn+c.keepHistory && c.skippedOn >= o.heardOn {
 		return true
 	}
+	if c.erasedAt >= o.heardAt && o.of != nil && c.erasures.begun[o.of.eui] {
+		return true
+	}
 	return c.erasedAt >= o.heardAt && slices.ContainsFunc(c.sessions, func(s *session) bool {
 		byChance := o.clean == nil || o.clean.addr.NwkAddr() != s.Addr.NwkAddr()
 		return c.erasures.begun[s.eui] && (o.of != nil && s.Addr == o.of.addr || byChance && o.shows(s.Addr))

@@ -95,6 +95,7 @@ func (t *term) serve(r routing.Request) {
 	case len(t.unsent)+t.leader.Full() > maxUnsent:
 		r.Decline()
 	case r.Kind == routing.Store:
+		t.leader.Backdate(now, r.Body, record.SentAt(r.Body)) // which every node appends by the time that a shard has marks
 		t.leader.Admit(now, t.await(r), r.Body)
 	case r.Kind == routing.Try:
 		t.try(now, r)

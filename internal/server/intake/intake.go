@@ -189,6 +189,9 @@ func (in *Intake) Gather() (count int) {
 			}
 			open.Add(1)
 			sent := reports[:size]
+			if size < len(reports) { // store may append to it
+				sent = slices.Clip(sent)
+			}
 			store(number, sent, func(o Outcome) {
 				box.mu.Lock()
 				box.inFlight -= len(some)

@@ -11,15 +11,16 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
-// Store sends reports to their shard, and calls done exactly once.
+// Store sends reports to their shard, with the time appended, and calls done exactly once.
 func (r *Router) Store(number int, reports []byte, done func(intake.Outcome)) {
-	r.send(number, call{kind: Store, body: reports, moved: func() { done(intake.Outcome{Moved: true}) }, done: func(reply []byte, ok bool) {
+	r.send(number, call{kind: Store, body: record.AppendSent(reports, r.cfg.Process.Wall().UnixMilli()), moved: func() { done(intake.Outcome{Moved: true}) }, done: func(reply []byte, ok bool) {
 		if !ok || len(reply) == 0 {
 			done(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE})
 			return

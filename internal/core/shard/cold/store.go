@@ -52,8 +52,9 @@ type View struct {
 	purgeBefore uint64
 
 	// These spare the searches that can find nothing.
-	prefixes   [1 << frame.PrefixBits / 64]uint64
-	anyErasure bool
+	prefixes    [1 << frame.PrefixBits / 64]uint64
+	anyErasure  bool
+	lastErasure time.Duration
 }
 
 // Store holds a shard's cold records.
@@ -135,7 +136,7 @@ func (s *Store) Spill() {
 func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Store) {
 	all := s.inOrder()
 	for side, half := range [...]*Store{codec.Lower: lower, codec.Upper: upper} {
-		half.secrets, half.prefixes, half.anyErasure = s.secrets, s.prefixes, s.anyErasure
+		half.secrets, half.prefixes, half.anyErasure, half.lastErasure = s.secrets, s.prefixes, s.anyErasure, s.lastErasure
 		half.dueAt, half.purgeBefore, half.purging = s.dueAt, s.purgeBefore, s.purging || s.Batches() > 0
 		if half.purging {
 			half.spillBy(clock + SpillAfter)
@@ -151,7 +152,7 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 
 // AppendHead appends nothing for a store that has never had a record, and otherwise:
 //
-//	| next spill (8) | purge before (8) | prefixes (16) | flags (8) | secrets | the records in memory |
+//	| next spill (8) | last erasure (8) | purge before (8) | prefixes (16) | flags (8) | secrets | the records in memory |
 //
 // The secrets are a counted list, each | key (32) | end of its batches (8) |.
 func (s *Store) AppendHead(head []byte) []byte {
@@ -164,7 +165,7 @@ func (s *Store) AppendHead(head []byte) []byte {
 			flags |= 1 << i
 		}
 	}
-	head = codec.AppendWords(head, uint64(s.dueAt), s.purgeBefore, s.prefixes[0], s.prefixes[1], flags)
+	head = codec.AppendWords(head, uint64(s.dueAt), uint64(s.lastErasure), s.purgeBefore, s.prefixes[0], s.prefixes[1], flags)
 	head = codec.AppendWords(head, uint64(len(s.secrets)))
 	for _, one := range s.secrets {
 		head = codec.AppendWords(append(head, one.key[:]...), one.end)
@@ -180,7 +181,7 @@ func (s *Store) flags() []*bool { return []*bool{&s.purging, &s.anyErasure} }
 // ReadHead reads what AppendHead wrote.
 func (s *Store) ReadHead(c *codec.Cursor) {
 	var flags uint64
-	s.dueAt = time.Duration(c.U64())
+	s.dueAt, s.lastErasure = time.Duration(c.U64()), time.Duration(c.U64())
 	c.Words(&s.purgeBefore, &s.prefixes[0], &s.prefixes[1], &flags)
 	for i, flag := range s.flags() {
 		*flag = flags>>i&1 == 1

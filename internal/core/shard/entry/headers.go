@@ -199,8 +199,8 @@ func (w *headerWriter) appendHeaders(dst []byte) []byte {
 		var flags uint16
 		dst, flags = w.appendChannel(dst, channelOf(r))
 		dst = w.appendSteps(dst, int(name), r)
-		dst = binary.AppendVarint(dst, r.UnixMs()-unixMs)
-		unixMs = r.UnixMs()
+		dst = binary.AppendVarint(dst, record.StoredTime(r)-unixMs)
+		unixMs = record.StoredTime(r)
 		if r.Marks() != 0 {
 			dst, flags = binary.AppendUvarint(dst, uint64(r.Marks())), flags|nameHasMarks
 		}

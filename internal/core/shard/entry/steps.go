@@ -40,6 +40,8 @@ const (
 	Surveyed
 	// Sorted says which child of a split gets each of some frames: Number, the first one's offset (8) | Data, from kept.AppendSides.
 	Sorted
+	// RenewFrame is MoveFrame, and begins the frame's wait afresh, from the fifth level on.
+	RenewFrame
 )
 
 // The steps of second passes, from the fifth level on.
@@ -89,7 +91,7 @@ func (s *Step) append(dst []byte) []byte {
 	switch s.Code {
 	case KeepFrame:
 		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
-	case MoveFrame, MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass, KeepAgain:
+	case MoveFrame, RenewFrame, MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass, KeepAgain:
 		dst = le.AppendUint64(dst, s.Number)
 	case DeliverFrame:
 		dst = s.Proof.appendPlain(le.AppendUint64(dst, s.Number))
@@ -115,7 +117,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Follows, s.Changes, s.Report = Follows(c.U8()), c.U32(), record.NextReport(c)
 	case DeliverAgain:
 		s.Proof, s.Report = readPlainProof(c), record.NextReport(c)
-	case MoveFrame, KeepAgain:
+	case MoveFrame, RenewFrame, KeepAgain:
 		s.Number, s.Report = c.U64(), record.NextReport(c)
 	case DeliverFrame:
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)

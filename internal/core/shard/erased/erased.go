@@ -9,6 +9,8 @@
 //  2. It is forgotten only when the floors have passed all that it covers, and nothing below the floors is served.
 //  3. A List is never changed, so any goroutine may read one. Each change makes another.
 //
+// A report that reaches its shard only after an erasure is left to a Mark.
+//
 // The journal's erasing-a-meter.md has the options that lost.
 package erased
 
@@ -193,6 +195,9 @@ func (l *List) HasReading(position uint64, reading []byte) bool {
 
 // HasVerdict is the same for the verdict feed. format is of the cluster's own reading length.
 func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format) bool {
+	if isWithheld(verdict) {
+		return true
+	}
 	x := l.indexed()
 	if position < l.Floors.Verdicts || position >= x.all.Verdicts {
 		return position < l.Floors.Verdicts
@@ -201,11 +206,14 @@ func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format)
 	if finding.EUI != 0 || finding.Session != 0 {
 		return position < x.byEUI[finding.EUI].Verdicts
 	}
-	// A frame of no known layout may still be the meter's, in another profile or length than it was registered with.
+	return ShowsAny(report, format, func(addr frame.NwkAddr) bool { return position < x.byAddr[addr].Verdicts })
+}
+
+// ShowsAny reports whether a report's address passes a test. A frame of no known layout
+// may still be a meter's, in another profile or length than that was registered with.
+func ShowsAny(report record.Report, format *frame.Format, test func(frame.NwkAddr) bool) bool {
 	layouts := [...]*frame.Layout{report.Layout(format), format.Layout(frame.Plain), frame.LayoutOf(frame.Lean, len(report.Frame())), frame.LayoutOf(frame.Strong, len(report.Frame()))}
-	return slices.ContainsFunc(layouts[:], func(layout *frame.Layout) bool {
-		return layout != nil && position < x.byAddr[layout.NwkAddr(report.Frame())].Verdicts
-	})
+	return slices.ContainsFunc(layouts[:], func(layout *frame.Layout) bool { return layout != nil && test(layout.NwkAddr(report.Frame())) })
 }
 
 // HasKept reports whether a kept frame, which has proved to be a meter's, must never be delivered.

@@ -191,6 +191,11 @@ func (s *Store) Move(offset uint64, addr frame.DevAddr, r record.Report, sources
 	s.move(offset, addr, r, sources, s.AddedAt(offset), 1)
 }
 
+// Renew is Move, and begins the frame's wait afresh.
+func Renew(s *Store, offset uint64, addr frame.DevAddr, r record.Report, sources []byte, clock time.Duration) {
+	s.move(offset, addr, r, sources, clock, StretchTime)
+}
+
 func (s *Store) move(offset uint64, addr frame.DevAddr, r record.Report, sources []byte, came, within time.Duration) {
 	if s.Waits(offset) {
 		s.remove(offset)

@@ -63,6 +63,8 @@ type View struct {
 	ErasedSince func(eui uint64, clock time.Duration) bool
 	// AnyErasedSince is the same for any meter.
 	AnyErasedSince func(clock time.Duration) bool
+	// LastMark returns the time of the last erasure at an address, or otherwise if it has had none.
+	LastMark func(addr frame.NwkAddr, otherwise time.Duration) time.Duration
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
 	Archived, ForkBase func() uint64
 }

@@ -32,8 +32,8 @@ func (p *reportColumns) reset() { p.latest, p.unixMs = p.latest[:0], 0 }
 func (p *reportColumns) add(r record.Report, like []byte, differs bool) {
 	p.channels.Add(uint64(le.Uint32(r)&0xffffff) | uint64(r.Frequency())<<32)
 	p.qualities.Add(le.Uint64(r[3:])&(1<<48-1) + qualityBias)
-	p.times.AddSigned(r.UnixMs() - p.unixMs)
-	p.unixMs = r.UnixMs()
+	p.times.AddSigned(record.StoredTime(r) - p.unixMs)
+	p.unixMs = record.StoredTime(r)
 	now := record.DriftOf(r)
 	if number, known := p.stations.Add(r.Station()); known {
 		p.ids.AddSigned(int64(now.ID - p.latest[number].ID))

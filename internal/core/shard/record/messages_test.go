@@ -37,7 +37,7 @@ func TestVerdictsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 		for range 2 {
 			heard := drawReception(t)
 			v := &api.Verdict{
-				Offset: rapid.Uint64().Draw(t, "offset"), Station: heard.Station, Report: heard.Report, TimeUnixMs: rapid.Int64().Draw(t, "time"),
+				Offset: rapid.Uint64().Draw(t, "offset"), Station: heard.Station, Report: heard.Report, TimeUnixMs: anyTime.Draw(t, "time"),
 				Outcome: api.Outcome(rapid.IntRange(1, 3).Draw(t, "outcome")), PhyPayload: drawBytes(t, 0),
 				DevEui: rapid.Uint64().Draw(t, "eui"), Session: rapid.Uint64().Draw(t, "session"), Fcnt: rapid.Uint32().Draw(t, "counter"),
 			}
@@ -65,7 +65,7 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 		r := &api.Reading{
 			Offset: rapid.Uint64().Draw(t, "offset"), DevEui: rapid.Uint64().Draw(t, "eui"), DevAddr: rapid.Uint32().Draw(t, "address"),
 			Session: rapid.Uint64().Draw(t, "session"), Fcnt: rapid.Uint32().Draw(t, "counter"), Profile: APIProfile(profile),
-			Fport: rapid.Ptr(rapid.OneOf(rapid.Uint32Range(0, math.MaxUint8), rapid.Just[uint32](frame.RelayPort)), true).Draw(t, "port"), TimeUnixMs: rapid.Int64().Draw(t, "time"),
+			Fport: rapid.Ptr(rapid.OneOf(rapid.Uint32Range(0, math.MaxUint8), rapid.Just[uint32](frame.RelayPort)), true).Draw(t, "port"), TimeUnixMs: anyTime.Draw(t, "time"),
 			Confirmed: rapid.Bool().Draw(t, "confirmed"), Adr: rapid.Bool().Draw(t, "adr"), Recovered: rapid.Bool().Draw(t, "recovered"),
 			Payload: drawBytes(t, 0), PhyPayload: drawBytes(t, 1), Receptions: []*api.Reception{drawReception(t)},
 		}
@@ -80,7 +80,7 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			start, unixMs := len(reports), r.TimeUnixMs
 			guessed := r.TimeUncertain || i != measured && rapid.Bool().Draw(t, "guessed")
 			if guessed && !r.TimeUncertain {
-				unixMs = rapid.Int64().Draw(t, "guess")
+				unixMs = anyTime.Draw(t, "guess")
 			}
 			if reports = AppendReport(reports, heard.Report, heard.Station, unixMs); guessed {
 				Report(reports[start:]).DoubtTime()
@@ -113,3 +113,6 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 		wantEncoded(t, got, &api.ReadingBatch{Readings: []*api.Reading{r}})
 	})
 }
+
+// anyTime leaves the top bit to Report.MayPrecedeErasure.
+var anyTime = rapid.Int64Range(math.MinInt64/2, math.MaxInt64/2)

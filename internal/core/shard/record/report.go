@@ -134,7 +134,24 @@ func (r Report) SNRQuarters() int16 { return int16(le.Uint16(r[7:])) }
 func (r Report) tmst() uint32 { return le.Uint32(r[13:]) }
 
 // UnixMs returns when it was heard: a node's time of day, less its wait at the station.
-func (r Report) UnixMs() int64 { return int64(le.Uint64(r[33:])) }
+func (r Report) UnixMs() int64 { return StoredTime(r) << 1 >> 1 }
+
+// StoredTime is UnixMs with its top bit inverted if MayPrecedeErasure, for the formats that must give a report back whole.
+func StoredTime(r Report) int64 { return int64(le.Uint64(r[33:])) }
+
+// MayPrecedeErasure reports whether it has waited for so long that it may have been heard before a meter was erased.
+func (r Report) MayPrecedeErasure() bool { return StoredTime(r) != r.UnixMs() }
+
+// FlagForErasure sets that, in place.
+func (r Report) FlagForErasure() { le.PutUint64(r[33:], uint64(r.UnixMs())^1<<63) }
+
+// AppendSent ends some reports with their node's time of day. A reader that does not expect it takes it for one that is cut short, and stops.
+func AppendSent(reports []byte, unixMs int64) []byte { return le.AppendUint64(reports, uint64(unixMs)) }
+
+// SentAt returns what AppendSent was given.
+func SentAt(reports []byte) int64 {
+	return int64((&codec.Cursor{Data: reports[max(0, len(reports)-8):]}).U64())
+}
 
 // TimeUncertain reports whether UnixMs is only a guess, which may be early or late by any amount.
 func (r Report) TimeUncertain() bool { return r[1]&timeUncertain != 0 }

@@ -111,6 +111,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	} else if plain {
 		r.believed++
 	}
+	k.renew(a)
 	k.noteUnconfirmed(addr, result.Unconfirmed)
 	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {
 		k.legacyProlong(addr)

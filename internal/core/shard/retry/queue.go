@@ -86,9 +86,10 @@ func (l Limits) orUsual() Limits {
 // Queue is the work on one shard's kept frames. Times are readings of the node's monotonic clock.
 type Queue struct {
 	*jobs
-	rounds  rounds
-	far     farSearches
-	savings savings
+	rounds   rounds
+	far      farSearches
+	savings  savings
+	renewals renewals
 
 	work              float64 // trials that it may still make
 	tendedAt, wroteAt time.Duration
@@ -154,6 +155,7 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 		q.leader.Budget().ShareSurplus(now)
 		q.leader.SaveRisk(now)
 		q.seekSilent()
+		q.renewals.seek(q.jobs)
 		q.savings.spend()
 		q.sayHowFar()
 		q.far.forgetIdle()

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// eraseAt does what the registry does, on a node whose time of day is off by so much.
+func (r *rig) eraseAt(skew time.Duration, m meter) {
+	erase := func(listed []*control.SessionRef) {
+		r.wait(time.Millisecond)
+		r.execute(&control.Command{UnixMs: (r.now + skew).Milliseconds(), Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: listed}}})
+	}
+	erase(nil)
+	r.removeForGood(m)
+	if _, listed := r.state.sessions.LookUp(m.refs().Refs[0]); listed {
+		erase(m.refs().Refs)
+	}
+}
+
+func (r *rig) servesLastVerdict() bool {
+	return !r.state.Erased().HasVerdict(uint64(len(r.verdicts)-1), r.verdicts[len(r.verdicts)-1], frame.Default())
+}
+
+func TestAnErasureCoversWhatWasHeardBeforeItHoweverLateThatComes(t *testing.T) {
+	m := newMeter(1, frame.Lean, 0)
+	twin := meter{proto.CloneOf(m.Meter), m.session}
+	twin.DevEui, twin.InUse = 2, true
+	for name, test := range map[string]struct {
+		before func(*rig)
+		after  meter
+	}{
+		"it was live":              {func(r *rig) { r.put(m) }, m},
+		"it had a twin":            {func(r *rig) { r.put(m); r.put(twin) }, twin},
+		"it was cold":              {func(r *rig) { r.put(m); r.execute(m.replacement()); r.age() }, twin},
+		"its keys had yet to come": {nil, m},
+	} {
+		for i := range 4 {
+			r, forgotten, keptFirst := (&rig{t: t, archiveAt: 1}).start(), i&1 > 0, i&2 > 0
+			if test.before != nil {
+				test.before(r)
+			}
+			r.wait(time.Hour)
+			r.eraseAt(0, m)
+			at := r.now
+			if r.wait(time.Hour); forgotten {
+				r.age()
+				r.execute(&control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{}}})
+			}
+			if !keptFirst {
+				r.put(test.after)
+			}
+			if r.offerHeard(at-time.Second, m, 0); r.servesLastVerdict() && (test.before != nil || !keptFirst) || forgotten && r.state.Erased().Len() > 0 {
+				t.Errorf("%s, case %d: its verdict is served", name, i)
+			}
+			r.put(test.after)
+			if r.offerHeard(at+time.Second, m, 1); !r.servesLastVerdict() || len(r.readings) != 1 || r.state.Kept().Waiting > 0 {
+				t.Errorf("%s, case %d: it has the readings %v", name, i, r.delivered())
+			}
+			r.wantCounters(test.after, 1)
+		}
+	}
+}
+
+func TestAWrongTimeOfDayMakesAnErasureCoverNoLaterFrame(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.eraseAt(365*day, m)
+	r.put(m)
+	r.wait(time.Hour)
+	r.eraseAt(0, newMeter(2, frame.Lean, 0))
+	r.offerHeard(time.Minute, m, 0)
+	r.wantCounters(m, 0)
+}
+
+func TestAFrameOfUncertainTimeIsErasedUnlessItFollowsAReading(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.send(m, 0)
+	r.eraseAt(0, m)
+	r.put(m)
+	r.wait(time.Hour)
+	r.offerHeard(r.now, m, 5)
+	r.offerEdited(record.Report.DoubtTime, r.now, m, 4)
+	r.offerEdited(record.Report.DoubtTime, 0, m, 7)
+	r.wantCounters(m, 0, 5, 7)
+	r.checkFollower()
+}
+
+func TestAnErasureSparesTheBacklogOfAnotherMeterAtItsAddress(t *testing.T) {
+	r, m, other := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	other.DevAddr, other.session.Addr = m.DevAddr, m.session.Addr
+	r.put(m)
+	r.put(other)
+	r.wait(time.Hour)
+	r.eraseAt(0, m)
+	if r.offerHeard(time.Minute, other, 0); !r.servesLastVerdict() || r.delivered()[0].TimeUnixMs != time.Minute.Milliseconds() {
+		t.Errorf("it has the readings %v", r.delivered())
+	}
+}

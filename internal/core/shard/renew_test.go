@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+func TestTheFramesOfASuspendedSessionAndOfTwinsWaitForTheOperator(t *testing.T) {
+	const days, eachDay = 20, 20
+	for _, profile := range []frame.Profile{frame.Plain, frame.Lean} {
+		for _, twins := range []bool{false, true} {
+			r, m, stranger := newRig(t), newMeter(1, profile, 0), newMeter(3, profile, 0)
+			twin := meter{proto.CloneOf(m.Meter), m.session}
+			twin.DevEui, twin.InUse = 2, true
+			if r.put(m); twins {
+				r.put(twin)
+			} else {
+				r.execute(&control.Command{Op: &control.Command_Suspend{Suspend: m.refs()}})
+			}
+			r.send(stranger, 0)
+			for d := range uint32(days) {
+				r.send(m, count(d*eachDay, (d+1)*eachDay)...)
+				for range 4 {
+					r.now += 6 * time.Hour
+					r.run(2 * time.Second)
+				}
+				r.elect()
+			}
+			if k := r.state.Kept(); k.Expired == 0 || len(r.readings) > 0 {
+				t.Fatalf("%v, twins %t: the stranger's frame should have expired: %+v", profile, twins, k)
+			}
+			r.remove(twin)
+			r.put(m)
+			r.run(time.Minute)
+			r.wantCounters(m, count(0, days*eachDay)...)
+			r.checkFollower()
+		}
+	}
+}
+
+func TestTheFramesOfTwinsThatHaveBothGotNewKeysExpire(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	twin := meter{proto.CloneOf(m.Meter), m.session}
+	twin.DevEui, twin.InUse = 2, true
+	r.put(m)
+	r.put(twin)
+	r.send(m, 0)
+	r.execute(m.replacement())
+	r.execute(twin.replacement())
+	for range 13 {
+		r.now += 6 * time.Hour
+		r.run(2 * time.Second)
+	}
+	if k := r.state.Kept(); k.Expired == 0 || k.Waiting > 0 {
+		t.Errorf("%+v", k)
+	}
+}

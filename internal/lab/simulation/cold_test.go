@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// sleeper is a session that was replaced while a station held some of its frames.
+type sleeper struct {
+	meter
+	held    []*transmission
+	heardOn time.Duration
+}
+
+// replaceWithBacklog has each new session deliver its highest counter alone, and replaces it.
+func (c *cluster) replaceWithBacklog(count, held uint32) (sleepers []*sleeper) {
+	for i := range uint64(count) {
+		s := &sleeper{meter: meter{eui: 1<<33 + i, session: c.newSession()}, heardOn: c.calendar()}
+		s.session.Profile = frame.Lean
+		c.do("a meter", func() { c.register(&s.meter) })
+		for fcnt := range held {
+			s.held = append(s.held, c.encode(s.eui, &s.session, fcnt, c.randomReading(), false))
+		}
+		last := c.encode(s.eui, &s.session, held, c.randomReading(), true)
+		pick(c, c.stations...).hear(newReport(last.frame), last)
+		sleepers = append(sleepers, s)
+	}
+	c.wait(3 * time.Second)
+	for _, s := range sleepers {
+		c.do("a rejoin", func() { c.register(&meter{eui: s.eui, session: c.newSession()}) })
+	}
+	return sleepers
+}
+
+// sendHeld has a station send one of a sleeper's frames, with its true wait.
+func (c *cluster) sendHeld(s *sleeper, tx *transmission) {
+	station := pick(c, c.stations...)
+	station.hear(newReport(tx.frame), tx)
+	station.waiting[len(station.waiting)-1].heardAt -= c.calendar() - s.heardOn
+}
+
+// goCold passes a grace, and then the time for which a row stays.
+func (c *cluster) goCold() {
+	for _, d := range []time.Duration{graceFor + time.Hour, rowLasts + time.Hour} {
+		for before := c.leapt; c.leapt == before; {
+			c.leap(d)
+		}
+		c.wait(3 * time.Second)
+	}
+}
+
+func coldFiles(m *machine) (all []byte) {
+	image := fake.New(0)
+	image.Restore(m.disk.Copy())
+	files := image.Mount(loop.System)
+	for _, path := range m.disk.Files(dataDir + "/cold") {
+		content, _ := vfs.ReadFile(files, path)
+		all = append(all, content...)
+	}
+	return all
+}
+
+func TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard(t *testing.T) {
+	scenario(t, 25, func(s *shape) {
+		splittable(s)
+		s.logSizedFor, s.sweeping = 128<<10, leader.Sweeping{Sweep: 300 * ms, ArchiveAt: 4}
+	}, func(c *cluster) {
+		setClocks := func() {
+			for _, m := range c.machines {
+				m.stepClock(-m.skew)
+			}
+		}
+		events := []func(){
+			c.splitAll,
+			func() { c.backUp(0); c.wait(time.Second) },
+			func() { pick(c, c.active()...).disk.Rot(dataDir + "/cold") },
+			func() {
+				old := pick(c, c.active()...)
+				c.addNode()
+				c.drainNode(old)
+				c.settle()
+			},
+		}
+		setClocks()
+		sleepers := c.replaceWithBacklog(8, uint32(len(events)))
+		for round, event := range c.Perm(len(events)) {
+			c.goCold()
+			events[event]()
+			setClocks()
+			for _, s := range sleepers {
+				for _, tx := range s.held[:round+1] {
+					c.sendHeld(s, tx)
+				}
+			}
+			c.await("the backlog's readings", patience, func() bool {
+				return !slices.ContainsFunc(sleepers, func(s *sleeper) bool { return c.readingsOf(s.eui) < round+2 })
+			})
+		}
+		c.goCold()
+		stored := func(m *machine, what func(*sleeper) []byte) bool {
+			return slices.ContainsFunc(sleepers, func(s *sleeper) bool { return bytes.Contains(coldFiles(m), what(s)) })
+		}
+		id := func(s *sleeper) []byte { return binary.LittleEndian.AppendUint64(nil, record.SessionID(s.listing())) }
+		anyStores := func(what func(*sleeper) []byte) bool {
+			return slices.ContainsFunc(c.active(), func(m *machine) bool { return stored(m, what) })
+		}
+		c.await("the cold sessions' files", patience, func() bool { return anyStores(id) })
+		if anyStores(func(s *sleeper) []byte { return s.session.AppSKey[:] }) {
+			c.fail("a cold key is stored in the clear")
+		}
+		for _, s := range sleepers {
+			c.do("a removal", func() { c.removeMeters(&api.RemoveMetersRequest{DevEuis: []uint64{s.eui}}) })
+		}
+		for until := c.leapt + 24*time.Hour; c.leapt < until; c.wait(2 * time.Second) {
+			c.leap(4 * time.Hour)
+		}
+		if anyStores(id) {
+			c.fail("a removed meter's cold keys are still on a disk after a day")
+		}
+	})
+}
+
+func (c *cluster) readingsOf(eui uint64) (count int) {
+	for _, of := range c.erasures.readings {
+		if of == eui {
+			count++
+		}
+	}
+	return count
+}
