@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -190,11 +191,13 @@ func (c *Client) DisableDevices(ctx context.Context, devEUIs []uint64, sessions 
 }
 
 // EraseMeters is RemoveMeters, and once it returns the cluster gives nobody those meters' readings or reports so far.
+// That is so after ErrErasureIncomplete too.
 func (c *Client) EraseMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
 	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs, nil)
 }
 
 func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64, amend func(*api.RemoveMetersRequest)) (removed int, err error) {
+	var unreached []uint32
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
 		r, aborted, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), method, func(ticket []byte) api.Message {
 			request := &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
@@ -209,6 +212,10 @@ func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64, am
 		for _, try := range append(aborted, r) {
 			removed += int(try.GetRemoved())
 		}
+		unreached = r.GetUnreachedNodes()
+	}
+	if len(unreached) > 0 {
+		return removed, fmt.Errorf("%w: nodes %v may keep a copy", ErrErasureIncomplete, unreached)
 	}
 	return removed, nil
 }

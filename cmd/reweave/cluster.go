@@ -20,6 +20,7 @@ type clusterCmd struct {
 	Finalize   finalizeCmd       `cmd:"" help:"Make an upgrade final. No node can go back to the earlier release afterwards."`
 	Vouch      vouchCmd          `cmd:"" help:"Say that the survivors' disks were not restored, so that waiting groups go on with nothing lost."`
 	AcceptLoss acceptLossCmd     `cmd:"" help:"Give up the nodes that are down, lose what only they held, and restart the groups that wait."`
+	Discard    discardCmd        `cmd:"" help:"Delete what an accepted loss has set aside on some nodes, which no erasure reaches."`
 }
 
 // moving holds what the commands that move replicas share.

@@ -30,6 +30,8 @@ type metersCmd struct {
 	History metersHistoryCmd `cmd:"" help:"List a meter's readings, gaps, failed copies and sessions."`
 	Export  metersExportCmd  `cmd:"" help:"Print every live session as CSV, without keys."`
 	Worst   metersWorstCmd   `cmd:"" help:"List the meters that lost the most of their last 128 readings."`
+
+	Expiring metersExpiringCmd `cmd:"" help:"Print as CSV the addresses whose frames wait for keys, and are about to expire."`
 }
 
 // profileFlags say how meters build their frames.

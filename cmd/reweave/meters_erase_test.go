@@ -19,7 +19,7 @@ func (n *nodesInTurn) GetStatus(context.Context, *api.StatusRequest) (*api.Clust
 func TestAnErasureIsNotCompleteOnTheWordOfAnIsolatedNode(t *testing.T) {
 	majority := viewOfFive("a", 1, 2, 4, 5)
 	majority.status.Nodes[0].Alerts = []string{"Accepting loss overruled 2 of its replicas."}
-	if checkNoCopyIsLeft(t.Context(), &nodesInTurn{viewOfFive("c", 3), majority}) == nil {
+	if _, err := checkNoCopyIsLeft(t.Context(), &nodesInTurn{viewOfFive("c", 3), majority}); err == nil {
 		t.Error("node 1's copy went unnoticed")
 	}
 }

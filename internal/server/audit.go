@@ -130,8 +130,8 @@ func subjectOf(request any) []any {
 		return meters(1, func(int) uint64 { return r.GetDevEui() })
 	case interface{ GetName() string }:
 		return []any{"consumer", cut(r.GetName())}
-	case *api.TopologyChange, *api.AcceptLossRequest, *api.VouchRequest:
-		message, _ := r.(proto.Message) // as all three are
+	case *api.TopologyChange, *api.AcceptLossRequest, *api.VouchRequest, *api.DiscardSetAsideRequest:
+		message, _ := r.(proto.Message) // as they all are
 		return []any{"request", cut(protojson.MarshalOptions{}.Format(message))}
 	}
 	return nil

@@ -12,3 +12,5 @@ A lower margin only moves the number that goes unseen. Frames at registered addr
 Only the network server knows which devices are the fleet's, and `sync` follows it.
 
 **The test.** `kept.TestAFewMetersAmongStrangersAreNews`, which is expected to fail.
+
+**What an operator can do.** `meters expiring` lists the addresses, so that someone who knows the fleet can tell. The state does not hold them, so each page reads the shard's feed once, and keeps only the lowest 50,000.

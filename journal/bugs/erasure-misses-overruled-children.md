@@ -1,4 +1,4 @@
-# The children of an overruled split keep erased meters' keys (open)
+# The children of an overruled split keep erased meters' keys
 
 **Found** by a model that tested the latest fixes on b4bd3e35, as a lead. It was staged on real processes of 03077ee7.
 
@@ -19,3 +19,11 @@ In both, the node has the meter and the cluster knows nothing of it. The first n
 - Erasing within them needs an entry in their logs, and they have no majority if only one node returns. That node may also return after the cluster has forgotten the erased EUI. It then cannot tell an erased meter from one whose registration was lost.
 
 **Tests.** `TestAnErasureReachesTheChildOfAnUndoneSplit` is expected to fail, as `erasure-misses-overruled-children`. `TestANodeTellsOfChildrenThatNoErasureReaches` checks the alert, and `TestAnErasureIsIncompleteWhileAReplicaIsSetAside` the command.
+
+**The end.** No rule can choose, so the operator does. `cluster discard` deletes a node's snapshots that were set aside and its stray children, while it serves. A review proposed a timer of seven days, which could delete the only copy of acknowledged readings.
+The node first fetches the topology, since an old one would make a true child look stray. It also leaves an empty file among the snapshots while it drops a child, so that the alert outlasts a crash.
+
+Until then an erasure says that it is incomplete, in the API and the Go client too. A node that does not answer counts, if the cluster has had a loss or a restore. In any other cluster it can have set nothing aside, and applies the erasure when it returns.
+So there the command names it and succeeds, as scripts that erase during an outage expect.
+
+The expected failure demanded deletion unasked. `TestTheChildOfAnUndoneSplitHoldsUpAnErasureUntilItIsDiscarded` replaces it, and searches all tables for the key after the command.

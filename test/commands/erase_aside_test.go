@@ -1,10 +1,13 @@
 package commands_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"fernmoor.example/reweave/client"
 )
 
 func TestAnErasureIsIncompleteWhileAReplicaIsSetAside(t *testing.T) {
@@ -18,8 +21,26 @@ func TestAnErasureIsIncompleteWhileAReplicaIsSetAside(t *testing.T) {
 		folders = append(folders, aside)
 	}
 	s.refused(erase, "may keep a copy")
-	for _, aside := range folders {
-		s.check(os.RemoveAll(aside))
+	if _, err := s.admin.EraseMeters(s.ctx, 1); !errors.Is(err, client.ErrErasureIncomplete) {
+		t.Errorf("a program's erasure ended with %v", err)
+	}
+	left := func() (count int) {
+		for _, aside := range folders {
+			count += len(must(filepath.Glob(filepath.Join(aside, "*"))))
+		}
+		return count
+	}
+	s.refused("cluster discard 1 2 3", "add --yes")
+	s.refused("cluster discard --yes 1 9", "no node 9")
+	if s.run("cluster discard --yes 2", "Node 2 has deleted"); left() != 2 {
+		t.Fatalf("%d nodes still have their files, and not two", left())
+	}
+	s.refused(erase, "reweave cluster discard")
+	if s.run("cluster discard --yes 1 2 3", "Node 2 has set nothing aside"); left() != 0 {
+		t.Fatalf("%d nodes still have their files", left())
 	}
 	s.run(erase, "Erased 1 meter, of which 0")
+
+	s.Node(3).Kill()
+	s.run(erase, "Node 3 does not answer, so the erasure is incomplete")
 }

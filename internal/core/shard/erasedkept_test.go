@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func (r *rig) listErasure(m meter, onlyCheck bool) {
@@ -246,13 +244,17 @@ func TestAnErasedMetersFrameLeavesTheDiskInFourDaysThoughItWasMoved(t *testing.T
 	r.offer(r.heard(newMeter(2, frame.Lean, 0), 0, 0))
 	r.moveKept()
 	moved := r.state.Kept().First
-	r.wait(30 * time.Hour)
-	knownbug.Expect(t, "moved-frames-outlast-erasure", func() error {
-		if k := r.state.Kept(); k.Waiting > 0 && k.First == moved+1 {
-			return errors.New("the next frame still waits, so their segment cannot go")
-		}
-		return nil
-	})
+	blanked := func(offset uint64) bool {
+		frames := KeptFrames(r.state)
+		return offset < frames.MovedAndSpentBefore() && frames.Spent(offset)
+	}
+	if r.wait(5 * time.Hour); blanked(moved) {
+		t.Fatal("a frame that waits may be blanked")
+	}
+	r.wait(2 * time.Hour)
+	if k := r.state.Kept(); k.First != moved+1 || !blanked(moved) || blanked(k.First) {
+		t.Errorf("of the frames %d and %d, not just the first may be blanked", moved, k.First)
+	}
 }
 
 func TestAnIntactCopyFromBeforeAnErasureIsNotDeliveredByANewLeader(t *testing.T) {

@@ -44,6 +44,9 @@ func (s *State) SurveyOverdue(o *stats.Overdue) bool { return s.accounts.Schedul
 // Kept returns how the kept frames stand.
 func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
 
+// KeptFrames returns which of them wait.
+func KeptFrames(s *State) *kept.Snapshot { return s.kept.Snapshot(s.clock) }
+
 // ForgottenCounters returns how many open counters have been closed for want of room. Before the third
 // level that is not stored, and it counts only since this replica was loaded. It also returns a test of whether a session's counter is forgotten, for any cause.
 func (s *State) ForgottenCounters() (uint64, func(session *control.SessionRef, fcnt uint32) bool) {

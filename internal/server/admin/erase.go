@@ -4,12 +4,16 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/server/hosted"
 )
 
 // EraseMeters implements api.AdminServer.
@@ -21,28 +25,78 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return response, s.awaitReplicas(ctx)
+	cluster, err := s.awaitReplicas(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.askGoBetweens(ctx, &api.StatusRequest{}, cluster.Nodes)
+	response.UnreachedNodes, response.SilentNodes = Unerased(cluster)
+	return response, nil
 }
 
-// awaitReplicas returns once no replica serves readers without having applied what is committed now.
+// Unerased returns the nodes on which an erasure is incomplete, as api.RemoveMetersResponse describes them.
+func Unerased(cluster *api.ClusterStatus) (unreached, silent []uint32) {
+	// Below the fifth level, only a shard's term shows its loss.
+	overruled := topology.FollowsLoss(cluster.Topology) || slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
+		return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return consensus.Lineage(r.Term) != 0 })
+	})
+	for _, node := range cluster.Nodes {
+		if node.Error != "" {
+			silent = append(silent, node.Id)
+		}
+		if node.Error != "" && overruled || slices.ContainsFunc(node.Alerts, hosted.EscapesErasure) {
+			unreached = append(unreached, node.Id)
+		}
+	}
+	return unreached, silent
+}
+
+// DiscardSetAside implements api.AdminServer.
+func (s Service) DiscardSetAside(ctx context.Context, r *api.DiscardSetAsideRequest) (*api.DiscardSetAsideResponse, error) {
+	if topology.Find(s.Layout.Get(), r.Node) == nil {
+		return nil, status.Errorf(codes.InvalidArgument, "there is no node %d", r.Node)
+	}
+	peer, err := s.Peers.Client(r.Node)
+	if err != nil {
+		return nil, err
+	}
+	return peer.DiscardSetAside(ctx, r)
+}
+
+// DiscardSetAside implements control.PeerServer. Only a node that is ready knows the children of all its shards.
+func (p PeerService) DiscardSetAside(ctx context.Context, _ *api.DiscardSetAsideRequest) (*api.DiscardSetAsideResponse, error) {
+	if err := p.refreshTopology(ctx); err != nil {
+		return nil, err
+	}
+	if !p.Assessment().Ready {
+		return nil, status.Errorf(codes.Unavailable, "nothing was deleted, since node %d is not ready", p.ID)
+	}
+	p.Logger.Warn("an operator discards what accepted losses have set aside")
+	if err := hosted.DiscardSetAside(p.Replicas); err != nil {
+		return nil, status.Errorf(codes.Unavailable, "node %d: %v", p.ID, err)
+	}
+	return &api.DiscardSetAsideResponse{}, nil
+}
+
+// awaitReplicas returns a status once no replica serves readers without having applied what is committed now.
 // One that does not catch up, or cannot be asked, has ended its streams by the time that this stops waiting for it.
-func (s Service) awaitReplicas(ctx context.Context) error {
+func (s Service) awaitReplicas(ctx context.Context) (*api.ClusterStatus, error) {
 	const patience = 3 * timing.OutOfTouch
 	var committed map[uint32]uint64
 	// A replica's status may be a tick old, so the first that is sure to know of the erasure comes after that.
 	for began, rest := s.Process.Now(), 2*timing.Tick; loop.Sleep(ctx, s.Process, rest); rest = timing.Tick {
-		behind, nodes := false, s.clusterStatus(ctx, &api.StatusRequest{}).Nodes
+		behind, cluster := false, s.clusterStatus(ctx, &api.StatusRequest{})
 		if committed == nil {
-			committed = lastIndexes(nodes)
+			committed = lastIndexes(cluster.Nodes)
 		}
-		for _, node := range nodes {
+		for _, node := range cluster.Nodes {
 			behind = behind || node.Error != "" || slices.ContainsFunc(node.Replicas, func(r *api.ReplicaStatus) bool { return r.Applied < committed[r.Group] })
 		}
 		if !behind || s.Process.Now()-began >= patience {
-			return nil
+			return cluster, nil
 		}
 	}
-	return status.FromContextError(ctx.Err()).Err()
+	return nil, status.FromContextError(ctx.Err()).Err()
 }
 
 // lastIndexes returns the end of each group's longest log.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,7 +14,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Alerts says what is wrong with a node's replicas.
@@ -130,53 +127,4 @@ func twinAlerts(set *Set) []string {
 	return []string{fmt.Sprintf("%d meters share an address and network key with another, and deliver nothing. "+
 		"One pair is %s and %s. Remove the one whose EUI is wrong, with `reweave meters remove`.",
 		sessions, frame.EUI64(example.DevEui), frame.EUI64(example.OtherDevEui))}
-}
-
-// These words mark the alerts about data that no erasure reaches. Commands of other releases look for them.
-const (
-	setAsideWords = "Accepting loss overruled"
-	strayWords    = "a split that an accepted loss undid"
-)
-
-// EscapesErasure reports whether a node's alert tells of data that no erasure reaches.
-func EscapesErasure(alert string) bool {
-	return strings.HasPrefix(alert, setAsideWords) || strings.Contains(alert, strayWords)
-}
-
-// SetAsideNotice tells of the replicas that accepting loss has overruled on this node.
-// They may be the only copy of lost readings, so only the operator deletes them.
-func SetAsideNotice(set *Set) []string {
-	dir := filepath.Join(LogDir(set.env.Dir), "set-aside")
-	names, _ := set.env.FS.List(dir) // there is seldom such a directory
-	var files, bytes int64
-	for _, name := range names {
-		if info, err := set.env.FS.Stat(filepath.Join(dir, name)); err == nil {
-			files, bytes = files+1, bytes+info.Size
-		}
-	}
-	if files == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf(setAsideWords+" %d of its replicas. Their data, %d MB with meters' keys and perhaps lost readings, "+
-		"is in %s. Move it or delete it.", files, (bytes+1<<20-1)>>20, dir)}
-}
-
-// strayAlerts tells of the children of a split that an accepted loss undid. No command reaches them, not even an erasure.
-// Like the replicas that are set aside, they may be the only copy of lost readings, so only the operator deletes them.
-func strayAlerts(set *Set) []string {
-	var strays []int
-	var claimed []uint32 // by their parents, so the topology may yet take them in
-	groups := topology.Groups(set.env.Layout.Get())
-	for _, s := range set.Shards() { // parents come first
-		if s.number < len(groups) && !topology.Unused(groups[s.number]) || slices.Contains(claimed, uint32(s.number)) {
-			claimed = append(claimed, s.Children()...)
-		} else {
-			strays = append(strays, s.number)
-		}
-	}
-	if strays == nil {
-		return nil
-	}
-	return []string{fmt.Sprintf("It has the shards %v of "+strayWords+". They hold meters' keys and perhaps lost readings, and no erasure reaches them. "+
-		"If that is still so once every shard is healthy, stop this node alone, move or delete its data directory, and let it catch up.", strays)}
 }

@@ -4,6 +4,7 @@
 package hosted
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -113,18 +114,30 @@ func (set *Set) add(h *Group) {
 func (set *Set) Drop(h *Group) {
 	s := h.Replica.Status()
 	member := s.Current && slices.Contains(slices.Concat(s.Voters, s.Learners), replica.NodeID(set.env.ID))
-	if member || h.Replica.Fosters() || h.Replica.Busy() || set.starting[h.number].Swap(true) {
-		return
+	if !member && !h.Replica.Fosters() && !h.Replica.Busy() {
+		if err := set.drop(h); !errors.Is(err, errStarting) {
+			set.env.Logger.Info("dropped a replica that has moved", "group", h.number, "error", err)
+		}
+	}
+}
+
+var errStarting = errors.New("the group is being started or dropped")
+
+func (set *Set) drop(h *Group) error {
+	if set.starting[h.number].Swap(true) {
+		return errStarting
 	}
 	defer set.starting[h.number].Store(false)
+	if set.Get(h.number) != h {
+		return errStarting
+	}
 	if h.Shard != nil {
 		h.Shard.abandonSplit()
 	}
 	set.groups[h.number].Store(nil)
 	set.countLive()
 	h.close()
-	err := set.env.Host.Drop(replica.GroupID(h.number))
-	set.env.Logger.Info("dropped a replica that has moved", "group", h.number, "error", err)
+	return set.env.Host.Drop(replica.GroupID(h.number))
 }
 
 // CloseFeeds ends what reads or writes them. The caller then closes the Host.

@@ -12,12 +12,11 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica"
 )
 
 // Shard 2 stands for the child of an undone split: the node runs it, it has the meter, and the topology lacks it.
-func TestAnErasureReachesTheChildOfAnUndoneSplit(t *testing.T) {
+func TestTheChildOfAnUndoneSplitHoldsUpAnErasureUntilItIsDiscarded(t *testing.T) {
 	parent := newLone(t)
 	child := &lone{t: t, Set: parent.Set, shard: parent.Start(2).Shard}
 	meter := &api.Meter{DevEui: 1, DevAddr: 1, NwkSKey: make([]byte, 16), AppSKey: []byte("the erased key.."), Profile: api.Profile_PROFILE_PLAIN}
@@ -46,10 +45,42 @@ func TestAnErasureReachesTheChildOfAnUndoneSplit(t *testing.T) {
 	if storesKey(parent) {
 		t.Fatal("the meter was not erased")
 	}
-	knownbug.Expect(t, "erasure-misses-overruled-children", func() error {
-		if parent.Get(2) != nil && storesKey(child) {
-			return errors.New("the erased key is in the child's next checkpoint")
+	if !storesKey(child) || !slices.ContainsFunc(Alerts(parent.Set), EscapesErasure) {
+		t.Fatal("the child's data was deleted unasked, or nothing tells of it")
+	}
+	parent.check(DiscardSetAside(parent.Set))
+	if files := parent.filesWith(meter.AppSKey); parent.Get(2) != nil || files != nil {
+		t.Errorf("the child still runs, or the erased key is in %v", files)
+	}
+	if alerts := slices.Concat(Alerts(parent.Set), SetAsideNotice(parent.Set)); slices.ContainsFunc(alerts, EscapesErasure) {
+		t.Errorf("the node still says %q", alerts)
+	}
+	parent.run(put) // the shard that the topology has is spared
+}
+
+func TestADiscardThatACrashCutShortIsFinishedByTheNext(t *testing.T) {
+	l := newLone(t)
+	key := []byte("the erased key..")
+	for path, content := range map[string][]byte{filepath.Join(l.env.asideDir(), strayMark+"2"): nil, filepath.Join(l.env.tablesDir(2), "1"): key} {
+		l.check(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+	}
+	if !slices.ContainsFunc(SetAsideNotice(l.Set), EscapesErasure) {
+		t.Error("nothing tells of the files that are left")
+	}
+	l.check(DiscardSetAside(l.Set))
+	if files := l.filesWith(key); files != nil {
+		t.Errorf("the key is in %v", files)
+	}
+}
+
+// filesWith searches the shards' tables and feeds, which a node with no storage key has in the clear.
+func (l *lone) filesWith(text []byte) (paths []string) {
+	for _, pattern := range []string{"tables/*/*", "feeds/*/*/*"} {
+		for _, path := range must(filepath.Glob(filepath.Join(l.env.Dir, pattern))) {
+			if content, _ := os.ReadFile(path); bytes.Contains(content, text) { // a feed replaces its files as it packs them
+				paths = append(paths, path)
+			}
 		}
-		return nil
-	})
+	}
+	return paths
 }

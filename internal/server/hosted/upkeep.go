@@ -20,7 +20,7 @@ const diskEvery = 200 * time.Millisecond
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, probeFeeds, regainHistory, holdSpare, scrub, forgetRemoved, regainListings, forgetErasures, blankErased} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, probeFeeds, regainHistory, holdSpare, scrub, forgetRemoved, regainListings, forgetErasures, blankErased, blankMoved} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks
@@ -150,10 +150,15 @@ func removeLeftoverFeeds(set *Set) {
 		if slices.Contains(stored, replica.GroupID(number)) || slices.Contains(placement.Nodes, set.env.ID) {
 			continue
 		}
-		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number)), newArchives(set.env.FS, set.env.Dir, number).reset()); err != nil {
+		if err := set.env.removeFiles(number); err != nil {
 			set.env.Logger.Warn("cannot delete the feeds of a replica that has moved", "shard", number, "error", err)
 		}
 	}
+}
+
+// removeFiles deletes those of a shard that has been dropped from the log.
+func (env *env) removeFiles(number int) error {
+	return errors.Join(env.FS.RemoveAll(env.feedDir(number)), env.FS.RemoveAll(env.tablesDir(number)), newArchives(env.FS, env.Dir, number).reset())
 }
 
 // historyRoom is the bytes of history that a shard may keep.

@@ -46,6 +46,13 @@ func (f *Feed) Redact(ctx context.Context, before uint64, blank func(offset uint
 	return nil
 }
 
+// TrimHeld reports whether an image that was captured earlier may still need records that the feed's owner does not.
+func (f *Feed) TrimHeld() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.sending > 0
+}
+
 func (f *Feed) blankSegment(start uint64, blocks []block, blank func(uint64, []byte) bool) (changed bool, err error) {
 	reader := f.NewReader()
 	for i, b := range blocks {

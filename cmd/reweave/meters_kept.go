@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+)
+
+type metersExpiringCmd struct {
+	connection
+	Within time.Duration `default:"24h" help:"List the frames that expire within this time. With 72h, all that wait."`
+}
+
+func (c *metersExpiringCmd) Run(ctx context.Context) error {
+	if c.Within <= 0 {
+		return fmt.Errorf("--within must be more than 0, and is %v", c.Within)
+	}
+	return c.with(func(admin *client.Client) error {
+		out := csv.NewWriter(os.Stdout)
+		_ = out.Write([]string{"dev_addr", "frames", "expires", "last_heard", "station"}) // Error gives any
+		stamp := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+		err := admin.ListKept(ctx, max(kept.For-c.Within, 0), func(a *api.KeptAddress) error {
+			return out.Write([]string{
+				frame.DevAddr(a.DevAddr).String(), fmt.Sprint(a.Frames), stamp(time.Now().Add(time.Duration(a.ExpiresInS) * time.Second)),
+				stamp(time.UnixMilli(a.LastHeardUnixMs)), frame.EUI64(a.Station).String(),
+			})
+		})
+		if out.Flush(); err != nil {
+			return fmt.Errorf("the list is cut short: %w", err)
+		}
+		return out.Error()
+	})
+}
