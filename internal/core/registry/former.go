@@ -93,25 +93,31 @@ func namesOf(refs []*control.SessionRef) map[name]bool {
 	return names
 }
 
-// removedAndStale returns those of a call's sessions that were removed so lately that they have no tombstone to refuse them, and would
-// displace a live one. Their rows' pending sessions are as stale. What a network server has in use is never that.
-func (f formers) removedAndStale(meters []*api.Meter, listed enrolment, rows map[name]*api.SessionInfo) (stale []*control.SessionRef) {
+// removedAndStale returns those of a call's sessions that were removed so lately that they have no tombstone
+// to refuse them, and would displace a live one. Their rows' pending sessions are as stale.
+func (f formers) removedAndStale(listed enrolment, rows map[name]*api.SessionInfo) (stale []*control.SessionRef) {
 	if !f.judged || len(listed.earlier) == 0 {
 		return nil
 	}
-	called, displaces := namesOf(listed.refs), map[uint64]bool{}
+	displaced, refused := map[uint64][]name{}, map[uint64]bool{}
 	for _, ref := range listed.earlier {
-		if !called[nameOf(ref)] && rows[nameOf(ref)].GetState() == api.SessionState_SESSION_STATE_CURRENT {
-			displaces[ref.DevEui] = true
+		if rows[nameOf(ref)].GetState() == api.SessionState_SESSION_STATE_CURRENT {
+			displaced[ref.DevEui] = append(displaced[ref.DevEui], nameOf(ref))
 		}
 	}
-	refused := map[uint64]bool{}
-	for _, pending := range []bool{false, true} {
-		for i, ref := range listed.refs {
-			row := rows[nameOf(ref)]
-			if ref.Pending == pending && row != nil && wasRemoved(row) && !meters[i].InUse && !f.takenUp[nameOf(ref)] && displaces[ref.DevEui] && (!pending || refused[ref.DevEui]) {
-				stale, refused[ref.DevEui] = append(stale, ref), true
-			}
+	removed := func(ref *control.SessionRef) bool {
+		return rows[nameOf(ref)] != nil && wasRemoved(rows[nameOf(ref)]) && !f.takenUp[nameOf(ref)]
+	}
+	for i, ref := range listed.refs {
+		if !ref.Pending && removed(ref) && len(displaced[ref.DevEui]) > 0 {
+			stale, refused[ref.DevEui] = append(stale, ref), true
+		} else if listed.standings[i] == control.Standing_STANDING_SUPERSEDED { // the first try of this call has stored it, and failed before the next
+			displaced[ref.DevEui] = slices.DeleteFunc(displaced[ref.DevEui], func(n name) bool { return n == nameOf(ref) })
+		}
+	}
+	for _, ref := range listed.refs {
+		if ref.Pending && removed(ref) && refused[ref.DevEui] {
+			stale = append(stale, ref)
 		}
 	}
 	return stale

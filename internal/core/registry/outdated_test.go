@@ -94,19 +94,19 @@ func TestAMeterMayUseAPendingSessionThatItsReturnLeftOut(t *testing.T) {
 }
 
 func TestAStaleListNeverLetsARemovedSessionDisplaceALiveOne(t *testing.T) {
-	for i := range 2 * 3 * 12 {
-		later, stale, commands := time.Duration(i%2)*fortnight, i/2%3, i/6
+	for i := range 2 * 4 * 12 {
+		later, stale, commands := time.Duration(i%2)*fortnight, i/2%4, i/8
 		c, g := newCluster(3)
 		mustPut(t, g, onPort(joined(1, 1), 1), offered(2))
 		mustRemove(t, g, false, 1) // for a leak
 		mustPut(t, g, onPort(joined(1, 3), 1))
 		c.pass(t, later)
-		list := [][]*api.Meter{{joined(1, 1)}, {joined(1, 2)}, {joined(1, 1), offered(2)}}[stale]
+		list := [][]*api.Meter{{joined(1, 1)}, {joined(1, 2)}, {joined(1, 1), offered(2)}, {joined(1, 1), joined(1, 3)}}[stale]
 		c.left = commands
 		_, _ = put(t, g, list...)
 		c.left = -1
 		for range 2 {
-			if r := mustPut(t, g, list...); int(r.Superseded) != len(list) || states(t, g)[3] != current || c.hear(t, g, joined(1, 1), 1, 0)+c.hear(t, g, joined(1, 2), 1, 0) > 0 {
+			if r := mustPut(t, g, list...); r.Superseded == 0 || states(t, g)[3] != current || c.hear(t, g, joined(1, 1), 1, 0)+c.hear(t, g, joined(1, 2), 1, 0) > 0 {
 				t.Fatalf("case %d: it gave %v and %v", i, r, states(t, g))
 			}
 		}

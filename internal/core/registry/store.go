@@ -130,7 +130,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		return storing{}, err
 	}
 	s := storing{refused: map[name]bool{}, mended: map[name]bool{}, suspended: map[name]bool{}, contested: former.contested, unlist: k.freed}
-	for _, ref := range former.removedAndStale(meters, listed, k.rows) {
+	for _, ref := range former.removedAndStale(listed, k.rows) {
 		s.refused[nameOf(ref)], s.unlist = true, append(s.unlist, ref)
 	}
 	for own, row := range k.rows {

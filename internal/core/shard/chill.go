@@ -126,7 +126,7 @@ func (c chill) afterEnd(r table.Row, parted []twinRows) {
 	for _, pair := range parted {
 		c.join(r, pair.other)
 	}
-	if len(parted) == 0 {
+	if len(parted) == 0 && (c.counters.HasPassedUnused(r) || c.cold.KeysOf(refTo(c.sessions.At(r))) != nil) { // or its tombstone will do
 		c.saveCounters(r)
 	}
 }
@@ -192,7 +192,7 @@ func (c chill) thaw(ref *control.SessionRef) {
 	if keys == nil {
 		return
 	}
-	lapse := sessions.Lapse{Cause: sessions.Thawed, UnixMs: ref.ExpectedUntilUnixMs}
+	lapse := sessions.Lapse{Cause: sessions.Thawed, UnixMs: ref.ExpectedUntilUnixMs, Clock: time.Duration(keys.GetClock())}
 	r, revived := c.revive(keys)
 	if !revived {
 		return

@@ -171,3 +171,32 @@ func TestADisabledMetersKeysLeaveTheMemoryAndAcceptNothingNew(t *testing.T) {
 		r.checkFollower()
 	}
 }
+
+func TestARestoreLeavesColdSessionsTheirKeysAndClosesTheWitnessedCounters(t *testing.T) {
+	for name, prepare := range map[string]func(*rig, meter){
+		"on disk":           func(*rig, meter) {},
+		"thawed":            func(r *rig, m meter) { r.offerHeard(0, m, 1) },
+		"with an ended row": func(r *rig, m meter) { r.offerHeard(0, m, 1); r.now += 8 * day; r.execute(m.replacement()) },
+	} {
+		r, m := newColdRig(t, frame.Lean)
+		prepare(r, m)
+		r.state.Reopen()
+		unlisted := slices.Collect(Restoring{r.state}.LiveSessions())
+		Restoring{r.state}.End(unlisted)
+		r.state.Close(Delivery{EUI: m.DevEui, Session: record.SessionID(m.Meter), Addr: m.DevAddr, FCnt: 2})
+		r.elect()
+		r.age()
+		r.offerHeard(0, m, 2)
+		if r.offerHeard(0, m, 0); !slices.Equal(r.countersOf(m), []uint32{1, 3, 0}) {
+			t.Errorf("%s: it delivered %v", name, r.countersOf(m))
+		}
+	}
+}
+
+func TestAColdSessionTakesUnder200Bytes(t *testing.T) {
+	r, _ := newColdRig(t, frame.Full)
+	archived, err := r.cold.Page(0, nil)
+	if t.Log(len(archived), "bytes"); err != nil || len(archived) >= 200 {
+		t.Error("it takes more, or", err)
+	}
+}

@@ -110,6 +110,8 @@ var bugs = []bug{
 	{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
 	{"the archive is not searched", "TestArchivedCountersStayClosed", []edit{{"core/shard/put.go", "p.archived, _ = archived.Of(m)", ""}}},
 	{"a put that a spill has overtaken is applied", "TestArchivedCountersStayClosed", []edit{{"core/shard/commands.go", "GetSpills() != l.tombstones", "GetSpills() > l.tombstones"}}},
+	{"a removal leaves cold keys on disk", "TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard", []edit{{"core/shard/cold/names.go", "s.purging = true", ""}}},
+	{"a session thaws without its counters", "TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard", []edit{{"core/shard/chill.go", "set.JoinInto(c.counters, r, c.clock)", ""}}},
 	{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.wanted(lacked)", "im.wanted(nil)"}}},
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},

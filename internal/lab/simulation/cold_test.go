@@ -81,10 +81,22 @@ func TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard(t *testing.T) {
 				m.stepClock(-m.skew)
 			}
 		}
-		events := []func(){
+		events := []func(){ // of ten days each, and a simulated station can tell of 49
 			c.splitAll,
-			func() { c.backUp(0); c.wait(time.Second) },
-			func() { pick(c, c.active()...).disk.Rot(dataDir + "/cold") },
+			func() {
+				c.rotations++
+				c.wait(5 * time.Second)
+				for _, m := range c.active() {
+					c.takeDown(m)
+					m.start()
+				}
+				c.settle()
+			},
+			func() {
+				c.backUp(0)
+				c.wait(time.Second)
+				pick(c, c.active()...).disk.Rot(dataDir + "/cold")
+			},
 			func() {
 				old := pick(c, c.active()...)
 				c.addNode()

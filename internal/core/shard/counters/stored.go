@@ -19,10 +19,11 @@ func Store(dst []byte, s *Sets, r table.Row, mostBytes int) []byte {
 	const headBytes, runBytes = 4 * binary.MaxVarintLen32, 2 * binary.MaxVarintLen32
 	own := s.copyOf(r)
 	var stored []byte
-	above, accountedFrom := own.Next(), own.accountedFrom()
+	above, accountedFrom, tracked := own.Next(), own.accountedFrom(), uint32(own.Tracked())
 	for _, open := range slices.Backward(own.open().and(runs{{0, own.Next()}})) {
 		if len(dst)+headBytes+len(stored)+runBytes > mostBytes {
 			s.forgotten, accountedFrom = s.forgotten+uint64(open.to-open.from), max(accountedFrom, open.to)
+			tracked = min(tracked, own.Next()-open.to)
 			continue
 		}
 		stored, above = appendUvarints(stored, above-open.to, open.to-open.from), open.from
@@ -31,7 +32,7 @@ func Store(dst []byte, s *Sets, r table.Row, mostBytes int) []byte {
 	if own.Is(record.LastUsed) {
 		lastUsed = 1
 	}
-	return append(appendUvarints(dst, own.Next(), lastUsed, uint32(own.Tracked()), accountedFrom), stored...)
+	return append(appendUvarints(dst, own.Next(), lastUsed, tracked, accountedFrom), stored...)
 }
 
 func appendUvarints(dst []byte, values ...uint32) []byte {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -18,6 +19,8 @@ import (
 type Lapse struct {
 	Cause  Cause
 	UnixMs int64
+	// Clock, unless it is 0, is the time on the shard's clock from which a leader has worked that out. Its time of day may have been wrong.
+	Clock time.Duration
 	// The kept frames before this offset had come by then, whatever times they bear.
 	KeptBefore uint64
 }
@@ -76,10 +79,10 @@ func (ls Lapses) thawed() (count uint64) {
 	return count
 }
 
-// AppendHead appends each as | row (4) | cause (1) | time (8) | kept before (8) |.
+// AppendHead appends each as | row (4) | cause (1) | Unix ms (8) | clock (8) | kept before (8) |.
 func (ls Lapses) AppendHead(head []byte) []byte {
 	for _, r := range slices.Sorted(maps.Keys(ls)) {
-		head = codec.AppendWords(append(le.AppendUint32(head, uint32(r)), byte(ls[r].Cause)), uint64(ls[r].UnixMs), ls[r].KeptBefore)
+		head = codec.AppendWords(append(le.AppendUint32(head, uint32(r)), byte(ls[r].Cause)), uint64(ls[r].UnixMs), uint64(ls[r].Clock), ls[r].KeptBefore)
 	}
 	return head
 }
@@ -103,7 +106,7 @@ func ChillOf(s *Store) Chill { return Chill{s} }
 func (ch Chill) ReadHead(c *codec.Cursor) {
 	for len(c.Data) > 0 {
 		r := table.Row(c.U32())
-		ch.s.lapses[r] = Lapse{Cause(c.U8()), int64(c.U64()), c.U64()}
+		ch.s.lapses[r] = Lapse{Cause(c.U8()), int64(c.U64()), time.Duration(c.U64()), c.U64()}
 	}
 }
 
@@ -140,7 +143,9 @@ func (ch Chill) Keys(r table.Row) *control.ColdKeys {
 		Profile: info.Profile, Fport: info.Fport, Confirmed: info.Confirmed, Adr: info.Adr,
 		Type: &info.Type, ReadingBytes: info.ReadingBytes, OtherFormats: info.OtherFormats, IntervalS: &info.IntervalS, FrameVersion: uint32(m.Version()),
 	}}
-	if l, has := ch.s.lapses[r]; has {
+	if l, has := ch.s.lapses[r]; l.Clock != 0 {
+		keys.Lapsed = &control.ColdKeys_Clock{Clock: int64(l.Clock)}
+	} else if has {
 		keys.Lapsed = &control.ColdKeys_UnixMs{UnixMs: l.UnixMs}
 	}
 	if m.Suspended() {
