@@ -18,6 +18,8 @@ Now any node of this release raises the cluster to level 4 as soon as the metada
 | Let only the metadata group's leader raise it | That may be the last node to be upgraded |
 | Raise without looking at the nodes | A node of 0.4 that is connected to one of 0.5 would be sent entries that it cannot read. This release never hears such a node, so it asks those that do |
 
+The stored clusters of levels 2 and 3 were each started with 0.5, rolled to this release, back, forward again, and made final. Both went to level 4 with the first node, and served all 1,582 readings after every step.
+
 **Cost.** The simulation's runs that start at level 2 or 3 now test only the raise. The frozen logs and the shard's own tests still cover those levels' rules.
 
 That level 5's own fixes wait for `finalize` is what a way back means, and `docs/upgrade.md` says so.

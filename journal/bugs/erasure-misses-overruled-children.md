@@ -27,3 +27,4 @@ Until then an erasure says that it is incomplete, in the API and the Go client t
 So there the command names it and succeeds, as scripts that erase during an outage expect.
 
 The expected failure demanded deletion unasked. `TestTheChildOfAnUndoneSplitHoldsUpAnErasureUntilItIsDiscarded` replaces it, and searches all tables for the key after the command.
+It was also staged once on three real nodes at level 4. Two returned with both children running, the erasure named them, and after the command and a restart neither had a file of those shards.
