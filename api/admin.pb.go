@@ -1267,6 +1267,8 @@ type SessionInfo struct {
 	LastDay uint32 `protobuf:"varint,41,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	// Only in GetMeter, and for a session whose readings are expected.
 	Silence *Silence `protobuf:"bytes,42,opt,name=silence,proto3" json:"silence,omitempty"`
+	// Only in GetMeter. Lower counters were used before the cluster knew the meter, and never count as lost.
+	FirstExpectedFcnt uint32 `protobuf:"varint,95,opt,name=first_expected_fcnt,json=firstExpectedFcnt,proto3" json:"first_expected_fcnt,omitempty"`
 	// That of its latest frame with a tag, or else the one that it was registered with. 0 stands for 1.
 	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
 	// Only in GetMeter, from level 5 on, and if it has had a reading lost or rescued.
@@ -1443,6 +1445,13 @@ func (x *SessionInfo) GetSilence() *Silence {
 		return x.Silence
 	}
 	return nil
+}
+
+func (x *SessionInfo) GetFirstExpectedFcnt() uint32 {
+	if x != nil {
+		return x.FirstExpectedFcnt
+	}
+	return 0
 }
 
 func (x *SessionInfo) GetFrameVersion() uint32 {
@@ -4594,7 +4603,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\x96\x06\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xc6\x06\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -4618,7 +4627,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vstill_heard\x18( \x01(\bR\n" +
 	"stillHeard\x12\x19\n" +
 	"\blast_day\x18) \x01(\rR\alastDay\x12-\n" +
-	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\x12#\n" +
+	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\x12.\n" +
+	"\x13first_expected_fcnt\x18_ \x01(\rR\x11firstExpectedFcnt\x12#\n" +
 	"\rframe_version\x18G \x01(\rR\fframeVersion\x122\n" +
 	"\atrouble\x18P \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"\xa0\x01\n" +
 	"\aSilence\x12\"\n" +

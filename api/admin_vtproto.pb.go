@@ -1147,6 +1147,13 @@ func (m *SessionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstExpectedFcnt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstExpectedFcnt))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Trouble != nil {
 		size, err := m.Trouble.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4679,6 +4686,9 @@ func (m *SessionInfo) SizeVT() (n int) {
 	if m.Trouble != nil {
 		l = m.Trouble.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstExpectedFcnt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstExpectedFcnt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8826,6 +8836,25 @@ func (m *SessionInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstExpectedFcnt", wireType)
+			}
+			m.FirstExpectedFcnt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstExpectedFcnt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,12 +101,17 @@ func (f *ruleFlags) ruled() (d meterlist.Defaults, err error) {
 	return d, nil
 }
 
+type handoverFlag struct {
+	Handover bool `help:"Another system has delivered a new meter's readings below its counter, so refuse those that stations still hold."`
+}
+
 type metersPutCmd struct {
 	connection
 	DevEUI   string `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
 	DevAddr  string `arg:"" name:"dev-addr" help:"8 hexadecimal digits."`
-	NextFcnt uint32 `help:"The last counter used, plus 1. For a new meter it is the lowest counter to deliver."`
-	Pending  bool   `help:"The network server has yet to see this session used, so accept it beside the current one."`
+	NextFcnt uint32 `help:"The last counter used, plus 1."`
+	handoverFlag
+	Pending bool `help:"The network server has yet to see this session used, so accept it beside the current one."`
 	profileFlags
 }
 
@@ -126,7 +131,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 		return err
 	}
 	m := sessions[0]
-	m.NextFcnt, m.CounterUnknown, m.Pending = c.NextFcnt, false, c.Pending
+	m.NextFcnt, m.CounterUnknown, m.Pending, m.Handover = c.NextFcnt, false, c.Pending, c.Handover
 	return c.with(func(admin *client.Client) error {
 		if mustExist {
 			info, err := admin.GetMeter(ctx, m.DevEui)

@@ -32,6 +32,7 @@ type metersImportCmd struct {
 	DryRun      bool     `help:"Only check the file. With a credential, also look in the cluster for other meters with its keys."`
 	SkipBadRows bool     `help:"Import the good rows of a file that has bad ones."`
 	NewMeters   bool     `help:"Meters with no counter have sent nothing yet. Without this, their counters are searched for."`
+	handoverFlag
 	ruleFlags
 }
 
@@ -57,7 +58,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	}
 	first, second, size := twice(c.File)
 	bar := progressBar("checking", size)
-	defaults.NewMeters = c.NewMeters
+	defaults.NewMeters, defaults.Handover = c.NewMeters, c.Handover
 	list, err := meterlist.Check(io.TeeReader(first, bar), defaults)
 	_ = bar.Finish()
 	err = cmp.Or(ctx.Err(), err)

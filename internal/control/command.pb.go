@@ -1109,7 +1109,7 @@ type SessionRef struct {
 	Contested bool `protobuf:"varint,30,opt,name=contested,proto3" json:"contested,omitempty"`
 	// note_offers: the short id of its meter's current session.
 	Beside uint32 `protobuf:"fixed32,31,opt,name=beside,proto3" json:"beside,omitempty"`
-	// end, from the fifth level on: it was heard while it was pending, and these are the current session's.
+	// configure, from the fifth level on: it was heard while it was pending, and these are the current session's, which is about to end.
 	Arrears       *Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -44,7 +44,7 @@ func TestAMetersLife(t *testing.T) {
 	s.run("meters import good.csv --dry-run", "Found 1 meter.")
 	s.refused("meters show "+eui, "regist")
 	s.refused("meters rekey "+first.arguments(), "regist")
-	s.run("meters import bad.csv --skip-bad-rows"+header, "Added 1,", "1 left out as bad")
+	s.run("meters import bad.csv --skip-bad-rows --handover"+header, "Added 1,", "1 left out as bad")
 	s.transmit(station, 10, first)
 	s.transmit(station, 11, first)
 	want := line{DevEUI: eui, Session: first.session(), FCnt: 11, Payload: hex.EncodeToString(first.payload(11)), Outcome: "clean", Stations: []string{gateway}}
@@ -82,6 +82,19 @@ func TestAMetersLife(t *testing.T) {
 		}
 		return len(verdicts) >= 9 && has("counter_too_old") && has("unknown_meter")
 	})
+}
+
+func TestAFirstImportLeavesOpenTheCountersThatAStationStillHolds(t *testing.T) {
+	s := newSite(t)
+	station, m := s.station(s.credential("station:"+gateway), client.StationOptions{}), newMeter(1, 0)
+	row := m.joined()
+	row.NextFcnt, row.Profile, row.Fport, row.Confirmed = 600, api.Profile_PROFILE_STRONG, 2, true
+	must(s.admin.PutMeters(s.ctx, row))
+	for _, fcnt := range []uint32{600, 599, 3, 599, 602} {
+		s.transmit(station, fcnt, m)
+	}
+	s.awaitFigures(figures{Delivered: 4, Lost: 1})
+	s.run(fmt.Sprintf("meters history %016x", m.eui), " 1 lost")
 }
 
 func TestRekeyingUnderLoadLosesAndRepeatsNothing(t *testing.T) {

@@ -41,10 +41,10 @@ func (c *cluster) hear(t *testing.T, g Registry, m *api.Meter, day int64, counte
 	return c.states[number].Totals().ReadingsClean - before
 }
 
-func TestOnlyANewMetersImportClosesCounters(t *testing.T) {
+func TestOnlyANewMetersHandoverClosesCounters(t *testing.T) {
 	for commands := range 10 { // before a first try fails
 		c, g := newCluster(3)
-		first, second := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4}), with(joined(1, 2), &api.Meter{NextFcnt: 4})
+		first, second := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4, Handover: true}), with(joined(1, 2), &api.Meter{NextFcnt: 4, Handover: true})
 		mustPut(t, g, first)
 		c.left = commands
 		_, _ = put(t, g, second)
@@ -59,7 +59,7 @@ func TestOnlyANewMetersImportClosesCounters(t *testing.T) {
 func TestAPendingSessionDoesNotMakeANewMeterKnown(t *testing.T) {
 	for commands := range 12 { // before a first try fails
 		c, g := newCluster(3)
-		first := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4})
+		first := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4, Handover: true})
 		c.left = commands
 		_, _ = put(t, g, first, offered(2))
 		c.left = -1
@@ -82,7 +82,7 @@ func TestAMeterWithNoCurrentSessionIsStillKnown(t *testing.T) {
 		} else {
 			mustPut(t, g, offered(1))
 		}
-		second := with(onPort(joined(1, 2), 1), &api.Meter{NextFcnt: 4})
+		second := with(onPort(joined(1, 2), 1), &api.Meter{NextFcnt: 4, Handover: true})
 		c.left = commands
 		_, _ = put(t, g, second)
 		c.left = -1
@@ -159,7 +159,7 @@ func TestAMeterWithOnlyAPendingSessionIsKnownToACallThatRepeatsIt(t *testing.T) 
 	for commands := range 14 { // before a first try fails
 		c, g := newCluster(3)
 		mustPut(t, g, offered(2))
-		first := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4})
+		first := with(onPort(joined(1, 1), 1), &api.Meter{NextFcnt: 4, Handover: true})
 		c.left = commands
 		_, _ = put(t, g, first, offered(2))
 		c.left = -1

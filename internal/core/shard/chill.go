@@ -132,14 +132,15 @@ func (c chill) afterEnd(r table.Row, parted []twinRows) {
 }
 
 // saveCounters is for the last session of an address and network key, once it has ended. Its tombstone will
-// close all below its next counter. The value is | first delivered counter plus 1, or 0 (uvarint) | the set |.
+// close all below its next counter. The value is | first delivered counter plus 1, or 0 (uvarint) | horizon (uvarint) | the set |.
 func (c chill) saveCounters(r table.Row) {
 	var first uint64
 	if fcnt, found := c.accounts.FirstDelivered(r); found {
 		first = uint64(fcnt) + 1
 	}
 	m := c.sessions.At(r)
-	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(binary.AppendUvarint(nil, first), c.counters, r, cold.MostCounterBytes), c.clock)
+	accounts := binary.AppendUvarint(binary.AppendUvarint(nil, first), uint64(c.accounts.Horizon(r)))
+	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(accounts, c.counters, r, cold.MostCounterBytes), c.clock)
 }
 
 // takeOver gives a session that is about to start all that is cold of its address and network key.
@@ -158,9 +159,10 @@ func (c chill) takeOver(r table.Row, m *api.Meter, p *past) (hasCounters bool) {
 		return false
 	}
 	c.cold.SetCounters(pairOf(m), nil, c.clock)
-	first, set := stored.Uvarint(), counters.ReadStored(&stored)
+	first, horizon, set := stored.Uvarint(), stored.Uvarint(), counters.ReadStored(&stored)
 	// While the row that they were saved from lasts, it has them, and also those that are open to kept frames.
 	if !c.stillClaims(r) && !slices.ContainsFunc(p.endedOthers, c.stillClaims) {
+		c.accounts.Ledgers.SetHorizon(r, uint32(horizon))
 		stats.JoinFrom(c.accounts, r, uint32(first-1), first > 0, func() { set.JoinInto(c.counters, r, c.clock) })
 	}
 	return !slices.ContainsFunc([]sessions.Tombstone{p.archived, p.recent}, func(t sessions.Tombstone) bool { return t != nil && t.Next() > set.Next() })

@@ -12,7 +12,6 @@ func TestARepeatThatOvertakesItsKeptFrameIsNotCalledTooOld(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 12)
 	r.offerFrom(1, r.heard(m, 11, 0))
 	r.run(timing.HoldAtMost)
-	m.Handover = true
 	r.put(m)
 	early, late := r.heard(m, 11, 0), r.heard(m, 11, 0)
 	for _, repeat := range []*api.Report{early, late} {

@@ -249,6 +249,7 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			}
 			chill{l}.describeThawed(r, info)
+			info.FirstExpectedFcnt = l.accounts.Horizon(r)
 			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)
 			if m.Is(record.Ended) && l.dormant.Has(r) && !sessions.MayBeFreed(m, l.clock+sessions.Grace) { // it was current when it was disabled
 				info.Silence = l.accounts.Schedule.LeftSilence(r, 0, l.nowMs)

@@ -139,13 +139,16 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	if !ok {
 		return false
 	}
-	r := p.row
+	// Only a handover closes a new session's lower counters, whose frames stations may still hold.
+	r, handedOver := p.row, p.isNew() && (m.Handover || !l.level.Has(levels.OpenFirstImports))
 	if !p.stored {
 		var next uint32 // one that is not new goes on from its past, as the same meter would
-		if p.isNew() {
+		if handedOver {
 			next = m.NextFcnt
 		}
-		r = l.addRow(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN)
+		if r = l.addRow(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN); p.isNew() && !handedOver {
+			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
+		}
 	}
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
@@ -178,7 +181,7 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	if len(p.liveOthers) > 0 {
 		l.sessions.NoteTwin(r)
 	}
-	if p.isNew() && l.kept.Counts().Waiting > 0 {
+	if handedOver && l.kept.Counts().Waiting > 0 {
 		if l.level.Has(levels.KeptUntilDelivered) {
 			l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
 		} else {

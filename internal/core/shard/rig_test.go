@@ -281,7 +281,7 @@ type meter struct {
 func newMeter(eui uint64, profile frame.Profile, next uint32) meter {
 	s := frame.Session{Addr: 0x26000000 + frame.DevAddr(eui), NwkSKey: frame.Key{byte(eui), 1}, AppSKey: frame.Key{byte(eui), 2}, Profile: profile, Usual: frame.Header{Port: 7}}
 	return meter{&api.Meter{
-		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: record.APIProfile(profile), Fport: 7, NextFcnt: next,
+		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: record.APIProfile(profile), Fport: 7, NextFcnt: next, Handover: true,
 	}, s}
 }
 

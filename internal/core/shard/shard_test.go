@@ -83,7 +83,6 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 func TestVerdictsNameTheCause(t *testing.T) {
 	r := newRig(t)
 	old, young, unrelated := newMeter(1, frame.Lean, 5000), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)
-	old.Handover = true
 	r.put(old)
 	r.put(young)
 	r.offer(r.heard(young, 0, 0))

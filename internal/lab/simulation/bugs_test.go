@@ -19,7 +19,8 @@ var bugs = []bug{
 	{"the window forgets deliveries over 64 counters back", randomRun, []edit{{"core/shard/counters/window.go", "hi<<by|lo>>(64-by)", "hi<<by"}}},
 	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/counters/gaps.go", "g.open(run{first, before.end()})", "g.open(run{first, g.end()})"}}},
 	{"frames that wait for keys are trimmed", randomRun, []edit{{"server/hosted/upkeep.go", "Load().kept.First,", "Load().kept.End,"}}},
-	{"an import skips the frames that were kept before its counter", randomRun, []edit{{"core/shard/put.go", "if p.isNew() && l.kept", "if false && l.kept"}}},
+	{"an import skips the frames that were kept before its counter", randomRun, []edit{{"core/shard/put.go", "if handedOver && l.kept", "if false && l.kept"}}},
+	{"a first import closes the counters that stations hold", randomRun, []edit{{"core/shard/put.go", "(m.Handover || ", "(true || "}}},
 	{"a replaced session's grace counts from the shard's beginning", randomRun, []edit{{"core/shard/sessions/store.go", "clock + Grace})\n\t\tdelete(", "Grace})\n\t\tdelete("}}},
 	{"a subscription sends before it commits", randomRun, []edit{{"server/feedserver/subscribe.go", "f.pump(ctx, granted.Load,", "f.pump(ctx, f.feed.End,"}}},
 	{"a segment goes once its first block is confirmed", randomRun, []edit{

@@ -95,8 +95,8 @@ type cluster struct {
 	leapt, leaptAt, auditAhead time.Duration
 	// rotations counts how often the nodes have been given new storage keys.
 	rotations byte
-	// third and fourth say that every shard is sure to have reached those levels.
-	third, fourth, finalizing bool
+	// third, fourth and fifth say that every shard is sure to have reached those levels.
+	third, fourth, fifth, finalizing bool
 
 	// All clients are tasks of one process, which lives until ctx ends.
 	clients                *host
@@ -263,6 +263,7 @@ func (c *cluster) settle() {
 	c.wait(500 * ms)
 	c.await("a cluster in which every node is ready", patience, c.settled)
 	c.third, c.fourth = c.topology().Level >= levels.Third, c.topology().Level >= levels.Fourth
+	c.fifth = c.topology().Level >= levels.Fifth
 }
 
 // raiseKeptBytes does what status advises, so that the frames which found no room are taken at last.

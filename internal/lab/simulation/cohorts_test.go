@@ -326,6 +326,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			if k.third && k.chance(0.3) {
 				row.IntervalS = new(pick(k.cluster, 60, 900, uint32(86400)))
 			}
+			row.Handover = r.eui%2 == 0
 			edit(row)
 			k.beforePut(r.session, row, len(r.replaced) > 0)
 			request.Meters = append(request.Meters, row)

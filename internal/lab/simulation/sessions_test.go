@@ -189,12 +189,12 @@ func (c *cluster) newFrame(s *session) *transmission {
 }
 
 // beforePut must come before a call that may list a session, and afterPut once that has succeeded.
-// Only the import of a meter that is not known closes counters.
+// Only the import of a meter that is not known closes counters, and from level 5 on only if it is a handover.
 func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
 	if s.lastEUI == 0 {
 		s.overtaken = slices.DeleteFunc(slices.Clone(s.inOrder), func(tx *transmission) bool { return tx.fcnt >= row.NextFcnt || tx.stored })
 		if !known {
-			c.closeBelow(s, row.NextFcnt)
+			c.closeBelow(s, row)
 		}
 	}
 	s.suspendedAt = 0
@@ -205,8 +205,14 @@ func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
 	s.row, c.names[record.SessionID(row)] = row, &name{session: s}
 }
 
-func (c *cluster) closeBelow(s *session, counter uint32) {
-	s.closedBelow = uint64(counter)
+func (c *cluster) closeBelow(s *session, row *api.Meter) {
+	if !row.Handover && c.fifth {
+		if len(s.overtaken) > 0 {
+			c.see("meter: is first imported past frames that stations hold")
+		}
+		return
+	}
+	s.closedBelow, s.disturbed = uint64(row.NextFcnt), s.disturbed || !row.Handover // its shard may be at level 5 already
 	for _, tx := range s.overtaken {
 		if !tx.forgone {
 			c.forgo("its counter was imported as used", tx)
@@ -221,7 +227,7 @@ func (c *cluster) excuseIfForgotten(s *session, earlier []*session) {
 		return old.row != nil || c.sweeping.After == 0 && c.calendar()-min(old.removedAt, old.replacedAt+old.grace) <= rowLasts-clockSlack
 	}
 	if s.lastEUI == 0 && len(earlier) > 0 && !slices.ContainsFunc(earlier, remembered) {
-		c.closeBelow(s, s.row.NextFcnt)
+		c.closeBelow(s, s.row)
 		s.disturbed = true
 	}
 }

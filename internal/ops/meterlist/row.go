@@ -28,6 +28,8 @@ type Defaults struct {
 	FrameVersion                      uint32
 	// NewMeters says that a meter with no counter has sent nothing yet. Otherwise its counter is unknown.
 	NewMeters bool
+	// Handover is as in api.Meter.
+	Handover bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
 	Rules Rules
 }
@@ -111,7 +113,7 @@ func (h *header) parseCurrent(row []string, d *Defaults, m *api.Meter) (err erro
 	if err := cmp.Or(h.parseSession(row, devAddr, key, appSKey, m), h.oneNetworkKey(row, key, m.NwkSKey)); err != nil {
 		return err
 	}
-	m.NextFcnt, m.CounterUnknown = 0, false
+	m.NextFcnt, m.CounterUnknown, m.Handover = 0, false, d.Handover
 	switch last, next := h.cell(row, lastFCnt), h.cell(row, nextFCnt); {
 	case last != "" && next != "":
 		return errors.New("it gives both the last counter and the next: keep one")

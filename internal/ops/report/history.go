@@ -196,11 +196,12 @@ func (h *History) dueInPeriod(afterMs, stepMs int64, readings uint64) (before, w
 // addGap adds the counters between a reading and end, which were all sent by some time. It dates them as the accounts
 // do: by when they were due, or if the session has no interval, by when the gap showed.
 func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, shownMs, sentByMs int64) {
-	if end <= after.Fcnt {
+	from := max(uint64(after.Fcnt)+1, uint64(s.GetFirstExpectedFcnt()))
+	if uint64(end) <= from {
 		return
 	}
 	var before uint64
-	missing, unixMs := uint64(end-after.Fcnt-1), shownMs
+	missing, unixMs := uint64(end)-from, shownMs
 	if stepMs, silenceMs := 1000*int64(s.GetIntervalS()), sentByMs-after.TimeUnixMs; stepMs > 0 && silenceMs > int64(missing) {
 		if missing > uint64(silenceMs/stepMs) { // it has sent more often than it must
 			stepMs = silenceMs / int64(missing+1)
@@ -209,7 +210,7 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 		unixMs = after.TimeUnixMs + int64(before+1)*stepMs
 	}
 	if missing > 0 && h.fromMs <= unixMs && unixMs <= h.untilMs {
-		h.Events = append(h.Events, Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(after.Fcnt + 1 + uint32(before)), Missing: uint32(missing)})
+		h.Events = append(h.Events, Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(uint32(from + before)), Missing: uint32(missing)})
 		h.Lost += missing
 	}
 }
