@@ -347,3 +347,16 @@ func TestKeysFindALoneCopyWithADamagedAddress(t *testing.T) {
 		return nil
 	})
 }
+
+func TestADamagedFrameWaitsForKeysThatComeWithALaterCounter(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.hearUnsure()
+		k.awaitVerdicts()
+		for _, m := range k.meters {
+			m.fcnt += 1 + c.Uint32N(96)
+		}
+		k.importKeys()
+		k.awaitReadings(len(k.sent))
+	})
+}
