@@ -47,14 +47,15 @@ func returnAsAnotherIsLost(t *testing.T, level uint32) {
 // The sender closes no connection, since it has lost its power. It may be back at once.
 func TestASnapshotsSenderFallsSilent(t *testing.T) {
 	scenario(t, 25, func(s *shape) { shortLog(s); s.keepVote = timing.MarksLast }, func(c *cluster) {
-		sender, behind, _ := c.trio()
+		sender, behind, third := c.trio()
 		behind.kill()
 		c.wait(20 * time.Second)
-		c.delay[sender.id] = 60 * ms
+		c.delay[sender.id], c.delay[third.id] = 60*ms, 60*ms // a sender that alone is slow may hand over before it begins
 		behind.start()
 		c.await("a snapshot", patience, func() bool {
 			return slices.ContainsFunc(c.statusOf(behind).GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Waiting == "receiving a snapshot" })
 		})
+		c.delay[third.id] = 0
 		if sender.unplug(); c.chance(0.5) {
 			sender.start()
 		}
