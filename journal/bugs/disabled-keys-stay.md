@@ -1,4 +1,4 @@
-# A disabled device's keys stay stored (open)
+# A disabled device's keys stay stored
 
 **Found** by a model that read the manual while it tested the registry on bb23cacf. It came with [a fix](rekeyed-while-disabled.md) of lost readings.
 
@@ -8,3 +8,5 @@
 A device that is disabled for a leak, and one that is disabled for a while and joins again, give `sync` the same answers. So no rule keeps both promises. Erased keys cannot be brought back, while `meters remove` erases kept ones, and so they are kept.
 
 **Test.** `shard.TestDisablingAMeterErasesItsKeys` is an expected failure.
+
+**Fixed at level 5.** The keys leave memory for the [encrypted archive](../cold-sessions.md) within twelve hours, and accept no frame that was heard after the device returned with others. The test, which demanded that they be gone at once, became `TestADisabledMetersKeysLeaveTheMemoryAndAcceptNothingNew`.

@@ -11,3 +11,5 @@ The first guess was that a lost home was to blame. But the right import restores
 An attempt let a single reading decide, if it was of a later day than the other session's. In a staged test, one held frame that was dated by its arrival then let an old list displace a true session. So two readings are still needed.
 
 **The tests.** `registry.TestOneReadingAndAListBringBackNoReplacedSession` has the expected failure `displaced-session-ends-in-silence`. `TestTheRightListRestoresTheSessionThatALostHomeHadListed` covers the lost home.
+
+**Fixed at level 5.** The session that the right list names now stays accepted, or comes back from the [cold](../cold-sessions.md), while its rival has no later reading. It still takes two readings to make it current.

@@ -1,4 +1,4 @@
-# After an accepted loss, a removed meter went on delivering (partly open)
+# After an accepted loss, a removed meter went on delivering
 
 **Found** by a model that tested the operator's tools on 8a898b7b, as real processes.
 
@@ -15,3 +15,5 @@ A put of the meter's current session now replaces it, if both have readings and 
 Readings under B do not settle it, since in the second history they are a station's backlog, and A has no time to compare with theirs. Replacing A is right in the first history. In the second it ends the meter's true keys if it is silent through their grace, and loses readings.
 
 **Tests.** In `registry`: `TestARemovalEndsTheSessionsThatALostHomeHadListed`, `TestLaterReadingsReplaceTheSessionThatALostHomeHadListed` and `TestAStaleListDoesNotReplaceTheSessionThatALostHomeHadListed`. `TestARejoinReplacesTheSessionThatALostHomeHadListed` is an expected failure.
+
+**Fixed at level 5.** A wrong guess now [destroys no keys](../cold-sessions.md), so a put or the census replaces every stray. The right list makes it current again after two readings, and not at once, but it delivers meanwhile.

@@ -1,4 +1,4 @@
-# A removed meter could not return with a pending session (partly open)
+# A removed meter could not return with a pending session
 
 **Who found it.** A model that tested the core as real processes, late in the last round. The property test below found the second case.
 
@@ -19,3 +19,5 @@ After a disabling it is the same. Only another format of tombstones could tell t
 
 **The tests.** They are in `internal/core/registry/outdated_test.go`. The seeded `TestAMetersPresentSessionsDeliverAfterAnyHistory` failed in 147 of 1,500 histories before the first rule, and in 39 before the second.
 With both, and with a disabled device's pending session given in a whole row, it passed 5,000. `TestAMeterMayUseAPendingSessionThatItsReturnLeftOut` is the expected failure.
+
+**Fixed at level 5.** A removal [notes on disk](../cold-sessions.md) beside which session one was pending, and it may take over from that one alone.
