@@ -21,16 +21,16 @@ func newArchives(files vfs.FS, dir string, shard int) archives {
 	return archives{archive.New(files, filepath.Join(dir, "tombstones", number)), archive.NewMap(files, filepath.Join(dir, "cold", number))}
 }
 
-func (a archives) bytes() int64  { return a.tombstones.Bytes() + a.cold.Bytes() }
-func (a archives) damaged() bool { return a.tombstones.Damaged() || a.cold.Damaged() }
-func (a archives) reset() error  { return errors.Join(a.tombstones.Reset(), a.cold.Reset()) }
+func (a archives) archiveBytes() int64   { return a.tombstones.Bytes() + a.cold.Bytes() }
+func (a archives) archivesDamaged() bool { return a.tombstones.Damaged() || a.cold.Damaged() }
+func (a archives) resetArchives() error  { return errors.Join(a.tombstones.Reset(), a.cold.Reset()) }
 
-func (a archives) scrub() {
+func (a archives) scrubArchives() {
 	a.tombstones.Scrub()
 	a.cold.Scrub()
 }
 
-func (a archives) inherit(files vfs.FS, parent archives) error {
+func (a archives) inheritArchives(files vfs.FS, parent archives) error {
 	return errors.Join(a.tombstones.Inherit(files, parent.tombstones), a.cold.Inherit(files, parent.cold))
 }
 
@@ -45,7 +45,7 @@ func (a archives) usedBy(state *shard.State) (used []*archive.Archive) {
 	return used
 }
 
-func (a archives) load(r io.Reader, state *shard.State) error {
+func (a archives) loadArchives(r io.Reader, state *shard.State) error {
 	for _, one := range a.usedBy(state) {
 		if err := one.Load(r); err != nil {
 			return err
@@ -54,7 +54,7 @@ func (a archives) load(r io.Reader, state *shard.State) error {
 	return nil
 }
 
-func (a archives) receive(r io.Reader, state *shard.State) (installs []func(), _ error) {
+func (a archives) receiveArchives(r io.Reader, state *shard.State) (installs []func(), _ error) {
 	for _, one := range a.usedBy(state) {
 		install, err := one.Receive(r)
 		if err != nil {
@@ -68,7 +68,7 @@ func (a archives) receive(r io.Reader, state *shard.State) (installs []func(), _
 // archiveImages are those that a state uses, at one entry.
 type archiveImages []*archive.Image
 
-func (a archives) capture(state *shard.State) (images archiveImages) {
+func (a archives) captureArchives(state *shard.State) (images archiveImages) {
 	own := state.Range()
 	for _, one := range a.usedBy(state) {
 		image := one.Capture()

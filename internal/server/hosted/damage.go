@@ -33,7 +33,7 @@ func scrub(ctx context.Context, set *Set) {
 		}
 		turn++
 		s := shards[turn%len(shards)]
-		s.archives.scrub()
+		s.scrubArchives()
 		if feeds := []*feed.Feed{s.Readings, s.kept, s.Readings, s.Verdicts}; !env.Host.Gate().Slow() {
 			feeds[turn/len(shards)%len(feeds)].Scrub(env.Process.Wall().Add(-scrubAfter))
 			if err := s.tables.Scrub(); err != nil {

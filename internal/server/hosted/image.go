@@ -38,7 +38,7 @@ func (s *Shard) Capture() replica.Image { return s.imageWith(s.state.Capture()) 
 
 func (s *Shard) imageWith(state *shard.Image) *shardImage {
 	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), state, s.state.Needed(), s.kept.Capture(), s.state.Kept(),
-		s.archives.capture(s.state), s.state.Children() != nil, slices.Clone(s.ages), s.state.Erased()}
+		s.captureArchives(s.state), s.state.Children() != nil, slices.Clone(s.ages), s.state.Erased()}
 }
 
 // inOrder runs steps until one fails.
@@ -90,7 +90,7 @@ func (s *Shard) Load(r io.Reader) error {
 		func() error { return s.Verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
 		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
-		func() error { return s.archives.load(r, s.state) },
+		func() error { return s.loadArchives(r, s.state) },
 		func() error { return s.ages.read(r) },
 		s.removeLeftovers, s.removeOldTables)
 	if err != nil {
@@ -121,7 +121,7 @@ func (s *Shard) dropArchiveIf(sealed bool) error {
 	if !sealed {
 		return nil
 	}
-	return s.archives.reset()
+	return s.resetArchives()
 }
 
 func (s *Shard) removeLeftovers() error {
@@ -207,7 +207,7 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 			installKept, err = s.kept.Receive(r)
 			return err
 		}),
-		func() (err error) { installArchives, err = s.archives.receive(r, state); return err },
+		func() (err error) { installArchives, err = s.receiveArchives(r, state); return err },
 		func() error { return ages.read(r) })
 	if err != nil {
 		return nil, errors.Join(err, s.removeLeftovers())
@@ -246,5 +246,5 @@ func (s *Shard) Reset() error {
 	s.summary.Store(&summary{})
 	s.showChildren()
 	defer s.renumber()
-	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.notePruning(s.tables.Reset()), s.archives.reset())
+	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.notePruning(s.tables.Reset()), s.resetArchives())
 }

@@ -20,7 +20,7 @@ func (s *Shard) handDown(half shard.Half, child *Shard) error {
 	first := &summary{totals: child.state.Totals()} // what leaves the parent's totals must show at once
 	child.summarizeOverdue(first)
 	child.summary.Store(first)
-	return errors.Join(err, child.kept.Inherit(s.kept), vfs.Insist(s.env.Process, func() error { return child.archives.inherit(s.env.FS, s.archives) }))
+	return errors.Join(err, child.kept.Inherit(s.kept), vfs.Insist(s.env.Process, func() error { return child.inheritArchives(s.env.FS, s.archives) }))
 }
 
 // sideBySide is a state's table.Workers.

@@ -85,7 +85,7 @@ func (s *Shard) Truncated() bool {
 // hasBadFiles never waits for the disk.
 func (m *mender) hasBadFiles() bool {
 	s := m.shard
-	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.archives.damaged()
+	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.archivesDamaged()
 }
 
 func (m *mender) damaged() bool {

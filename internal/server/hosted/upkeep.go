@@ -41,7 +41,7 @@ func measureDisk(set *Set) error {
 	defer set.measuring.Unlock()
 	owed, tables := set.env.Host.Health().UnsyncedBytes, int64(0)
 	for _, s := range set.Shards() {
-		tables = max(tables, s.tables.Bytes()+s.archives.bytes())
+		tables = max(tables, s.tables.Bytes()+s.archiveBytes())
 		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten()
 	}
 	set.env.copyBytes.Store(tables)
@@ -158,7 +158,7 @@ func removeLeftoverFeeds(set *Set) {
 
 // removeFiles deletes those of a shard that has been dropped from the log.
 func (env *env) removeFiles(number int) error {
-	return errors.Join(env.FS.RemoveAll(env.feedDir(number)), env.FS.RemoveAll(env.tablesDir(number)), newArchives(env.FS, env.Dir, number).reset())
+	return errors.Join(env.FS.RemoveAll(env.feedDir(number)), env.FS.RemoveAll(env.tablesDir(number)), newArchives(env.FS, env.Dir, number).resetArchives())
 }
 
 // historyRoom is the bytes of history that a shard may keep.
