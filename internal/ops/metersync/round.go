@@ -159,8 +159,11 @@ func (s *Syncer) storeListed(ctx context.Context, devices []Device, found *tally
 	s.putting.Lock()
 	defer s.putting.Unlock()
 	for i, a := range answers {
-		if outcome, joined := s.joined[Device{Application: a.device.Application, ID: a.device.ID}]; joined {
+		device := Device{Application: a.device.Application, ID: a.device.ID}
+		if outcome, joined := s.joined[device]; joined {
 			answers[i] = answer{device: a.device, outcome: outcome}
+		} else if a.outcome != failed {
+			s.inquiries.overtake(device)
 		}
 	}
 	s.joined = nil

@@ -5,11 +5,11 @@
 // harmless. Memory holds a page of devices and a queue of events, whatever the fleet.
 //
 // Of two sessions that the registry has not seen, the one put last becomes current.
-// So an older answer from the server must never be put after a newer one:
+// So an older answer from the server must never be put after a newer one. Only
+// putting takes the lock, so that a slow answer holds up no join:
 //
-//  1. Joins hold the lock from before they ask until they have put.
-//  2. A round asks without the lock, so that it never holds joins up. It then takes
-//     the lock, and leaves out the devices that joins have put meanwhile.
+//  1. Joins ask about a device once at a time. If a round puts it meanwhile, they ask again.
+//  2. A round leaves out the devices that joins have put while it was asking.
 package metersync
 
 import (
@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -67,6 +66,7 @@ type Syncer struct {
 	owed   chan struct{} // has a value if a round is due now
 
 	witnesses witnesses
+	inquiries inquiries
 	following bool // it was started by Run
 
 	putting sync.Mutex
@@ -80,6 +80,7 @@ func New(c Config) *Syncer {
 		c.Defaults.Rules = meterlist.Rules{}
 	}
 	s := &Syncer{Config: c, pace: newPacer(c.Rate), events: make(chan Device, mostWaiting), owed: make(chan struct{}, 1)}
+	s.inquiries.open = map[Device]inquiry{}
 	s.monitor = newMonitor(c.Log, func() int { return len(s.events) })
 	return s
 }
@@ -152,13 +153,7 @@ func (s *Syncer) watch(ctx context.Context) error {
 			}
 			s.report(eventsPart, leftOut)
 			s.oweRound()
-		}, func(device Device) {
-			select {
-			case s.events <- device:
-			default:
-				s.oweRound()
-			}
-		})
+		}, s.noteEvent)
 		if stop(); ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -172,40 +167,6 @@ func (s *Syncer) watch(ctx context.Context) error {
 		sleep(ctx, backOff(failures))
 		failures++
 	}
-}
-
-func (s *Syncer) followJoins(ctx context.Context) error {
-	for {
-		devices := map[Device]bool{}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case device := <-s.events:
-			devices[device] = true
-		}
-		for len(s.events) > 0 && len(devices) < mostAtOnce/10 {
-			devices[<-s.events] = true
-		}
-		if err := s.storeJoins(ctx, slices.Collect(maps.Keys(devices))); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *Syncer) storeJoins(ctx context.Context, devices []Device) error {
-	s.putting.Lock()
-	defer s.putting.Unlock()
-	answers := s.ask(ctx, devices, byEvent)
-	err := s.store(ctx, answers, byEvent, new(tally))
-	for _, a := range answers {
-		switch {
-		case a.outcome != failed && s.joined != nil:
-			s.joined[a.device] = a.outcome
-		case a.outcome == failed && !errors.Is(a.err, ErrRefused):
-			s.oweRound()
-		}
-	}
-	return err
 }
 
 // backOff is a wait that grows with each failure, up to 5 s.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,4 +260,55 @@ func TestNewDevicesHideNoOtherFromARoundThatWasResumed(t *testing.T) {
 	if err := s.Once(t.Context()); err != nil || len(d.addrs) != 50 {
 		t.Errorf("%d devices were stored, and the round gave %v", len(d.addrs), err)
 	}
+}
+
+// holdAnswer runs a syncer through its first round. It then has a device join, and returns once the server's answer for that is on its way.
+func (d *direct) holdAnswer(t *testing.T, number int) (release func()) {
+	var asked atomic.Bool
+	held, release := context.WithCancel(t.Context())
+	d.answered = func(device metersync.Device) error {
+		if device.ID == strconv.Itoa(number) && device.Listed == nil && !asked.Swap(true) {
+			<-held.Done()
+		}
+		return nil
+	}
+	d.run(t)
+	await.Until(t, "the round", func() bool { return d.has(39, 1) })
+	d.join(number, 2)
+	await.Until(t, "the question", asked.Load)
+	return release
+}
+
+func (d *direct) join(number, join int) {
+	d.change(number, func(m *meter) { m.current = join })
+	d.events <- metersync.Device{Application: "a", ID: strconv.Itoa(number)}
+}
+
+func TestASlowAnswerHoldsUpNoOtherJoinAndHidesNoLaterOne(t *testing.T) {
+	d := newDirect(40)
+	release := d.holdAnswer(t, 3)
+	d.join(3, 3)
+	d.join(4, 2)
+	await.Until(t, "the other device's join", func() bool { return d.has(4, 2) })
+	release()
+	await.Until(t, "the later join", func() bool { return d.has(3, 3) })
+}
+
+func TestAJoinsOldAnswerDoesNotUndoARound(t *testing.T) {
+	d := newDirect(40)
+	var puts atomic.Int32
+	keep, slow := d.each, meter{number: 3}
+	d.each = func(m *api.Meter) {
+		if keep(m); m.DevAddr == uint32(slow.session(2).Addr) {
+			t.Error("the older session was put")
+		} else if m.DevAddr == uint32(slow.session(3).Addr) {
+			puts.Add(1)
+		}
+	}
+	release := d.holdAnswer(t, slow.number)
+	d.change(slow.number, func(m *meter) { m.current = 3 })
+	d.events <- metersync.Device{}
+	await.Until(t, "the round", func() bool { return puts.Load() == 1 })
+	release()
+	await.Until(t, "a new answer", func() bool { return puts.Load() == 2 })
 }
