@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,9 +28,13 @@ type mark struct {
 	Next int64 `json:"next"`
 	// Sum is that of the reading just before, since a log that was cut may have grown again. It is 0 if none is known.
 	Sum uint32 `json:"sum,omitempty"`
+	// UnixMs is that reading's timestamp in Kafka, by which compaction goes.
+	UnixMs int64 `json:"unix_ms,omitempty"`
 }
 
-func markAfter(r *kgo.Record) mark { return mark{r.Offset + 1, crc32.ChecksumIEEE(r.Value)} }
+func markAfter(r *kgo.Record) mark {
+	return mark{r.Offset + 1, crc32.ChecksumIEEE(r.Value), r.Timestamp.UnixMilli()}
+}
 
 // marks are by partition. One that is missing is at its start.
 type marks map[int32]mark
@@ -97,7 +100,7 @@ func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
 	last := maps.Clone(p.Marks)
 	err = c.readCommitted(ctx, c.readings, from, func(record *kgo.Record) error {
 		if m, awaited := unseen[record.Partition]; awaited && record.Offset+1 >= m.Next {
-			if compacted := c.compacts && record.Offset >= m.Next; markAfter(record) != m && !compacted {
+			if missing := record.Offset >= m.Next; missing && !c.settings.mayHaveCompacted(m) || !missing && markAfter(record).Sum != m.Sum {
 				return errReadingsLost
 			}
 			delete(unseen, record.Partition)
@@ -110,8 +113,13 @@ func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
 		}
 		return nil
 	})
-	if err != nil || len(unseen) > 0 && !c.compacts {
-		return cmp.Or(err, errReadingsLost)
+	if err != nil {
+		return err
+	}
+	for _, m := range unseen {
+		if !c.settings.mayHaveCompacted(m) {
+			return errReadingsLost
+		}
 	}
 	for _, offsets := range found {
 		slices.Sort(offsets)

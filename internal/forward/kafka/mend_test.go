@@ -145,3 +145,27 @@ func TestALossBeyondEveryAnchorIsNotPassedOver(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestCompactionExplainsAMissingReadingOnlyAfterItsLag(t *testing.T) {
+	for lag, want := range map[string]uint64{"3600000": 0, "1": 20} {
+		d := brokerDisk{t, t.TempDir()}
+		d.step(func(topic *Topic) {
+			owner, _ := topic.dial()
+			defer owner.Close()
+			_, err := kadm.NewClient(owner).CreateTopic(t.Context(), 2, 1, map[string]*string{"cleanup.policy": new("compact"), "min.compaction.lag.ms": &lag}, "meters")
+			d.check(err)
+		})
+		d.regrow()
+		putBack := d.save()
+		d.check(d.forward(20, 100))
+		putBack("meters-0")
+		d.regrow()
+		d.step(func(topic *Topic) {
+			conn, cursors, err := topic.Open(t.Context(), forward.Source{Log: slog.New(slog.DiscardHandler)}, nil)
+			d.check(err)
+			if conn.Close(t.Context()); cursors[0] != want {
+				t.Errorf("with a lag of %s ms, it goes on from %d", lag, cursors[0])
+			}
+		})
+	}
+}

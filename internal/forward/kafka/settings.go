@@ -77,6 +77,11 @@ func (t *Topic) hazardOf(name string, replicas int, s settings) string {
 
 func (s settings) compacts() bool { return strings.Contains(s["cleanup.policy"], "compact") }
 
+// mayHaveCompacted reports whether the reading before a mark may be missing for a good reason.
+func (s settings) mayHaveCompacted(m mark) bool {
+	return s.compacts() && time.Now().UnixMilli()-m.UnixMs >= int64(s.number("min.compaction.lag.ms", 0))
+}
+
 // untilSettled repeats a request while its error is one that passes, as when brokers have yet to hear of a new topic.
 func untilSettled[T any](ctx context.Context, request func() (T, error)) (T, error) {
 	for {

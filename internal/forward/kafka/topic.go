@@ -88,7 +88,7 @@ type connection struct {
 	// cursorsEnd follows the last record that this connection wrote to the cursors' topic.
 	cursorsEnd int64
 	survivors  survivors
-	compacts   bool            // the topic of readings, whose records may then be missing for a good reason
+	settings   settings        // of the topic of readings
 	written    map[string]bool // by topic
 }
 
@@ -122,7 +122,7 @@ func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Topic: t, producer: producer, compacts: settings[t.readings].compacts(), written: map[string]bool{}}
+	c := &connection{Topic: t, producer: producer, settings: settings[t.readings], written: map[string]bool{}}
 	err = c.resume(ctx, from, initial)
 	if err != nil {
 		c.Close(ctx)
