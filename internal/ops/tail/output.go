@@ -18,6 +18,8 @@ type Output struct {
 	out  io.Writer
 	file file   // nil unless out is a regular one
 	path string // the file's, if the system tells it
+	// readable is the file opened anew, since a shell opens it only for writing. It is nil, and so fails each read, where the system refuses that.
+	readable *os.File
 
 	writes atomic.Uint64 // that have ended
 
@@ -41,7 +43,8 @@ func NewOutput(out io.Writer) (*Output, error) {
 	if f, is := out.(file); is {
 		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
 			o.path, _ = os.Readlink(fmt.Sprint("/dev/fd/", f.Fd()))
-			if o.file = f; endsMidLine(f, info.Size()) {
+			o.readable, _ = os.Open(fmt.Sprint("/dev/fd/", f.Fd()))
+			if o.file = f; o.endsMidLine(info.Size()) {
 				_, err := o.Write([]byte{'\n'})
 				return o, err
 			}
@@ -50,19 +53,13 @@ func NewOutput(out io.Writer) (*Output, error) {
 	return o, nil
 }
 
-// endsMidLine opens the file anew, since a shell opens it only for writing. It is false where the system refuses that.
-func endsMidLine(f file, size int64) bool {
-	readable, err := os.Open(fmt.Sprint("/dev/fd/", f.Fd()))
-	if err != nil {
-		return false
-	}
-	defer readable.Close()
+func (o *Output) endsMidLine(size int64) bool {
 	var last [1]byte
-	if _, err := readable.ReadAt(last[:], size-1); err != nil || last[0] == '\n' {
+	if _, err := o.readable.ReadAt(last[:], size-1); err != nil || last[0] == '\n' {
 		return false
 	}
 	time.Sleep(100 * time.Millisecond) // in case another share is in the middle of a write
-	info, err := f.Stat()
+	info, err := o.file.Stat()
 	return err == nil && info.Size() == size
 }
 
@@ -112,7 +109,7 @@ func syncFile(f file) error {
 func (o *Output) trail() trail {
 	if o.path != "" {
 		if info, err := o.file.Stat(); err == nil {
-			return trail{o.path, inodeOf(info), info.Size()}
+			return trail{o.path, inodeOf(info), info.Size(), headOf(o.readable)}
 		}
 	}
 	return trail{}

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	var saver sync.WaitGroup
 	saver.Go(func() { stop(p.keepSaving(reading)) })
 
-	printer := &Printer{Out: output, Relayed: o.Relayed}
+	printer := &Printer{Out: p, Relayed: o.Relayed}
 	passed := func(printErr error, end batchEnd) error {
 		if printErr == nil {
 			p.advance(end)
@@ -161,11 +162,37 @@ func lockCursors(ctx context.Context, o Options) (unlock func()) {
 type place struct {
 	path    string
 	output  *Output
-	unsaved unsaved // belongs to the goroutine that prints
+	unsaved unsaved // belongs to the goroutine that prints, as do the next two
+	head    uint32  // of the output, as of the last write
+	partial bool    // a failed write has left part of a batch in a file that can be read back
+
+	saving sync.Mutex // keeps an older bookmark from replacing a newer one
 
 	mu    sync.Mutex
 	mark  bookmark
 	dirty bool
+}
+
+// Write prints a batch. If the file is new to this run, or has been emptied, its head is saved first. Or else the
+// next run could not tell a file that never had these lines from one that has lost them.
+func (p *place) Write(lines []byte) (int, error) {
+	if p.path == "" || p.output.path == "" {
+		return p.output.Write(lines)
+	}
+	own := p.output.trail()
+	if own.From == 0 {
+		own.Head = headOf(bytes.NewReader(lines))
+	}
+	if own.Head != p.head {
+		p.head = own.Head
+		p.setTrail(own)
+		if err := p.save(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := p.output.Write(lines)
+	p.partial = p.partial || err != nil && n > 0
+	return n, err
 }
 
 // advance keeps a cursor in its era until a later one has a record. It means the same there, and a second restore may not know the later era.
@@ -247,10 +274,12 @@ func (p *place) resume(inShare func(shard uint32) bool, allowRepeats bool) error
 
 // moveTrail follows advance, so that the cursors cover every line before the trail. Earlier trails stay until their lines are covered too.
 func (p *place) moveTrail() {
-	if p.path == "" {
-		return
+	if p.path != "" {
+		p.setTrail(p.output.trail())
 	}
-	own := p.output.trail()
+}
+
+func (p *place) setTrail(own trail) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	earlier := p.mark.Unsaved[:len(p.mark.Unsaved)-1]
@@ -273,13 +302,17 @@ func (p *place) keepSaving(ctx context.Context) error {
 	}
 }
 
-// saveLast says that this run has printed nothing beyond the cursors.
+// saveLast takes out this run's trail, unless it has printed lines beyond the cursors.
 func (p *place) saveLast() error {
-	p.mark.Unsaved, p.dirty = p.mark.Unsaved[:len(p.mark.Unsaved)-1], true
+	if !p.partial {
+		p.mark.Unsaved, p.dirty = p.mark.Unsaved[:len(p.mark.Unsaved)-1], true
+	}
 	return p.save()
 }
 
 func (p *place) save() error {
+	p.saving.Lock()
+	defer p.saving.Unlock()
 	p.mu.Lock()
 	text, err := json.Marshal(p.mark)
 	dirty := p.dirty

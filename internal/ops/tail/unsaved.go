@@ -2,9 +2,11 @@ package tail
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"maps"
@@ -27,6 +29,16 @@ type trail struct {
 	Path  string `json:"path,omitempty"`
 	Inode uint64 `json:"inode,omitempty"`
 	From  int64  `json:"from,omitempty"`
+	// Head tells the file from one that was emptied, or got its inode, and has grown as long. It is 0 while the file is empty.
+	Head uint32 `json:"head,omitempty"`
+}
+
+// headOf sums the start of a file's first line, which has a record's shard, offset and time.
+func headOf(f io.ReaderAt) uint32 {
+	var start [128]byte
+	n, _ := f.ReadAt(start[:], 0) // a shorter file gives what it has
+	line, _, _ := bytes.Cut(start[:n], []byte{'\n'})
+	return crc32.ChecksumIEEE(line)
 }
 
 func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
@@ -43,7 +55,11 @@ func (t trail) open() (*os.File, error) {
 	}
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && inodeOf(info) == t.Inode && info.Size() >= t.From {
-			return os.Open(filepath.Join(folder, entry.Name()))
+			f, err := os.Open(filepath.Join(folder, entry.Name()))
+			if err != nil || t.Head == 0 || headOf(f) == t.Head {
+				return f, err
+			}
+			f.Close()
 		}
 	}
 	return nil, fmt.Errorf("its output, %s, has been removed or cut short", t.Path)

@@ -35,7 +35,7 @@ func resumeIn(t *testing.T, dir string) (*place, error) {
 func (p *place) printNext(t *testing.T, shard uint32) {
 	offset := p.mark.Cursors[shard]
 	fresh := unprinted(p.unsaved[shard], []*api.Reading{{Offset: offset, TimeUnixMs: 1000}})
-	if err := (&Printer{Out: p.output}).Readings(&api.ReadingBatch{Shard: shard, Readings: fresh}); err != nil {
+	if err := (&Printer{Out: p}).Readings(&api.ReadingBatch{Shard: shard, Readings: fresh}); err != nil {
 		t.Fatal(err)
 	}
 	p.advance(batchEnd{shard: shard, next: offset + 1})
@@ -118,15 +118,42 @@ func TestOtherProgramsLinesHideNoReading(t *testing.T) {
 }
 
 func TestLinesThatCannotBeReadBackAreNotRepeatedUnasked(t *testing.T) {
-	for _, lose := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
-		dir := t.TempDir()
-		killed, err := resumeIn(t, dir)
-		killed.printNext(t, 0)
-		if err := errors.Join(err, killed.save(), lose(killed.output.path)); err != nil {
-			t.Fatal(err)
+	for name, lose := range map[string]func(string) error{
+		"removed": os.Remove,
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"regrown": func(path string) error { return os.WriteFile(path, []byte(strings.Repeat("{}\n", 1000)), 0o600) },
+	} {
+		for _, saves := range []bool{true, false} {
+			dir := t.TempDir()
+			killed, err := resumeIn(t, dir)
+			if killed.printNext(t, 0); saves {
+				err = errors.Join(err, killed.save())
+			}
+			if err := errors.Join(err, lose(killed.output.path)); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := resumeIn(t, dir); err == nil || !strings.Contains(err.Error(), "removed or cut short") {
+				t.Errorf("%s, with a save %t: the next run gave %v", name, saves, err)
+			}
 		}
-		if _, err := resumeIn(t, dir); err == nil || !strings.Contains(err.Error(), "removed or cut short") {
-			t.Errorf("the next run gave %v", err)
-		}
+	}
+}
+
+// uncutFile is full after a write's first half, and cannot take that back.
+type uncutFile struct{ *faultyFile }
+
+func (uncutFile) Truncate(int64) error { return os.ErrPermission }
+
+func TestTheLinesThatAFailedWriteLeftAreNotRepeated(t *testing.T) {
+	dir := t.TempDir()
+	full, _ := resumeIn(t, dir)
+	full.output.file = uncutFile{&faultyFile{File: full.output.file.(*os.File), synced: true}}
+	batch := &api.ReadingBatch{Readings: []*api.Reading{{TimeUnixMs: 1000}, {Offset: 1, TimeUnixMs: 1000}, {Offset: 2, TimeUnixMs: 1000}}}
+	if (&Printer{Out: full}).Readings(batch) == nil {
+		t.Fatal("the batch fitted")
+	}
+	saved := full.saveLast()
+	if p, err := resumeIn(t, dir); saved != nil || err != nil || len(unprinted(p.unsaved[0], batch.Readings)) != 2 {
+		t.Error("the next run prints the first line again:", saved, err)
 	}
 }
