@@ -17,7 +17,7 @@ func TestABackupHasTheArchive(t *testing.T) {
 	top, cfg := loneCluster(t)
 	cfg.Layout, cfg.Sweeping = must(bootstrap(cfg, top, true)), leader.Sweeping{After: time.Millisecond, Sweep: time.Millisecond, ArchiveAt: 1}
 	lost := startLone(t, cfg)
-	meter := &api.Meter{DevEui: 1, DevAddr: 2, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Profile: api.Profile_PROFILE_LEAN, NextFcnt: 70}
+	meter := &api.Meter{DevEui: 1, DevAddr: 2, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Profile: api.Profile_PROFILE_LEAN, NextFcnt: 70, Handover: true}
 	put := &control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{meter}}}}
 	refs := &control.SessionRefs{Refs: []*control.SessionRef{record.RefOf(meter)}}
 	lost.run(put)
