@@ -49,3 +49,10 @@ func WorstFirst(a, b *MeterTrouble) int {
 func (r *AccountsRequest) SplitsMerged(from uint32) bool {
 	return from > r.SinceDay && (r.SinceDay > 0 || r.UntilDay > 0 && r.UntilDay+1 < from)
 }
+
+// Owed returns how many of a shard's readings a consumer has yet to confirm or settle, and how many are kept for it.
+// Those include the confirmed ones that lie after one in doubt.
+func (c *ConsumerLag) Owed(t *ShardTotals) (owed, kept uint64) {
+	end := t.GetReadingsClean() + t.GetReadingsRecovered()
+	return end - min(end, c.Confirmed) + c.InDoubt, end - min(end, c.OldestNeeded)
+}

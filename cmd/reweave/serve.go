@@ -27,11 +27,15 @@ type serveCmd struct {
 	KeptBytes    size          `placeholder:"SIZE" help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
 	KeepVote     time.Duration `default:"10m" help:"How long an absent node keeps its vote, if no other takes its place. Until then it can return and stand in for a second failed node; afterwards the other two can reboot without it."`
+	SilenceAfter time.Duration `default:"30s" help:"How long all stations may be silent before that is a problem. Raise it only for a fleet whose meters all send at the same moments."`
 	Pulse        time.Duration `placeholder:"DURATION" help:"How long reports gather before they are written. Longer saves CPU. By default it follows the load, up to 72ms."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 
 func (c *serveCmd) Validate() error {
+	if c.SilenceAfter < 30*time.Second {
+		return errors.New("--silence-after must be at least 30s")
+	}
 	if c.StationRate < 1 || c.History < time.Minute || c.DeadAfter < time.Second || c.KeepVote < timing.DemoteSilent || c.Pulse != 0 && c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond {
 		return errors.New("--station-rate must be at least 1, --history 1m, --dead-after 1s and --keep-vote 5s, and --pulse from 1ms to 100ms")
 	}
@@ -48,7 +52,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		go func() { logger.Error("cannot serve profiles", "error", http.ListenAndServe(c.Pprof, nil)) }()
 	}
 	return server.Run(ctx, server.Config{
-		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger,
+		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger, SilenceAfter: c.SilenceAfter,
 		Settings: node.Settings{
 			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
 			DeadAfter: c.DeadAfter, KeepVote: c.KeepVote, Pulse: c.Pulse,

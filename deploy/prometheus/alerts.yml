@@ -42,6 +42,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Acknowledged reports waited more than 10 s for a verdict.
+      - alert: ReweaveStoodStill
+        expr: >
+          sum(increase(reweave_standstill_wait_seconds_count[10m]))
+          - sum(increase(reweave_standstill_wait_seconds_bucket{le=~"10|10.0"}[10m])) > 0.5
+          or sum(reweave_standstill_wait_seconds_count - ignoring (le) reweave_standstill_wait_seconds_bucket{le=~"10|10.0"}
+          unless reweave_standstill_wait_seconds_count offset 10m) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: All nodes were down, and by the time of day acknowledged reports waited over 10 s. A clock that was set, or a backlog, gives the same.
       - alert: ReweaveRiskOverBudget
         # The budget for 30,000 packets a second. Scale it with the fleet.
         expr: sum(rate(reweave_expected_wrong_deliveries_total{check="tag"}[1h])) * 86400 * 365.25 > 0.001
@@ -92,12 +101,12 @@ groups:
           summary: Leaders keep changing. Look for a slow disk, a starved node or a lossy link.
       - alert: ReweaveConsumerBehind
         expr: >
-          sum by (consumer) (reweave_consumer_lag_readings)
+          sum by (consumer) (reweave_consumer_kept_readings)
           > 900 * scalar(sum(rate(reweave_readings_total[1h])))
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.consumer }} is over 15 minutes of readings behind, and none of them can be deleted."
+          summary: "{{ $labels.consumer }} keeps over 15 minutes of readings from being deleted. It is behind, or has readings in doubt."
       - alert: ReweaveMetersMisregistered
         expr: >
           sum by (reason) (rate(reweave_reports_unrecoverable_total{reason=~"bad_tag|wrong_length|wrong_profile|counter_reset|counter_too_old"}[30m]))

@@ -24,7 +24,7 @@ tests:
       - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000000003x130}
       - {series: 'reweave_disk_free_bytes', values: 50x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
-      - {series: 'reweave_consumer_lag_readings', values: 5000x130}
+      - {series: 'reweave_consumer_kept_readings', values: 5000x130}
       - {series: 'up{job="reweave-forward"}', values: 1x130}
       - {series: 'up{job="reweave-station"}', values: 0x130}
       - {series: 'reweave_sync_up{part="events"}', values: 1x130}
@@ -55,7 +55,7 @@ tests:
       - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000001x130}
       - {series: 'reweave_disk_free_bytes', values: 10x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
-      - {series: 'reweave_consumer_lag_readings', values: 5000x130}
+      - {series: 'reweave_consumer_kept_readings', values: 5000x130}
       - {series: 'up{job="reweave-forward"}', values: 0x130}
       - {series: 'reweave_sync_up{part="events"}', values: 0x130}
       - {series: 'reweave_agent_reports_total{to="cluster",outcome="turned_away"}', values: 0+1x130}
@@ -103,3 +103,12 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="ReweaveDataAtRisk"}', eval_time: 10m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="ReweaveDataAtRisk",alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: a standstill raises its own alert, though it was counted before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'reweave_standstill_wait_seconds_count', values: _x30 7x30}
+      - {series: 'reweave_standstill_wait_seconds_bucket{le="10"}', values: _x30 2x30}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="ReweaveStoodStill"})', eval_time: 32m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ReweaveStoodStill"})', eval_time: 50m, exp_samples: []}

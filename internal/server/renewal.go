@@ -15,7 +15,7 @@ import (
 // Describe implements node.Network.
 func (s *server) Describe(request *api.StatusRequest, status *api.NodeStatus) {
 	own := s.Credential.Certificate()
-	status.CertificateExpiresUnix = own.NotAfter.Unix()
+	status.CertificateExpiresUnix, status.SilenceAfterS = own.NotAfter.Unix(), s.SilenceAfter.Seconds()
 	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.absentRenewalAlerts(), s.refused.alerts())
 	s.roster.NoteStep(request.AuthorityStep)
 	if request.Detail {

@@ -30,6 +30,8 @@ type Config struct {
 	HTTP       string // none if empty
 	Logger     *slog.Logger
 	Sweeping   leader.Sweeping // zero, but in a test
+	// SilenceAfter is how long all stations may be silent before that is a problem.
+	SilenceAfter time.Duration
 }
 
 // server is a node's node.Network.

@@ -17,7 +17,6 @@ type Shard struct {
 	mu        sync.Mutex
 	samples   []sample // oldest first
 	consumers map[string]progress
-	usual     usualRate
 }
 
 type sample struct {
@@ -53,7 +52,6 @@ func (s *Shard) Observe(now time.Duration, r *api.ReplicaStatus) *api.Trend {
 		Delivered: growth(was.Delivered, is.Delivered), Lost: growth(was.Lost, is.Lost),
 		Unrecoverable: slices.Clone(r.Totals.Unrecoverable), StalledS: s.stalls(now, r.Consumers, is.Delivered),
 	}
-	t.UsualVerdictsPerS = s.usual.observe(now, r.Totals.Verdicts)
 	for reason := range min(len(t.Unrecoverable), len(first.totals.Unrecoverable)) {
 		t.Unrecoverable[reason] = growth(first.totals.Unrecoverable[reason], t.Unrecoverable[reason])
 	}

@@ -300,6 +300,6 @@ func TestBrowserShowsALossWhenEveryStationStops(t *testing.T) {
 	c.silentFor = time.Minute
 	b := open(t, serve(t, c).Link())
 	b.sees("#problems", "No station has reported")
-	b.sees("#lost", "overdue")
+	b.sees("#overdue", "1,440,000 24,000 a second")
 	b.sees("#accounts", "Silent meters: 24")
 }

@@ -110,9 +110,11 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 			if group < fakeShards {
 				r.Totals = &api.ShardTotals{Sessions: 27_000_000 / fakeShards, Verdicts: grown(3000), ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
 					Unrecoverable: []uint64{0, grown(10), grown(700)},
-					AirtimeUs:     grown(1000), AirtimeAsPlainUs: grown(1000), AirtimeRetriesUs: grown(250),
-					Rescues: grown(30), RescuesTakenBack: grown(10), Losses: grown(5)}
-				r.Consumers = []*api.ConsumerLag{{Name: markup, OldestNeeded: grown(1050)}}
+					Rescues:       grown(30), RescuesTakenBack: grown(10), Losses: grown(5)}
+				if c.silentFor > 0 {
+					r.Totals.ScheduledMeters, r.Totals.Unheard, r.Totals.OverduePerS = r.Totals.Sessions, uint64(1000*c.silentFor.Seconds()), 1000
+				}
+				r.Consumers = []*api.ConsumerLag{{Name: markup, OldestNeeded: grown(1050), Confirmed: grown(1050)}}
 			}
 			n.Replicas = append(n.Replicas, r)
 		}

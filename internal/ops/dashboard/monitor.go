@@ -41,6 +41,7 @@ type view struct {
 // open, so that a page starts with the last minutes' history.
 type monitor struct {
 	latest   atomic.Pointer[view]
+	clock    statusClock
 	rates    rates
 	stations stationMap
 }
@@ -51,15 +52,15 @@ func newMonitor() *monitor {
 	return m
 }
 
+// run never takes two statuses close together, since a node's figures are a fraction of a second old.
 func (m *monitor) run(ctx context.Context, source Source) {
-	tick := time.NewTicker(pollEvery)
-	defer tick.Stop()
 	for {
+		asked := time.Now()
 		m.poll(ctx, source)
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.C:
+		case <-time.After(pollEvery - min(time.Since(asked), time.Since(m.clock.at))):
 		}
 	}
 }
@@ -67,9 +68,10 @@ func (m *monitor) run(ctx context.Context, source Source) {
 func (m *monitor) poll(ctx context.Context, source Source) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	asked := time.Now()
 	cluster, err := health.Ask(ctx, source, &api.StatusRequest{Detail: true})
 	if err == nil {
-		m.observe(cluster, time.Now())
+		m.observe(cluster, m.clock.read(cluster, asked, time.Now()))
 		return
 	}
 	stale := *m.latest.Load()

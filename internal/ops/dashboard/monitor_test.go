@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"context"
 	"encoding/json"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -29,13 +31,46 @@ func TestRatesHoldThroughFailures(t *testing.T) {
 			c.setDown(rapid.Uint32Range(0, 3).Draw(t, "down"))
 			v := observe(m, c.at(float64(second)), second)
 			got := v.History[len(v.History)-1]
-			if got.Clean != 1000*fakeShards || got.Recovered != 50*fakeShards || got.Rescued != 20*fakeShards || got.Lost != 5*fakeShards || got.Failed != 10*fakeShards ||
-				math.Abs(got.AirtimeSaved-0.2) > 1e-9 {
+			if got.Clean != 1000*fakeShards || got.Recovered != 50*fakeShards || got.Rescued != 20*fakeShards || got.Lost != 5*fakeShards || got.Failed != 10*fakeShards {
 				t.Fatalf("rates are %+v", got)
 			}
 			if len(v.Stations) != 12 || len(v.Recoveries) != 1 || len(v.WorstMeters) != 1 || v.WorstMeters[0].Lost > 3 {
 				t.Fatalf("lists are merged wrongly: %+v", v)
 			}
+		}
+	})
+}
+
+// withFrozenNode has some polls wait, before the other nodes give their figures or afterwards.
+type withFrozenNode struct {
+	*fakeCluster
+	waits [][2]time.Duration
+}
+
+func (c *withFrozenNode) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.ClusterStatus, error) {
+	if len(c.waits) > 0 {
+		time.Sleep(c.waits[0][0])
+		defer time.Sleep(c.waits[0][1])
+		c.waits = c.waits[1:]
+	}
+	return c.fakeCluster.GetStatus(ctx, r)
+}
+
+func TestRatesHoldWhileANodeIsFrozen(t *testing.T) {
+	const quick, slow = 3 * time.Millisecond, 1003 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		m := newMonitor()
+		m.run(ctx, &withFrozenNode{newFakeCluster(t, 3, 0), [][2]time.Duration{{0, quick}, {0, slow}, {0, quick}, {slow, quick}, {0, quick}, {slow, 2 * slow}, {0, quick}}})
+		history := m.latest.Load().History
+		for _, p := range history {
+			if math.Abs(p.Clean/(1000*fakeShards)-1) > 0.01 {
+				t.Errorf("the rates are %+v", p)
+			}
+		}
+		if len(history) < 10 {
+			t.Errorf("there are only %d points", len(history))
 		}
 	})
 }

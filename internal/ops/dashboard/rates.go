@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/health"
-	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // point holds the cluster's rates, each a second, between two polls.
@@ -13,15 +12,15 @@ type point struct {
 	UnixMs    int64   `json:"unix_ms"`
 	Clean     float64 `json:"clean"`
 	Recovered float64 `json:"recovered"`
-	// Rescued and Lost are less what late copies take back, but never negative. Lost includes the overdue.
+	// Rescued and Lost are less what late copies take back, but never negative.
 	Rescued float64 `json:"rescued"`
 	Lost    float64 `json:"lost"`
 	// Found is by how much late readings outnumber new losses.
 	Found float64 `json:"found"`
 	// Failed counts reports that gave no reading, but for noise.
 	Failed float64 `json:"failed"`
-	// AirtimeSaved is a share.
-	AirtimeSaved float64 `json:"airtime_saved"`
+	// Overdue is the readings that fall overdue by their meters' intervals.
+	Overdue float64 `json:"overdue"`
 }
 
 // load holds one node's rates, each a second.
@@ -36,10 +35,6 @@ type load struct {
 type rates struct {
 	shards map[uint32]sighting
 	nodes  map[uint32]*api.NodeStatus
-	// overdue readings at the last poll, whether its totals were partial, and its time
-	overdue uint64
-	partial bool
-	at      time.Time
 }
 
 type sighting struct {
@@ -53,8 +48,7 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 	if !known {
 		r.shards = map[uint32]sighting{}
 	}
-	p := point{UnixMs: now.UnixMilli()}
-	var airtime api.Tally // of a second
+	p := point{UnixMs: now.UnixMilli(), Overdue: assessed.Totals.OverduePerS}
 	for _, g := range assessed.Groups {
 		is := g.Furthest.GetTotals()
 		if is == nil || is.Behind || len(g.Ready) == 0 { // a replica that catches up races through old counts
@@ -75,16 +69,8 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 		p.Rescued += rate(before.Rescued, after.Rescued, seconds) - rate(after.Rescued, before.Rescued, seconds)
 		p.Lost += rate(before.Lost, after.Lost, seconds) - rate(after.Lost, before.Lost, seconds)
 		p.Failed += rate(failed(was.totals), failed(is), seconds)
-		airtime.AirtimeUs += uint64(rate(before.AirtimeUs, after.AirtimeUs, seconds))
-		// The retries fall when a split hands them on, which must not hide the rest.
-		airtime.AirtimeWithoutUs += uint64(rate(was.totals.AirtimeAsPlainUs, is.AirtimeAsPlainUs, seconds) + rate(was.totals.AirtimeRetriesUs, is.AirtimeRetriesUs, seconds))
-	}
-	if overdue := assessed.Totals.Overdue; known && r.overdue > 0 && !r.partial && !assessed.Totals.Partial { // its first estimate is of many seconds
-		p.Lost += rate(r.overdue, overdue, now.Sub(r.at).Seconds())
 	}
 	p.Rescued, p.Lost, p.Found = max(p.Rescued, 0), max(p.Lost, 0), max(-p.Lost, 0)
-	r.overdue, r.partial, r.at = assessed.Totals.Overdue, assessed.Totals.Partial, now
-	p.AirtimeSaved = report.FiguresOf(&airtime).AirtimeSavedShare
 
 	loads, nodes := map[uint32]load{}, map[uint32]*api.NodeStatus{}
 	for _, is := range cluster.Nodes {

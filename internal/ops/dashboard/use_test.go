@@ -6,10 +6,13 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
@@ -52,8 +55,8 @@ func TestBrowserExportsWhatTheFormSays(t *testing.T) {
 	b.enter("period", "banana")
 	b.click("#report-choice button")
 	b.click("[data-save='report.csv']")
-	b.sees("#report .bar + div", "is no time")
-	b.enter("period", "7d")
+	b.until(`!document.querySelector("[data-save='report.csv']").disabled && document.querySelector("#report").textContent.split("is no time").length === 2`)
+	b.enter("period", "7d", "period_end", "today")
 	b.click("#report-choice button")
 	b.sees("#accounts", day(2)+"000") // a day with no readings
 	b.until(`!document.querySelector("#report").textContent.includes("is no time")`)
@@ -112,4 +115,78 @@ func TestBrowserShowsAWholeHistoryInUTC(t *testing.T) {
 
 	b.do(chromedp.EmulateViewport(390, 800))
 	b.until(`[...document.querySelectorAll(".scroll")].every((e) => e.scrollWidth <= e.clientWidth)`)
+}
+
+// unsteady has recovered nothing until it is told to, and can tell nothing of a meter while it is unreachable.
+type unsteady struct {
+	*fakeCluster
+	recovering, unreachable atomic.Bool
+}
+
+var errUnreachable = status.Error(codes.Unavailable, "connection refused")
+
+func (c *unsteady) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.ClusterStatus, error) {
+	s, err := c.fakeCluster.GetStatus(ctx, r)
+	if !c.recovering.Load() {
+		for _, n := range s.GetNodes() {
+			n.RecentRecoveries, n.Stations = nil, nil
+		}
+	}
+	return s, err
+}
+
+func (c *unsteady) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Explanation, error) {
+	if c.unreachable.Load() {
+		return nil, errUnreachable
+	}
+	return c.fakeCluster.Explain(ctx, r)
+}
+
+func (c *unsteady) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest) (*api.MeterHistory, error) {
+	if c.unreachable.Load() {
+		return nil, errUnreachable
+	}
+	return c.fakeCluster.GetMeterHistory(ctx, r)
+}
+
+func TestBrowserLetsAnEUIBeTypedThroughTheFirstRecovery(t *testing.T) {
+	t.Parallel()
+	c := &unsteady{fakeCluster: newFakeCluster(t, 30, 0)}
+	b := open(t, serve(t, c).Link())
+	b.sees("#state", "healthy")
+	if said := b.text(`document.querySelector("#stations").textContent`); said != "No station has reported yet." {
+		t.Errorf("of no stations, it says %q", said)
+	}
+	b.do(chromedp.SendKeys(chromedp.CSS("[name=eui]"), "70b3"))
+	c.recovering.Store(true)
+	b.counts("#recent a", 1)
+	if typed := b.text(`document.querySelector("[name=eui]").value`); typed != "70b3" {
+		t.Errorf("the field has %q", typed)
+	}
+}
+
+func TestBrowserAsksAgainOnceTheClusterAnswers(t *testing.T) {
+	t.Parallel()
+	c := &unsteady{fakeCluster: newFakeCluster(t, 30, 0)}
+	c.unreachable.Store(true)
+	b := open(t, serve(t, c).Link())
+	b.click("#meters a")
+	b.lookUp("70b3d57ed0000001", "7")
+	b.sees("#story", "The cluster does not answer")
+	b.sees("#history", "The cluster does not answer")
+	c.unreachable.Store(false)
+	b.sees("#story", "Recovered from")
+	b.sees("#history", "2 delivered")
+}
+
+func TestBrowserListsStationsUnderARestingMouseAndTheirHeadings(t *testing.T) {
+	t.Parallel()
+	b := open(t, serve(t, newFakeCluster(t, 30, 0)).Link())
+	b.counts("#stations a", 30)
+	b.run(`window.list = document.querySelector("#stations"); list.scrollIntoView(); list.scrollTop = 200`)
+	b.do(chromedp.MouseEvent("mouseMoved", 200, 100))
+	b.counts("#stations.held:hover", 1)
+	b.run(`window.before = list.textContent`)
+	b.until(`list.matches(":hover") && list.textContent !== before`)
+	b.until(`list.scrollTop === 200 && Math.abs(list.querySelector("th").getBoundingClientRect().top - list.getBoundingClientRect().top) < 1`)
 }

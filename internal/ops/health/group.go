@@ -18,7 +18,7 @@ type Group struct {
 	// its accounts for reports. One that has Children and is not sealed is splitting.
 	Sealed   bool     `json:"sealed,omitempty"`
 	Children []uint32 `json:"children,omitempty"`
-	// Leader is a node that says that it leads and waits for nothing, or 0. A
+	// Leader is a node that says that it leads and serves, or 0. A
 	// follower's word is not taken: it names a dead leader until the next election.
 	Leader uint32 `json:"leader"`
 	// Full means that the shard refuses reports, since its leader's disk is full
@@ -66,6 +66,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			Placed: append([]uint32{}, p.GetNodes()...), Ready: []uint32{}, Waiting: []Wait{}}
 	}
 	leaderTerm := make([]uint64, len(groups))
+	views := make([]map[uint32]*api.ReplicaStatus, len(groups)) // by node
 	roomy := map[uint32]bool{}
 	for _, node := range status.Nodes {
 		roomy[node.Id] = node.Error == "" && !node.DiskFull
@@ -74,8 +75,12 @@ func groupsOf(status *api.ClusterStatus) []Group {
 				continue
 			}
 			g := &groups[r.Group]
+			if views[r.Group] == nil {
+				views[r.Group] = map[uint32]*api.ReplicaStatus{}
+			}
+			views[r.Group][node.Id] = r
 			g.elected = g.elected || r.Leader == node.Id
-			if r.Leader == node.Id && r.Ready && r.Term >= leaderTerm[r.Group] {
+			if r.Leader == node.Id && isCurrent(r) && r.Term >= leaderTerm[r.Group] {
 				g.Leader, leaderTerm[r.Group] = node.Id, r.Term
 				g.Stalled = r.CommitWaitS > longestCommit.Seconds()
 				// Both topologies must lack the split, since either may be a moment old.
@@ -101,6 +106,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 		if g.Leader == 0 && len(g.Ready) == len(g.Placed) {
 			g.Leader = g.Furthest.GetLeader() // it changed hands between two nodes' answers
 		}
+		g.Leader = cmp.Or(g.Leader, leaderSinceItAnswered(views[i]))
 		if g.Leader != 0 && g.takesReports() {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
 			roomyFollower := slices.ContainsFunc(g.Placed, func(node uint32) bool { return node != g.Leader && roomy[node] })
@@ -116,6 +122,23 @@ func groupsOf(status *api.ClusterStatus) []Group {
 		}
 	}
 	return slices.DeleteFunc(followSplits(groups), func(g Group) bool { return topology.Unused(placements[g.ID]) })
+}
+
+// isCurrent also holds during a change of membership, in which a leader serves though it is not ready. A node below level 5 sets only Ready.
+func isCurrent(r *api.ReplicaStatus) bool { return r.GetCurrent() || r.GetReady() }
+
+// leaderSinceItAnswered returns a node that took over after it gave its status, or 0. A current replica of the newest term shows that.
+func leaderSinceItAnswered(views map[uint32]*api.ReplicaStatus) uint32 {
+	var newest uint64
+	for _, r := range views {
+		newest = max(newest, r.Term)
+	}
+	for _, r := range views {
+		if own := views[r.Leader]; isCurrent(r) && r.Term == newest && own != nil && own.Term < newest {
+			return r.Leader
+		}
+	}
+	return 0
 }
 
 // followSplits leaves out the children that have not begun. The topology calls a parent sealed only once its children

@@ -4,6 +4,7 @@ package health
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -73,17 +74,21 @@ type Node struct {
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 }
 
-// Consumer is a registered consumer, and the readings that are kept for it.
+// Consumer is a registered consumer.
 type Consumer struct {
 	Name string `json:"name"`
-	Lag  uint64 `json:"lag_readings"`
+	// Lag is the readings that it has yet to confirm or settle, and InDoubt the latter.
+	Lag     uint64 `json:"lag_readings"`
+	InDoubt uint64 `json:"in_doubt_readings"`
+	// Kept is the readings that cannot be deleted, which are all from the first of those on.
+	Kept uint64 `json:"kept_readings"`
 }
 
 const secondsAYear = 365.25 * 24 * 3600
 
 // Assess judges the cluster. Stations that are gone, and a rotation, show only in a status with detail.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
-	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status), Consumers: []Consumer{}}
+	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status)}
 	r.Level, r.ReadingBytes = topology.LevelOf(status.Topology), topology.ReadingBytes(status.Topology)
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
@@ -95,29 +100,30 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 
 	r.Shards = shardsOf(r.Groups, status)
 
-	r.Totals = totalsOf(status)
-	lag := map[string]uint64{}
-	for _, g := range r.Groups {
-		t := g.Furthest.GetTotals()
-		end := t.GetReadingsClean() + t.GetReadingsRecovered()
-		for _, c := range g.Furthest.GetConsumers() {
-			lag[c.Name] += end - min(end, c.OldestNeeded)
-		}
-	}
-	for name, readings := range lag {
-		r.Consumers = append(r.Consumers, Consumer{name, readings})
-	}
-	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
-
+	r.Totals, r.Consumers = totalsOf(status), consumersOf(r.Groups)
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	r.TroubledMeters = troubledMeters(status)
-	traffic, overdue := trafficProblems(status, r.Totals, r.TroubledMeters, now)
-	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic), overdue
+	traffic := trafficProblems(status, r.Totals, r.TroubledMeters, now)
+	r.Problems = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic)
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}
 	r.judge()
 	return r
+}
+
+func consumersOf(groups []Group) []Consumer {
+	byName := map[string]Consumer{}
+	for _, g := range groups {
+		for _, c := range g.Furthest.GetConsumers() {
+			sum := byName[c.Name]
+			owed, kept := c.Owed(g.Furthest.Totals)
+			byName[c.Name] = Consumer{c.Name, sum.Lag + owed, sum.InDoubt + c.InDoubt, sum.Kept + kept}
+		}
+	}
+	all := slices.AppendSeq([]Consumer{}, maps.Values(byName))
+	slices.SortFunc(all, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
+	return all
 }
 
 // OfNodes leaves out the problems of meters, stations and consumers, an upgrade that is under way, and zones:
@@ -180,7 +186,7 @@ func nodeOf(s *api.NodeStatus, top *api.Topology) Node {
 		n.CertificateExpires = time.Unix(s.CertificateExpiresUnix, 0).UTC()
 	}
 	for _, replica := range s.Replicas {
-		if replica.Leader == s.Id && replica.Ready {
+		if replica.Leader == s.Id && isCurrent(replica) {
 			n.Leads++
 		}
 	}

@@ -24,7 +24,7 @@ func sound() *api.ClusterStatus {
 			r := &api.ReplicaStatus{Group: group, Leader: 1, Term: 2, Ready: true, Applied: uint64(10 - id)}
 			if group < 4 {
 				r.Totals = &api.ShardTotals{ReadingsClean: uint64(1001 - id), Unrecoverable: []uint64{0, 2}}
-				r.Consumers = []*api.ConsumerLag{{Name: "billing\x1b[2J", OldestNeeded: 900}}
+				r.Consumers = []*api.ConsumerLag{{Name: "billing\x1b[2J", OldestNeeded: 900, Confirmed: 900}}
 			}
 			n.Replicas = append(n.Replicas, r)
 		}
@@ -48,6 +48,14 @@ func TestAssess(t *testing.T) {
 		{"a shard changes hands between two answers", func(s *api.ClusterStatus) {
 			s.Nodes[0].Replicas[1].Leader, s.Nodes[0].Replicas[1].Term = 2, 3
 		}, Healthy, 0, []string{"4 of 4 shards"}},
+		{"a shard's members change", func(s *api.ClusterStatus) {
+			for _, n := range s.Nodes {
+				n.Replicas[1].Ready, n.Replicas[1].Current = false, true
+			}
+		}, Degraded, 1, []string{"4 of 4 shards", "catching up in shard 1."}},
+		{"it changes hands meanwhile", func(s *api.ClusterStatus) {
+			s.Nodes[0].Replicas[1].Leader, s.Nodes[0].Replicas[1].Term, s.Nodes[2].Replicas[1].Ready = 2, 3, false
+		}, Degraded, 1, []string{"4 of 4 shards"}},
 		{"a follower is dead", func(s *api.ClusterStatus) { kill(s, 3) }, Degraded, 1,
 			[]string{"Node 3 (127.0.0.1:1) does not answer", "4,000 clean"}},
 		{"followers still name a dead leader", func(s *api.ClusterStatus) { kill(s, 1) }, Unavailable, 2,

@@ -60,7 +60,7 @@ func TestASilenceOutlastsTheDisksThatCountedTheReports(t *testing.T) {
 			n.ClusterReports = all
 		}
 		wiped.UptimeS, wiped.Stations[0].Reports, wiped.ClusterReports = 1, 0, nil
-		wantReport(t, Assess(s, now), Degraded, "About 1,800 reports are missing")
+		wantReport(t, Assess(s, now), Degraded, "No station has reported for 1m0s")
 	}
 }
 

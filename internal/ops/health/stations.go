@@ -1,10 +1,8 @@
 package health
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -111,42 +109,25 @@ func reportsOf(n *api.NodeStatus, silence time.Duration) (reports uint64, second
 	return reports, n.EarlierS + max(n.UptimeS-silence.Seconds(), 0)
 }
 
-// usualRate is the reports a second without the bursts, which a mean includes. It is infinite unless every live shard that has had any knows its own.
-func usualRate(status *api.ClusterStatus) (reports float64) {
-	trends := longestTrends(status)
-	for _, g := range groupsOf(status) {
-		switch t := trends[g.ID]; {
-		case !g.takesReports() || g.Furthest.GetTotals().GetVerdicts() == 0:
-		case t == nil || t.UsualVerdictsPerS == nil:
-			return math.Inf(1)
-		default:
-			reports += *t.UsualVerdictsPerS
-		}
-	}
-	return cmp.Or(reports, math.Inf(1))
-}
-
-// stationsSilent tells of a network that has stopped reporting, connected or not. A
-// meter's counter shows a loss only when it is next heard, so the mean rate stands in.
-func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
+// stationsSilent tells of a network that has stopped reporting, connected or not. The mean rate only spares
+// a network that is always quiet. Any burst skews it, so it says nothing of what is missing: only meters' intervals do.
+func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
 	const leastDue = 100
 	lastMs := lastReportMs(status)
 	silence := (now.Sub(time.UnixMilli(lastMs)) - lastOutage(status, now).since(lastMs)).Truncate(time.Second)
-	var due float64
+	var due, usualPause float64
 	for _, n := range status.Nodes {
+		usualPause = max(usualPause, n.SilenceAfterS)
 		reports, seconds := reportsOf(n, silence)
 		due += float64(reports) / max(seconds, 1) * silence.Seconds()
 	}
 	due = max(due, meanRate(ClusterReports(status, now), lastMs)*silence.Seconds())
-	if lastMs == 0 || silence < goneAfter || due < leastDue {
-		return nil, 0
+	if lastMs == 0 || silence < goneAfter || silence.Seconds() < usualPause || due < leastDue {
+		return nil
 	}
-	due = min(due, usualRate(status)*silence.Seconds())
-	readings = uint64(due * float64(totals.Delivered) / float64(max(totals.verdicts, 1)))
-	return []Problem{{Kind: "silence",
-		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),
-		Risk: Losing, Data: "Readings are being lost, unless the stations still listen and keep their reports.",
-		Do: "Check the stations' agents, packet forwarders and backhaul."}}, readings
+	return []Problem{{Kind: "silence", What: fmt.Sprintf("No station has reported for %v.", silence),
+		Risk: Losing, Data: "Whatever meters send meanwhile is lost, unless the stations still listen and keep their reports.",
+		Do: "Check the stations' agents, packet forwarders and backhaul. If your meters all pause for this long, give the nodes a longer `--silence-after`."}}
 }
 
 func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {

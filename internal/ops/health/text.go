@@ -67,7 +67,7 @@ func (r Report) String() string {
 		fmt.Fprintf(w, "Silent meters\t%s of the %s that have an interval\n", count(t.Silent), count(t.Scheduled))
 	}
 	if t.Overdue > 0 {
-		fmt.Fprintf(w, "Overdue readings\tabout %s, which are lost unless they come later\n", count(t.Overdue))
+		fmt.Fprintf(w, "Overdue readings\t%s of the missing, by their meters' intervals, and %s more a second\n", count(t.Overdue), humanize.CommafWithDigits(t.OverduePerS, 1))
 	}
 	fmt.Fprintf(w, "Meters' sessions\t%s\n", count(t.Sessions))
 	if len(r.ReadingBytes) > 1 {
@@ -90,7 +90,11 @@ func (r Report) String() string {
 	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
 	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year, and %.2g of plain frames\n", r.WrongPerYear, r.PlainWrongPerYear)
 	for _, c := range r.Consumers {
-		fmt.Fprintf(w, "Consumer %s\t%s readings behind\n", report.Printable(c.Name), count(c.Lag))
+		fmt.Fprintf(w, "Consumer %s\t%s readings behind", report.Printable(c.Name), count(c.Lag))
+		if c.InDoubt > 0 {
+			fmt.Fprintf(w, ", of which %s in doubt. Until those are settled, no later reading is deleted", count(c.InDoubt))
+		}
+		fmt.Fprintln(w)
 	}
 	w.Flush()
 	return b.String()

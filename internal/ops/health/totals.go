@@ -14,11 +14,12 @@ import (
 type Totals struct {
 	report.Figures
 	// Partial means that they may be too low, since some shard has no replica that is known to be up to date.
-	Partial  bool `json:"partial,omitempty"`
-	tally    *api.Tally
-	verdicts uint64
-	// Overdue estimates the readings that are missing, though no gap in a counter shows them yet. They may still come.
+	Partial bool `json:"partial,omitempty"`
+	tally   *api.Tally
+	// Overdue are the missing readings that are not among the lost: their meters' intervals show them, and no gap in a counter does. They may still come.
 	Overdue uint64 `json:"overdue"`
+	// OverduePerS is how many have lately fallen overdue in a second.
+	OverduePerS float64 `json:"overdue_per_s"`
 
 	// Scheduled counts the meters that have an interval, and Silent those of them that have missed their last two readings.
 	Scheduled uint64 `json:"scheduled_meters"`
@@ -100,7 +101,8 @@ func (t *Totals) add(shard *api.ShardTotals) {
 	t.tally = cmp.Or(t.tally, new(api.Tally))
 	t.tally.Add(shard.Tally())
 	t.Figures = report.FiguresOf(t.tally)
-	t.verdicts += shard.GetVerdicts()
+	t.Overdue = t.Missing - t.Lost
+	t.OverduePerS += shard.GetOverduePerS()
 	t.Sessions += shard.GetSessions()
 	t.AppKeyChanges += shard.GetAppKeyChanges()
 	t.Scheduled += shard.GetScheduledMeters()

@@ -34,15 +34,14 @@ func TestTotalsHaveEachMeterOnceOrSayThatTheyArePartial(t *testing.T) {
 	}
 }
 
-func TestASilenceIsMeasuredByTheUsualRate(t *testing.T) {
-	now := time.Now()
+func TestASilenceIsMeasuredByTheMetersIntervalsAlone(t *testing.T) {
 	status := &api.ClusterStatus{Topology: &api.Topology{Metadata: &api.Placement{}, Shards: []*api.Placement{{}}}, Nodes: []*api.NodeStatus{{
 		Id: 1, UptimeS: 160,
-		Stations: []*api.StationStatus{{Reports: 3_270_000, LastReportUnixMs: now.Add(-time.Minute).UnixMilli()}},
+		Stations: []*api.StationStatus{{Reports: 3_270_000, LastReportUnixMs: now.Add(-time.Minute).UnixMilli()}}, // mostly in a burst
 		Replicas: []*api.ReplicaStatus{{Ready: true,
-			Totals: &api.ShardTotals{Verdicts: 3_270_000, ReadingsClean: 3_270_000}, Trend: &api.Trend{Seconds: 160, UsualVerdictsPerS: new(3000.0)}}},
+			Totals: &api.ShardTotals{Verdicts: 3_270_000, ReadingsClean: 3_270_000, Losses: 50, Unheard: 180_007, Belated: 7, OverduePerS: 3000}}},
 	}}}
-	if got := Assess(status, now).Totals.Overdue; got != 60*3000 {
-		t.Errorf("%d readings are overdue after a minute", got)
+	if got := Assess(status, now).Totals; got.Overdue != 60*3000 || got.OverduePerS != 3000 || got.Missing != got.Lost+got.Overdue {
+		t.Errorf("after a minute the totals are %+v", got)
 	}
 }

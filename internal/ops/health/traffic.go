@@ -35,19 +35,14 @@ var remedies = map[api.Reason]string{
 }
 
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
-// overdue is the readings that they are keeping from consumers.
-func trafficProblems(status *api.ClusterStatus, totals Totals, troubled []TroubledMeter, now time.Time) (problems []Problem, overdue uint64) {
+func trafficProblems(status *api.ClusterStatus, totals Totals, troubled []TroubledMeter, now time.Time) []Problem {
 	trends := longestTrends(status)
-	silent, overdue := stationsSilent(status, totals, now)
-	missed, misregistered := readingsMissed(trends, sendingBacklog(status, now))
-	if misregistered { // or else the kept frames are likely a neighbour's
-		overdue += totals.Kept.Waiting
-	}
-	problems = slices.Concat(silent, stationsGone(status, now), metersSilent(totals), missed, metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends))
+	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), metersSilent(totals), readingsMissed(trends, sendingBacklog(status, now)),
+		metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}
-	return problems, overdue
+	return problems
 }
 
 // longestTrends has each shard once, as told by the replica that has watched it longest.
@@ -63,7 +58,7 @@ func longestTrends(status *api.ClusterStatus) map[uint32]*api.Trend {
 	return trends
 }
 
-func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Problem, misregistered bool) {
+func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Problem) {
 	var verdicts, delivered, lost uint64
 	var seconds float64
 	unrecoverable := map[api.Reason]uint64{}
@@ -98,10 +93,10 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 			if reason == api.Reason_REASON_COUNTER_RESET || reason == api.Reason_REASON_COUNTER_TOO_OLD {
 				p.Risk, p.Data = Losing, "Those meters' readings are being lost."
 			}
-			problems, misregistered = append(problems, p), true
+			problems = append(problems, p)
 		}
 	}
-	return problems, misregistered
+	return problems
 }
 
 func large(part, whole uint64) bool { return part >= leastCount && part*troubleShare >= whole }

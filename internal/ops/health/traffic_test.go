@@ -66,7 +66,7 @@ func TestTrafficProblems(t *testing.T) {
 	}{
 		"a fifth unknown":     {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
 		"a few wrong keys":    {trend(wrongKey), "0.06% of reports (12,000) gave no reading: bad_tag"},
-		"all fall silent":     {silent(20_000), "About 1,200 reports are missing"},
+		"all fall silent":     {silent(20_000), "No station has reported for 1m0s.\n"},
 		"the cluster was off": {afterAnOutage(0), ""},
 		"silent before that":  {afterAnOutage(time.Minute), "No station has reported for 1m2s"},
 		"a backlog":           {backlog(time.Second), "A backlog is catching up, from 1 station"},
@@ -101,29 +101,17 @@ func TestTrafficProblems(t *testing.T) {
 	}
 }
 
-func TestReadingsAreOverdueBeforeAnyCounterShowsAGap(t *testing.T) {
-	wrongKey := &api.Trend{Seconds: 60, Verdicts: 1200, Unrecoverable: make([]uint64, api.Reason_REASON_BAD_TAG+1)}
-	wrongKey.Unrecoverable[api.Reason_REASON_BAD_TAG] = 1200
-	for name, c := range map[string]struct {
-		trend   *api.Trend
-		silence time.Duration
-		want    uint64
-	}{
-		"a neighbour's frames are kept": {nil, 0, 0},
-		"a wrong key":                   {wrongKey, 0, 700},
-		"every station stops":           {nil, time.Minute, 600}, // 30 reports a second, and three for a reading
-	} {
-		status := sound()
-		status.Nodes[0].UptimeS = 1000 + c.silence.Seconds()
-		status.Nodes[0].Stations = []*api.StationStatus{{Connected: true, Reports: 30_000, LastReportUnixMs: now.Add(-c.silence).UnixMilli()}}
-		for _, n := range status.Nodes {
-			for _, r := range n.Replicas {
-				r.Totals = nil
-			}
-			n.Replicas[0].Totals, n.Replicas[0].Trend = &api.ShardTotals{Verdicts: 30_000, ReadingsClean: 10_000, KeptWaiting: 700}, c.trend
-		}
-		if r := Assess(status, now); r.Totals.Overdue != c.want || strings.Contains(r.String(), "Overdue") != (c.want > 0) {
-			t.Errorf("%s: want %d overdue, got\n%v", name, c.want, r)
+func TestAFleetThatSendsInBurstsIsSilentOnlyAfterItsLongestPause(t *testing.T) {
+	for pause, want := range map[time.Duration]State{5 * time.Minute: Healthy, 15 * time.Minute: Healthy, 17 * time.Minute: Degraded} {
+		// For a day, 10,000 meters have all sent at each quarter of an hour.
+		s := sound()
+		s.Nodes[0].UptimeS, s.Nodes[0].SilenceAfterS = (24 * time.Hour).Seconds(), 16*60
+		s.Nodes[0].Stations = []*api.StationStatus{{Connected: true, Reports: 96 * 10_000, LastReportUnixMs: now.Add(-pause).UnixMilli()}}
+		wantReport(t, Assess(s, now), want, "; 0 missing")
+
+		s.Nodes[0].SilenceAfterS = 0
+		if r := Assess(s, now); r.State != Degraded || r.Totals.Overdue > 0 || strings.Contains(r.Problems[0].What, "missing") {
+			t.Errorf("want a silence, and no claim of what is missing:\n%s", r)
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (h *Group) Status() *api.ReplicaStatus {
 	}
 	g := h.Reported()
 	s := &api.ReplicaStatus{
-		Group: uint32(h.number), Leader: uint32(g.Leader), Term: g.Term, Applied: g.Applied, Ready: g.Ready, Waiting: g.Waiting,
+		Group: uint32(h.number), Leader: uint32(g.Leader), Term: g.Term, Applied: g.Applied, Ready: g.Ready, Current: g.Current || g.Ready, Waiting: g.Waiting,
 		Voters: numbers(g.Voters), Learners: numbers(g.Learners), LastTerm: g.LastTerm, LastIndex: g.LastIndex, Vouchable: g.Vouchable,
 	}
 	if h.Shard != nil {

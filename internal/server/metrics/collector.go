@@ -83,7 +83,7 @@ func (e emitter) risk(s *api.NodeStatus) {
 
 func (e emitter) groups(s *api.NodeStatus) {
 	var leading, following, leaderless, waiting, sessions, held float64
-	lag, stalled := map[string]uint64{}, map[string]float64{}
+	lag, kept, stalled := map[string]uint64{}, map[string]uint64{}, map[string]float64{}
 	for _, r := range s.Replicas {
 		if r.Waiting != "" {
 			waiting++
@@ -96,7 +96,8 @@ func (e emitter) groups(s *api.NodeStatus) {
 			sessions += float64(r.Totals.GetSessions())
 			held += float64(r.Totals.GetHeld())
 			for _, c := range r.Consumers {
-				lag[c.Name] += growth(c.OldestNeeded, r.Totals.GetReadingsClean()+r.Totals.GetReadingsRecovered())
+				owed, keptHere := c.Owed(r.Totals)
+				lag[c.Name], kept[c.Name] = lag[c.Name]+owed, kept[c.Name]+keptHere
 				stalled[c.Name] = max(stalled[c.Name], r.Trend.GetStalledS()[c.Name])
 			}
 		default:
@@ -110,7 +111,8 @@ func (e emitter) groups(s *api.NodeStatus) {
 	e.gauge("reweave_sessions", "Meters' sessions in the shards that this node leads.", sessions)
 	e.gauge("reweave_held_copies", "Damaged copies that wait for a verdict in the shards that this node leads.", held)
 	for name, readings := range lag {
-		e.gauge("reweave_consumer_lag_readings", "Readings kept for a consumer in the shards that this node leads.",
+		e.gauge("reweave_consumer_kept_readings", "Readings kept for a consumer in the shards that this node leads.", float64(kept[name]), "consumer", name)
+		e.gauge("reweave_consumer_lag_readings", "Readings that a consumer has yet to confirm or settle in the shards that this node leads.",
 			float64(readings), "consumer", name)
 		e.gauge("reweave_consumer_stalled_seconds", "The longest that readings of one of those shards have waited while it confirmed none.",
 			stalled[name], "consumer", name)

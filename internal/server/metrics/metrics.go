@@ -31,6 +31,7 @@ type Node struct {
 
 	refused       map[api.RefusalReason]prometheus.Counter
 	ack, resolve  prometheus.Histogram
+	standstill    prometheus.Histogram
 	searches      *prometheus.CounterVec
 	searchSeconds *prometheus.CounterVec
 	dropped       prometheus.Counter
@@ -56,6 +57,8 @@ func New(status func() *api.NodeStatus) *Node {
 		Name: "reweave_ack_seconds", Help: "Time from a batch's arrival to its acknowledgement."})
 	n.resolve = with.NewHistogram(prometheus.HistogramOpts{Buckets: waitBuckets,
 		Name: "reweave_resolve_seconds", Help: "Time for which a damaged copy waited for its verdict."})
+	n.standstill = with.NewHistogram(prometheus.HistogramOpts{Buckets: waitBuckets,
+		Name: "reweave_standstill_wait_seconds", Help: "The same by the time of day, for a copy that was held while no node ran."})
 	n.searches = with.NewCounterVec(prometheus.CounterOpts{
 		Name: "reweave_searches_total", Help: "Repair searches run."}, []string{"effort"})
 	n.searchSeconds = with.NewCounterVec(prometheus.CounterOpts{
@@ -87,6 +90,9 @@ func (n *Node) Acked(wait time.Duration) { n.ack.Observe(wait.Seconds()) }
 
 // Resolved records how long a damaged copy waited for its verdict.
 func (n *Node) Resolved(wait time.Duration) { n.resolve.Observe(wait.Seconds()) }
+
+// StoodStill records the wait of a copy that was held while no node ran, as the time of day measures it.
+func (n *Node) StoodStill(wait time.Duration) { n.standstill.Observe(wait.Seconds()) }
 
 // Searched records one repair search. Effort is one of a few fixed names.
 func (n *Node) Searched(effort string, cpu time.Duration) {

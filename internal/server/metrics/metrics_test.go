@@ -32,7 +32,7 @@ func busyNode() *Node {
 	n := New(func() *api.NodeStatus {
 		looks++
 		totals := &api.ShardTotals{Sessions: 7, ReadingsClean: 1000 + 10*looks, Unrecoverable: []uint64{0, 3 * looks}}
-		lag := []*api.ConsumerLag{{Name: "bill\"ing\n", OldestNeeded: 1000}}
+		lag := []*api.ConsumerLag{{Name: "bill\"ing\n", OldestNeeded: 1000, Confirmed: 1008, InDoubt: 3}}
 		return &api.NodeStatus{Id: 1, UptimeS: secondsAYear / 100, ExpectedWrong: 2e-6, FailedMicTrials: 1 << 30, Replicas: []*api.ReplicaStatus{
 			{Group: 0, Leader: 1, Ready: true, Totals: totals, Consumers: lag},
 			{Group: 1, Leader: 2, Ready: true, Totals: totals, Consumers: lag},
@@ -61,7 +61,8 @@ func TestScrape(t *testing.T) {
 		`reweave_alerts`:   3,
 		`reweave_problems{kind="silence",risk="losing"}`:          1,
 		`reweave_problems{kind="other",risk="at_risk"}`:           1,
-		`reweave_consumer_lag_readings{consumer="bill\"ing\n"}`:   20,
+		`reweave_consumer_lag_readings{consumer="bill\"ing\n"}`:   15,
+		`reweave_consumer_kept_readings{consumer="bill\"ing\n"}`:  20,
 		`reweave_replicas{role="leaderless"}`:                     1,
 		`reweave_replicas_waiting`:                                1,
 		`reweave_elections_won_total`:                             1,

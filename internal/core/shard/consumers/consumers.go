@@ -265,11 +265,14 @@ func (s *Registry) Settle(settle *control.Settle) *control.Result {
 // Needed returns the offset from which readings must be kept.
 func (s *Registry) Needed() uint64 { return s.needed }
 
-// Lags returns the first offset that each consumer needs.
+// Lags returns how far each consumer has come.
 func (s *Registry) Lags() []*api.ConsumerLag {
 	lags := make([]*api.ConsumerLag, len(s.consumers))
 	for i, c := range s.consumers {
 		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed}
+		for _, doubt := range c.inDoubt {
+			lags[i].InDoubt += doubt.to - doubt.from
+		}
 	}
 	return lags
 }

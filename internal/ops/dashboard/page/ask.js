@@ -12,12 +12,17 @@ async function request(question, form, signal, read) {
     throw new Error("The dashboard's process does not answer. If it has ended, run `reweave dashboard` again, and open its new link.");
   }
   judgeToken(shown, response.status !== 401);
-  if (!response.ok) throw body;
+  if (!response.ok) throw { ...body, lasting: response.status < 500 };
   return body;
 }
 
-// ask throws a message, and perhaps a detail, for trouble() to show.
+// ask throws a message, and perhaps a detail, for trouble() to show. If it is lasting, asking again will not help.
 export const ask = (question, form, signal) => request(question, form, signal, "json");
+
+// askAgain repeats a question that failed for a cause which may pass, so that no panel goes on showing an old outage.
+export function askAgain(error, signal, again) {
+  if (!error.lasting) setTimeout(() => signal.aborted || again(), 2000);
+}
 
 // save downloads a file such as report.csv, whose name gives its question and its format.
 export async function save(name, form) {

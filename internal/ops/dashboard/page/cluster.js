@@ -35,7 +35,8 @@ export function showHealth(health, loads) {
     return cell;
   }));
 
-  const lags = health.consumers.map((c) => `${c.name} is ${plural(c.lag_readings, "reading")} behind`);
+  const lags = health.consumers.map((c) => `${c.name} is ${plural(c.lag_readings, "reading")} behind` +
+    (c.in_doubt_readings ? `, of which ${count(c.in_doubt_readings)} in doubt` : ""));
   fill($("#consumers"), lags.length ? `Consumers: ${lags.join("; ")}.` : "No consumer is registered, so every reading is kept.");
 }
 

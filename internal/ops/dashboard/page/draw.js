@@ -30,11 +30,17 @@ export function fillUnlessSelected(container, ...children) {
   if (!selected(container) || !container.querySelector("table")) fill(container, ...children);
 }
 
-// fillUnlessInUse holds a list still under the mouse, the keyboard's focus or a
-// selection, so that a row can be opened or copied.
+const mouseRestsAfterMs = 3000;
+let mouseMovedAt = -Infinity;
+addEventListener("pointermove", (event) => {
+  if (event.pointerType === "mouse") mouseMovedAt = performance.now();
+});
+
+// fillUnlessInUse holds a list still under a mouse that has just moved, the keyboard's
+// focus or a selection, so that a row can be opened or copied.
 export function fillUnlessInUse(container, ...children) {
   const inUse = container.hasChildNodes() && (container.matches(":has(:focus-visible)") ||
-    (matchMedia("(hover: hover)").matches && container.matches(":hover")) || selected(container));
+    (performance.now() - mouseMovedAt < mouseRestsAfterMs && container.matches(":hover")) || selected(container));
   container.classList.toggle("held", inUse);
   if (!inUse) fill(container, ...children);
 }

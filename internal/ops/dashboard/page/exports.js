@@ -2,7 +2,7 @@
 
 import { save } from "./ask.js";
 import { element, fill, trouble } from "./draw.js";
-import { place } from "./route.js";
+import { allFilled, place } from "./route.js";
 
 for (const bar of document.querySelectorAll(".bar:has([data-save])")) {
   const problem = element("div", "problem");
@@ -13,7 +13,9 @@ for (const bar of document.querySelectorAll(".bar:has([data-save])")) {
       // The file is of what the form says now, and the page shows the same.
       button.form?.requestSubmit();
       button.disabled = true;
-      fill(problem, ...await save(button.dataset.save, place()).then(() => [], trouble));
+      const toldAlready = (error) => bar.parentElement.querySelector("#accounts")?.textContent.includes(error.message);
+      const error = await save(button.dataset.save, place()).catch((failure) => allFilled().then(() => failure));
+      fill(problem, ...(error && !toldAlready(error) ? trouble(error) : []));
       button.disabled = false;
     });
   }

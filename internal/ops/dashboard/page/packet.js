@@ -1,6 +1,6 @@
 // The packet view: each copy's chunks and marks, over the frame that was sent.
 
-import { ask } from "./ask.js";
+import { ask, askAgain } from "./ask.js";
 import { $, element, fillUnlessInUse, link, trouble } from "./draw.js";
 import { plural, when } from "./numbers.js";
 import { follow, go, place } from "./route.js";
@@ -19,10 +19,11 @@ const supplied = (packet) => (packet.expected_payload ? `${count(packet, predict
 
 const placeOf = (p) => ({ eui: p.dev_eui, fcnt: p.fcnt, session: p.session });
 
-// showRecoveries lists the latest recoveries, and opens one if no packet is open.
+// showRecoveries lists the latest recoveries, and opens one if no packet is open or being asked for.
 export function showRecoveries(packets) {
   recent = packets;
-  if (!place().eui && packets.length) {
+  const typing = $("#lookup").matches(":focus-within") || [...new FormData($("#lookup")).values()].some(Boolean);
+  if (!place().eui && !typing && packets.length) {
     const sources = (p) => new Set(p.origins).size;
     go(placeOf(packets.reduce((best, p) => (sources(p) > sources(best) ? p : best))), { replace: true });
   }
@@ -35,21 +36,29 @@ function show(story = shown) {
   $("#story").replaceChildren(...story.notes, ...story.packets.flatMap(describe));
 }
 
+const say = (sentences) => sentences.map((sentence) => element("p", "", sentence));
+
 // What is known of a packet is shown at once, and then all that the cluster finds.
-follow($("#packets"), ["eui", "fcnt", "session"], async (wanted, signal) => {
-  const say = (sentences) => sentences.map((sentence) => element("p", "", sentence));
+follow($("#packets"), ["eui", "fcnt", "session"], (wanted, signal) => {
   if (!wanted.eui) return show({ notes: say(["No packet is open."]), packets: [] });
   const packets = recent.filter((p) => p.dev_eui === wanted.eui && `${p.fcnt}` === wanted.fcnt && p.session === wanted.session);
   show({ notes: say(["Searching…"]), packets });
+  return explain(wanted, packets, signal);
+});
+
+// explain asks until the cluster answers.
+async function explain(wanted, packets, signal) {
   try {
     const story = await ask("explain", wanted, signal);
     const others = (story.other_sessions ?? []).map((session) =>
       element("p", "", link({ ...wanted, session }, "", `Show the reading with counter ${wanted.fcnt} of session ${session}`)));
     show(story.packets.length || !packets.length ? { notes: [...say(story.summary), ...others], packets: story.packets } : { notes: [], packets });
   } catch (error) {
-    if (!signal.aborted) show({ notes: trouble(error), packets });
+    if (signal.aborted) return;
+    show({ notes: trouble(error), packets });
+    askAgain(error, signal, () => explain(wanted, packets, signal));
   }
-});
+}
 
 // A session is one meter's.
 $("[name=eui]").addEventListener("input", () => ($("[name=session]").value = ""));

@@ -15,29 +15,28 @@ export function showRates(history, { totals, problems }) {
     clean: [totals.readings_clean, `of ${short(totals.delivered)} readings delivered: an undamaged copy came first`],
     recovered: [totals.readings_recovered, "the rest of those delivered: rebuilt from damaged copies"],
     rescued: [totals.rescued, `${ofSent(totals.rescued)}: recovered, and no clean copy ever came`],
-    lost: [totals.lost + totals.overdue, problems.some((p) => p.kind === "backlog") ?
-      `gaps in meters' counters, which stations' backlogs are filling at ${count(lately("found") || 0)} a second` : totals.overdue ?
-      `${short(totals.lost)} gaps in meters' counters, and about ${short(totals.overdue)} overdue, which may yet come` :
+    lost: [totals.lost, problems.some((p) => p.kind === "backlog") ?
+      `gaps in meters' counters, which stations' backlogs are filling at ${count(lately("found") || 0)} a second` :
       `${ofSent(totals.lost)}: gaps in meters' counters`],
+    overdue: [totals.overdue, totals.scheduled_meters || totals.overdue ? "due by meters' intervals, though no gap shows them: they may yet come" :
+      "no meter has an interval, so a loss shows only when its meter is heard again"],
     failed: [failed.reduce((sum, [, n]) => sum + n, 0), failed.map(([reason, n]) => `${short(n)} ${reason.replaceAll("_", " ")}`).join(", ")],
-    airtime_saved: [totals.airtime_saved_share, "against plain frames, with a retry for each rescue"],
   };
   const expected = totals.delivered + totals.missing > 0;
   fill($("#collected b"), expected ? percent(totals.collected_share, 2) : "–");
   const silent = `${plural(totals.silent_meters + totals.silent_unscheduled_meters, "meter")} silent`;
   fill($("#collected .note"), (expected ? `${percent(totals.collected_share_without_recovery, 2)} without recovery. ` : "") + `${short(totals.missing)} missing, ` +
-    (totals.scheduled_meters ? `and ${silent}` : `by gaps alone: no meter has an interval. ${silent}`));
+    (totals.scheduled_meters ? `the lost and overdue together. ${silent}` : `by gaps alone: no meter has an interval. ${silent}`));
   $("#partial").hidden = !totals.partial;
   for (const [key, [total, note]] of Object.entries(cards)) {
-    const isShare = key === "airtime_saved", format = isShare ? (share) => percent(share, 1) : short;
-    fill($(`#${key} b`), format(total));
-    fill($(`#${key} .figure span`), isShare ? "at most" : `${recent.length ? count(lately(key)) : "–"} a second`);
+    fill($(`#${key} b`), short(total));
+    fill($(`#${key} .figure span`), `${recent.length ? count(lately(key)) : "–"} a second`);
     fill($(`#${key} .note`), note);
-    chart($(`#${key} canvas`), history.map((p) => [p.unix_ms, p[key]]), format);
+    chart($(`#${key} canvas`), history.map((p) => [p.unix_ms, p[key]]));
   }
 }
 
-function chart(canvas, points, format) {
+function chart(canvas, points) {
   const { pen, width, height } = surface(canvas);
   if (points.length < 2) return;
   const values = points.map(([, value]) => value);
@@ -67,5 +66,5 @@ function chart(canvas, points, format) {
   pen.fillStyle = getComputedStyle(canvas.previousElementSibling).color;
   pen.fillText(`last ${Math.round(span / 1000)} s`, 0, height - 2);
   pen.textAlign = "right";
-  pen.fillText(`${format(low)} to ${format(high)}`, width, height - 2);
+  pen.fillText(`${short(low)} to ${short(high)}`, width, height - 2);
 }

@@ -12,9 +12,9 @@ const expected = (figures) => figures.delivered + figures.missing > 0;
 
 function describe(report) {
   const division = (by, rows, name = (text) => text) => element("div", "scroll",
-    table([by, "Rescued", "Lost", "Delivered", "Missing", "Collected", "Without recovery", "Airtime saved"], rows.slice(0, listed).map((r) =>
+    table([by, "Rescued", "Lost", "Delivered", "Missing", "Collected", "Without recovery"], rows.slice(0, listed).map((r) =>
       [r.name ? name(r.name) : "none", count(r.rescued), count(r.lost), count(r.delivered), count(r.missing),
-        ...[r.collected_share, r.collected_share_without_recovery].map((share) => (expected(r) ? percent(share, 1) : "–")), percent(r.airtime_saved_share, 1)])),
+        ...[r.collected_share, r.collected_share_without_recovery].map((share) => (expected(r) ? percent(share, 1) : "–"))])),
     element("p", "note", rows.length > listed ? `The first ${listed} of ${count(rows.length)}.` : ""));
   return [
     element("p", "", element("b", "", `${count(report.rescued)} rescued, ${count(report.lost)} lost, ${count(report.delivered)} delivered`),

@@ -1,6 +1,6 @@
 // What is open stands in the address, so a reload, the back button and a new tab all show the same.
 
-import { ask } from "./ask.js";
+import { ask, askAgain } from "./ask.js";
 import { element, fill, fillUnlessSelected, trouble } from "./draw.js";
 import { restoreScrolls } from "./scrolls.js";
 
@@ -20,27 +20,37 @@ export function follow(section, keys, show) {
   });
 }
 
+// fillWithAnswer returns the error, if there is one.
 async function fillWithAnswer(container, question, form, signal, draw) {
-  const children = await ask(question, form, signal).then(draw, trouble);
+  let error;
+  const children = await ask(question, form, signal).then(draw, (failure) => trouble(error = failure));
   if (!signal.aborted) fillUnlessSelected(container, ...children);
+  return error;
 }
 
-// showAnswer fills a container with what draw makes of an answer, or with why there is none.
-export function showAnswer(container, ...asked) {
-  fill(container, element("p", "quiet", "Searching…"));
-  return fillWithAnswer(container, ...asked);
+const showSearching = (container) => fill(container, element("p", "quiet", "Searching…"));
+
+// showAnswer fills a container with what draw makes of an answer, or with why there is none yet.
+export function showAnswer(container, question, form, signal, draw) {
+  const attempt = async () => {
+    const error = await fillWithAnswer(container, question, form, signal, draw);
+    if (error) askAgain(error, signal, attempt);
+  };
+  showSearching(container);
+  return attempt();
 }
 
 // keepAnswer is showAnswer, and asks again for as long as the signal lasts. It pauses for ten
 // times as long as an answer took, so that a large fleet's report costs the cluster little.
 export function keepAnswer(container, question, form, signal, draw) {
   const leastPauseMs = 2000, pauseFactor = 10, mostPauseMs = 30_000;
-  const repeat = async (show) => {
+  const repeat = async (first) => {
     const began = Date.now();
-    if (show === showAnswer || !document.hidden) await show(container, question, form, signal, draw);
-    setTimeout(() => signal.aborted || repeat(fillWithAnswer), Math.min(Math.max(leastPauseMs, pauseFactor * (Date.now() - began)), mostPauseMs));
+    if (first || !document.hidden) await fillWithAnswer(container, question, form, signal, draw);
+    setTimeout(() => signal.aborted || repeat(false), Math.min(Math.max(leastPauseMs, pauseFactor * (Date.now() - began)), mostPauseMs));
   };
-  return repeat(showAnswer);
+  showSearching(container);
+  return repeat(true);
 }
 
 const panelOf = (key) => panels.find((panel) => panel.keys.includes(key));
@@ -80,7 +90,7 @@ async function reveal(panel) {
   if (document.activeElement === section) scroll();
 }
 
-const allFilled = () => Promise.all(panels.map((panel) => panel.filled));
+export const allFilled = () => Promise.all(panels.map((panel) => panel.filled));
 
 // start opens what the address names, once the page is on show.
 export function start() {

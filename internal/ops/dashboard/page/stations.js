@@ -23,7 +23,8 @@ export function showStations(latest, put = fillUnlessInUse) {
     s.copies ? `${percent(s.damaged)} of ${count(s.copies)}` : "–", count(s.rate),
     (s.seen ? when(s.seen * 1000) : "never") + (s.up ? "" : ", not connected")]);
   put($("#stations"), ...(rows.length ? [table(["Station", "Damaged copies", "Reports/s", "Last report"], rows)] : []),
-    element("p", "note", !rows.length ? "No such station." : found.length > listed ? `The first ${listed} of ${count(found.length)}.` : ""));
+    element("p", "note", !stations.length ? "No station has reported yet." : !rows.length ? "No such station." :
+      found.length > listed ? `The first ${listed} of ${count(found.length)}.` : ""));
 }
 
 follow($("#map"), ["station"], () => showStations(stations, fill));
