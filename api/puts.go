@@ -8,6 +8,7 @@ func (r *PutMetersResponse) Add(more *PutMetersResponse) {
 	r.Added += more.Added
 	r.Rekeyed += more.Rekeyed
 	r.Known += more.Known
+	r.PerhapsNew += more.PerhapsNew
 	r.Superseded += more.Superseded
 	r.Pending += more.Pending
 	r.AppKeysChanged += more.AppKeysChanged

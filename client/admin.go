@@ -23,7 +23,7 @@ const metersPerCall = 20_000
 // callInOrder makes a call that changes meters under a ticket, so that a try
 // which it has given up on cannot undo a later call. A change of leader voids the
 // tickets in flight, so a repeat runs alone among the calls that share turns: it
-// is then quick, and the load that moved the leader eases. It also returns what each failed try says that it did.
+// is then quick, and the load that moved the leader eases. It also returns what each failed try says that it did, or nil for one whose answer was lost.
 func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMutex, method string, request func(ticket []byte) api.Message) (
 	response *Response, aborted []*Response, err error,
 ) {
@@ -40,7 +40,7 @@ func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMut
 	response, err = try(turns.RLocker())
 	giveUp, shards := time.Now().Add(c.options.Patience), c.liveShards()
 	for round := 0; status.Code(err) == codes.Aborted && (round < leastRounds || time.Now().Before(giveUp)); round++ {
-		aborted = append(aborted, detailOf[Response](err))
+		aborted = append(aborted, cmp.Or(detailOf[Response](err), new(Response)))
 		sleep(ctx, backoff(round, 500*time.Millisecond))
 		response, err = try(turns)
 		if now := c.liveShards(); now > shards { // each split voids tickets too, and a run of them ends by itself
@@ -57,8 +57,8 @@ func (c *Client) liveShards() int {
 	return len(topology.LiveShards(cmp.Or(c.topology, &api.Topology{})))
 }
 
-// PutMeters adds or re-keys meters. It is safe to repeat. A meter that was
-// stored by a try whose answer was lost is counted as known.
+// PutMeters adds or re-keys meters. It is safe to repeat. After a try whose answer was lost,
+// the meters that turn out to be stored are counted as PerhapsNew, and not as Known.
 func (c *Client) PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutMetersResponse, error) {
 	return c.LoadMeters(ctx, slices.Values(meters), nil)
 }
@@ -156,6 +156,9 @@ func recount(r *api.PutMetersResponse, aborted []*api.PutMetersResponse) {
 		move(&r.Rekeyed, earlier.GetRekeyed())
 		move(&r.Pending, earlier.GetPending())
 		move(&r.AppKeysChanged, earlier.GetAppKeysChanged())
+	}
+	if slices.Contains(aborted, nil) {
+		move(&r.PerhapsNew, r.Known)
 	}
 }
 

@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // interrupted stores its first call's meter, and then fails as a node that is killed would.
@@ -22,12 +20,12 @@ func (i *interrupted) PutMeters(context.Context, *api.PutMetersRequest) (*api.Pu
 	return &api.PutMetersResponse{Known: 1}, nil
 }
 
-func TestAMeterWhoseFirstAnswerWasLostCountsAsAdded(t *testing.T) {
-	r := must(adminOf(t, new(interrupted), DefaultPatience, "node:1", "node:2").PutMeters(deadline(t), &api.Meter{}))
-	knownbug.Expect(t, "U13-new-meters-called-known", func() error {
-		if r.Known > 0 {
-			return fmt.Errorf("the totals are %v", r)
-		}
-		return nil
-	})
+func TestAMeterWhoseFirstAnswerWasLostCountsAsPerhapsNew(t *testing.T) {
+	admin := adminOf(t, new(interrupted), DefaultPatience, "node:1", "node:2")
+	if r := must(admin.PutMeters(deadline(t), &api.Meter{})); r.Known > 0 || r.Added > 0 || r.PerhapsNew != 1 {
+		t.Errorf("the totals are %v", r)
+	}
+	if r := must(admin.PutMeters(deadline(t), &api.Meter{})); r.Known != 1 || r.PerhapsNew > 0 {
+		t.Errorf("with no answer lost, the totals are %v", r)
+	}
 }

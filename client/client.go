@@ -17,6 +17,7 @@ import (
 	grpcbackoff "google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
@@ -134,11 +135,11 @@ func callNoting[Response any](ctx context.Context, c *Client, method string, req
 			}
 		}
 		for _, server := range c.servers(method) {
-			response := new(Response)
+			response, reached := new(Response), new(peer.Peer)
 			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error {
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)
 				defer cancel()
-				return ch.Invoke(ctx, method, request, response)
+				return ch.Invoke(ctx, method, request, response, grpc.Peer(reached))
 			})
 			if err == nil {
 				return response, nil
@@ -149,7 +150,9 @@ func callNoting[Response any](ctx context.Context, c *Client, method string, req
 			if !c.retries(err) {
 				return nil, err
 			}
-			retried(err)
+			if reached.Addr != nil { // or else it was never sent
+				retried(err)
+			}
 			failures[server] = err
 		}
 		if time.Now().After(giveUp) || allRejectTLS(failures) {

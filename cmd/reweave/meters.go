@@ -10,6 +10,9 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
@@ -155,6 +158,8 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 			fmt.Printf("changed the AppSKey of %s. %s\n", eui, correctAdvice)
 		case done.Rekeyed > 0:
 			fmt.Println("re-keyed", eui)
+		case done.PerhapsNew > 0:
+			fmt.Println("stored the session of", eui)
 		default:
 			fmt.Println(eui, "has this session already")
 		}
@@ -175,12 +180,37 @@ func (c *metersRemoveCmd) Run(ctx context.Context) error {
 	euis := numbersOf(c.DevEUIs)
 	return c.with(func(admin *client.Client) error {
 		removed, err := admin.RemoveMeters(ctx, euis...)
-		if err == nil {
-			fmt.Printf("Removed %d of %d meters.\n", removed, len(euis))
+		if err != nil {
+			return err
 		}
-		return err
+		if fmt.Printf("Removed %d of %d meters.\n", removed, len(euis)); removed == len(euis) {
+			return nil
+		}
+		return checkKnown(ctx, admin, c.DevEUIs)
 	})
 }
+
+// checkKnown fails for a meter that the cluster does not know, as with a mistyped EUI. It knows one that has lately been removed, so a removal may be repeated.
+func checkKnown(ctx context.Context, admin *client.Client, euis []frame.EUI64) error {
+	var unknown []string
+	for _, eui := range euis {
+		if _, err := admin.GetMeter(ctx, uint64(eui)); status.Code(err) == codes.NotFound {
+			unknown = append(unknown, eui.String())
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(unknown) > 0 {
+		return undone("the cluster does not know " + strings.Join(unknown, ", "))
+	}
+	return nil
+}
+
+// undone is the error of a command that has done only a part of its work, and would do no more if it were repeated.
+type undone string
+
+func (u undone) Error() string { return string(u) }
+func (undone) ExitCode() int   { return 2 }
 
 type metersShowCmd struct {
 	connection

@@ -73,7 +73,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 		return fmt.Errorf("%s has no meter to import", c.File.Name())
 	case c.DryRun:
 		fmt.Println("This was a dry run, so nothing was imported.")
-		return c.compare(ctx, list.Meters(second))
+		return cmp.Or(c.compare(ctx, list.Meters(second)), unsupported(list))
 	}
 
 	top, err := admin.Topology(ctx)
@@ -87,6 +87,9 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	done, err := admin.LoadMeters(ctx, list.Meters(second), func(stored int) { _ = bar.Set(stored) })
 	_ = bar.Finish()
 	fmt.Printf("Added %d, re-keyed %d, already known %d, left alone for a later session %d.\n", done.Added, done.Rekeyed, done.Known, done.Superseded)
+	if done.PerhapsNew > 0 {
+		fmt.Printf("Stored, and perhaps new: %d. A node's answer was lost, so it is not known whether the cluster had those before.\n", done.PerhapsNew)
+	}
 	if done.Pending > 0 {
 		fmt.Printf("Added %s.\n", english.Plural(int(done.Pending), "pending session", ""))
 	}
@@ -107,6 +110,14 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	}
 	if len(done.Conflicts) > 0 {
 		return fmt.Errorf("all was imported but for %s: %s", english.Plural(len(done.Conflicts), "session", ""), twinRemedy)
+	}
+	return unsupported(list)
+}
+
+// unsupported fails if a list has meters that send readings, and that Reweave cannot serve.
+func unsupported(list *meterlist.List) error {
+	if n := list.Unsupported[meterlist.LaterVersion] + list.Unsupported[meterlist.ShortCounter]; n > 0 {
+		return undone("the import leaves out " + english.Plural(n, "meter", "") + " with LoRaWAN 1.1 or a 16-bit counter, whose readings Reweave cannot deliver")
 	}
 	return nil
 }

@@ -160,10 +160,10 @@ func TestAMeterThatHasGoneSilentIsCountedAndListed(t *testing.T) {
 
 func TestAWrongKeyShowsAsOverdueReadingsUntilItIsMended(t *testing.T) {
 	s := newSite(t)
-	m, station := newMeter(0, 0), s.station(s.credential("station:"+gateway), client.StationOptions{})
-	put := func(key []byte) {
+	old, m, station := newMeter(0, 0), newMeter(0, 1), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	put := func(m meter, key []byte) {
 		meter := m.joined()
-		meter.Profile, meter.Fport, meter.Confirmed, meter.NwkSKey = api.Profile_PROFILE_STRONG, 2, true, key
+		meter.Profile, meter.Fport, meter.Confirmed, meter.NwkSKey, meter.IntervalS = api.Profile_PROFILE_STRONG, 2, true, key, new(uint32(3600))
 		must(s.admin.PutMeters(s.ctx, meter))
 	}
 	awaitOverdue := func(want int) {
@@ -172,14 +172,18 @@ func TestAWrongKeyShowsAsOverdueReadingsUntilItIsMended(t *testing.T) {
 			return strings.Contains(string(out), fmt.Sprintf(`"overdue":%d,`, want))
 		})
 	}
-	put([]byte("not its real key"))
+	put(old, old.NwkSKey[:])
 	awaitOverdue(0)
+	joined := time.Now().Add(-40*time.Hour - 40*time.Minute)
+	s.offerAt(station, old.report(0), joined)
+	s.delivered(1)
+	put(m, []byte("not its real key"))
 	for fcnt := range uint32(40) {
-		s.transmit(station, fcnt, m)
+		s.offerAt(station, m.report(fcnt), joined.Add(time.Duration(fcnt+1)*time.Hour))
 	}
 	awaitOverdue(40)
-	put(m.NwkSKey[:])
-	s.delivered(40)
+	put(m, m.NwkSKey[:])
+	s.delivered(41)
 	awaitOverdue(0)
 }
 

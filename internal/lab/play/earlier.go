@@ -99,11 +99,10 @@ func (r *run) rest(ctx context.Context) error {
 func (r *run) sendWave(ctx context.Context, from, to int, sent *atomic.Int64) error {
 	var taken atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range min(earlierStations, (to-from+earlierBatch-1)/earlierBatch) {
-		index := uint32(i)
-		if own := r.Traffic.Stations; len(own) >= earlierStations {
-			index = own[i*len(own)/earlierStations]
-		}
+	own := r.Traffic.Stations // the cluster would miss any other, once the run has begun
+	senders := min(earlierStations, len(own))
+	for i := range min(senders, (to-from+earlierBatch-1)/earlierBatch) {
+		index := own[i*len(own)/senders]
 		group.Go(func() error {
 			station, err := r.Traffic.dial(ctx, r.Authority, r.servers, index, client.StationOptions{})
 			if err != nil {

@@ -30,8 +30,10 @@ type Story struct {
 	// Packets has the one that delivered the counter, or else one for each
 	// undelivered transmission that may have had it.
 	Packets []Packet `json:"packets"`
-	// Complete is false if the search ran out of time before the oldest records.
+	// Complete is false if the search ran out of time before the oldest records, or if ExpiredBefore is set.
 	Complete bool `json:"complete"`
+	// ExpiredBefore is set if no reading was found, and the transmission may be from before this time, whose records have expired.
+	ExpiredBefore time.Time `json:"expired_before,omitzero"`
 }
 
 const (
@@ -96,7 +98,11 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	case len(chosen.verdicts) > 0:
 		s.addWithoutReading(lengths, asked, chosen.verdicts)
 	}
-	if len(s.Packets) == 0 {
+	if chosen.mayHaveExpired(asked.Fcnt, e) {
+		s.Complete, s.ExpiredBefore = false, time.UnixMilli(e.KeptFromUnixMs).UTC()
+		s.Summary = append(s.Summary, "The evidence from before "+s.ExpiredBefore.Format(time.DateTime)+" UTC has expired, and this transmission may be that old. "+
+			"Its reading may have been delivered, and deleted since.")
+	} else if len(s.Packets) == 0 {
 		s.Summary = append(s.Summary, nothingFound(e, chosen, len(damaged) > 0))
 	}
 	if len(s.Packets) == 0 || s.Packets[0].Outcome == "undelivered" {
@@ -120,6 +126,13 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records of every shard, so there may be more.")
 	}
 	return s
+}
+
+// mayHaveExpired reports whether a counter has been passed, and no reading shows that to be since the records begin.
+func (r records) mayHaveExpired(fcnt uint32, e *api.Explanation) bool {
+	return r.reading == nil && e.KeptFromUnixMs > 0 && fcnt < r.info.GetNextFcnt() && !slices.ContainsFunc(e.Neighbours, func(n *api.Reading) bool {
+		return n.Session == r.info.Session && n.Fcnt < fcnt && n.TimeUnixMs >= e.KeptFromUnixMs
+	})
 }
 
 func nothingFound(e *api.Explanation, chosen records, someDamaged bool) string {

@@ -3,7 +3,7 @@ package pilot_test
 import (
 	"bytes"
 	"context"
-	"errors"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math"
@@ -17,7 +17,6 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/lab/long"
@@ -266,12 +265,25 @@ func TestThePilotIsNotTooHopefulWhereAStormDestroysFramesWhole(t *testing.T) {
 	tr := trial{model: "weak-bursts", weather: "storm", payloads: []string{"gas"}, readings: 12_000}
 	admin, o := tr.play(t)
 	report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
-	knownbug.Expect(t, "pilot-too-hopeful", func() (err error) {
-		for i, profile := range pilot.Profiles {
-			if over := report.Fleet.Savings[i].Recovered.Value - truths[i].RecoveredShare(); over > 0.02 {
-				err = errors.Join(err, fmt.Errorf("%s is %.1f points too high", profile, 100*over))
-			}
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	for i, profile := range pilot.Profiles {
+		var shown struct {
+			Value     *float64
+			Low, High float64
 		}
-		return err
-	})
+		if err := json.Unmarshal(must(json.Marshal(report.Fleet.Savings[i].Recovered)), &shown); err != nil {
+			t.Fatal(err)
+		}
+		switch truth := truths[i].RecoveredShare(); {
+		case shown.Value != nil && *shown.Value-truth > 0.02:
+			t.Errorf("%s is %.1f points too high", profile, 100*(*shown.Value-truth))
+		case truth < shown.Low || truth > shown.High:
+			t.Errorf("%s recovers %.3f, and the pilot's range is %+v", profile, truth, shown)
+		case shown.Value == nil && !strings.Contains(text.String(), fmt.Sprintf(" %.1f-%.1f%% ", 100*shown.Low, 100*shown.High)):
+			t.Errorf("want only a range for %s in\n%s", profile, &text)
+		}
+	}
 }

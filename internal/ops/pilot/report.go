@@ -3,6 +3,7 @@ package pilot
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"maps"
 	"math"
 	"slices"
@@ -48,7 +49,21 @@ type Estimate struct {
 	Value float64 `json:"value"`
 	Low   float64 `json:"low"`
 	High  float64 `json:"high"`
+	// RangeOnly says that unrecognisable frames have widened the range. Value takes them all for noise, so it is not shown, and is null in JSON.
+	RangeOnly bool `json:"-"`
 }
+
+// MarshalJSON implements json.Marshaler.
+func (e Estimate) MarshalJSON() ([]byte, error) {
+	shown := map[string]any{"value": e.Value, "low": e.Low, "high": e.High}
+	if e.RangeOnly {
+		shown["value"] = nil
+	}
+	return json.Marshal(shown)
+}
+
+// noticeableShare of the lost readings is worth a remark in the report.
+const noticeableShare = 0.005
 
 // Figures are those of one part of the fleet.
 type Figures struct {
@@ -67,9 +82,9 @@ type Figures struct {
 // Saving is what one profile would do.
 type Saving struct {
 	Profile frame.Profile `json:"profile"`
-	// Recovered is the share of Lost, and Readings their number.
+	// Recovered is the share of Lost, and Readings their number, unless only a range is known.
 	Recovered Estimate `json:"recovered_share"`
-	Readings  int      `json:"readings"`
+	Readings  *int     `json:"readings"`
 	// Airtime is for each delivered reading, as a share of today's.
 	Airtime Estimate `json:"airtime_per_reading"`
 }
@@ -150,5 +165,5 @@ func proportion(part, whole, n float64) Estimate {
 	const z = 1.96
 	p, pull := part/whole, z*z/n
 	middle, half := (p+pull/2)/(1+pull), math.Sqrt(pull*max(p*(1-p), 0)+pull*pull/4)/(1+pull)
-	return Estimate{p, max(min(middle-half, p), 0), min(max(middle+half, p), 1)}
+	return Estimate{Value: p, Low: max(min(middle-half, p), 0), High: min(max(middle+half, p), 1)}
 }

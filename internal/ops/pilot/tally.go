@@ -99,6 +99,7 @@ func (t *tally) figures(donors, hidden float64) Figures {
 	if t.lost == 0 {
 		f.LostShare = proportion(0, heard, heard)
 	}
+	f.LostShare.RangeOnly = hidden >= noticeableShare
 	for i, p := range t.profiles {
 		// Of the readings whose damage is unknown, none may be recovered, or all. Of the hidden ones, none is.
 		share := func(recovered float64) Estimate {
@@ -112,12 +113,13 @@ func (t *tally) figures(donors, hidden float64) Figures {
 			}
 			return p.airtime / t.airtime * (1 - lost) / (1 - lost*(1-recovered))
 		}
-		f.Savings = append(f.Savings, Saving{
-			Profile: Profiles[i], Recovered: recovered, Readings: int(math.Round(recovered.Value * t.lost)),
-			Airtime: Estimate{
-				airtime(f.LostShare.Value, recovered.Value), airtime(f.LostShare.High, recovered.High), airtime(f.LostShare.Low, recovered.Low),
-			},
-		})
+		saving := Saving{Profile: Profiles[i], Recovered: recovered, Airtime: Estimate{
+			airtime(f.LostShare.Value, recovered.Value), airtime(f.LostShare.High, recovered.High), airtime(f.LostShare.Low, recovered.Low), f.LostShare.RangeOnly,
+		}}
+		if saving.Recovered.RangeOnly = f.LostShare.RangeOnly; !saving.Recovered.RangeOnly {
+			saving.Readings = new(int(math.Round(recovered.Value * t.lost)))
+		}
+		f.Savings = append(f.Savings, saving)
 	}
 	return f
 }

@@ -24,16 +24,20 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	fmt.Fprint(w, "\nPROFILE\tRECOVERS, OF THE LOST\tREADINGS SAVED\tAIRTIME FOR A DELIVERED READING\n")
 	for _, s := range f.Savings {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s of today's\n", s.Profile, s.Recovered.percent(), s.Readings, s.Airtime.percent())
+		saved := fmt.Sprintf("%.0f-%.0f", s.Recovered.Low*float64(f.Lost), s.Recovered.High*float64(f.Lost))
+		if s.Readings != nil {
+			saved = strconv.Itoa(*s.Readings)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s of today's\n", s.Profile, s.Recovered.percent(), saved, s.Airtime.percent())
 	}
 	if r.Basis.FollowsSignal {
 		fmt.Fprint(w, "\nWeaker copies have worse damage here, so each lost copy has borrowed from one of a like signal.\n")
 	}
-	if share := r.Basis.TooWeakShare; share >= 0.005 {
+	if share := r.Basis.TooWeakShare; share >= noticeableShare {
 		fmt.Fprintf(w, "\nNo copy with known damage is as weak as %.1f%% of the lost readings, so the ranges are wider: they allow for none of those being recovered, or all.\n", 100*share)
 	}
-	if share := r.Basis.HiddenShare; share >= 0.005 {
-		fmt.Fprintf(w, "\nUp to %.0f%% more readings may be lost, with too much damage to be told from noise. The ranges allow for those too.\n", 100*share)
+	if share := r.Basis.HiddenShare; share >= noticeableShare {
+		fmt.Fprintf(w, "\nUp to %.0f%% more readings may be lost, with too much damage to be told from noise. The ranges allow for those too, and no single value can be given.\n", 100*share)
 	}
 	writeTable(w, "TYPE", r.Types, func(t TypeFigures) (string, Figures) {
 		if t.Type == "" {
@@ -72,8 +76,11 @@ func writeTable[Row any](w io.Writer, heading string, rows []Row, describe func(
 }
 
 func (e Estimate) percent() string {
-	if e == (Estimate{High: 1}) {
+	switch {
+	case e.Low == 0 && e.High == 1:
 		return "-"
+	case e.RangeOnly:
+		return fmt.Sprintf("%.1f-%.1f%%", 100*e.Low, 100*e.High)
 	}
 	return fmt.Sprintf("%.1f%% (%.1f-%.1f)", 100*e.Value, 100*e.Low, 100*e.High)
 }

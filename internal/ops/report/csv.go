@@ -20,7 +20,7 @@ func (r Report) WriteCSV(w io.Writer) error {
 		for _, row := range rows {
 			_ = out.Write([]string{
 				by, inert(row.Name), since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
-				strconv.FormatFloat(row.AirtimeSavedS, 'f', 3, 64), share(row.AirtimeSavedShare), until,
+				"", "", until, // no saving of airtime is measured, but scripts may count columns
 				fmt.Sprint(row.Missing), share(row.CollectedShare), share(row.CollectedWithoutRecovery),
 			})
 		}

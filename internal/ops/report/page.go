@@ -10,7 +10,7 @@ import (
 var pageText string
 
 var page = template.Must(template.New("page").Funcs(template.FuncMap{
-	"count": count, "percent": percent, "label": Row.label, "saved": Figures.saved,
+	"count": count, "percent": percent, "label": Row.label, "ifAny": Figures.percentIfAny,
 }).Parse(pageText))
 
 // plot has a bar for each day, in a box of 100 by 100.
@@ -24,7 +24,7 @@ type bar struct {
 	Tip                 string
 }
 
-func (r Report) plot(title, class string, value func(Figures) float64, format func(float64) string) plot {
+func (r Report) plot(title, class string, value func(Figures) float64, format func(Figures, float64) string) plot {
 	p := plot{Title: title, Class: class}
 	var top, bottom float64
 	for _, d := range r.Days {
@@ -33,10 +33,10 @@ func (r Report) plot(title, class string, value func(Figures) float64, format fu
 	scale, step := 100/max(top-bottom, 1e-9), 100/float64(max(len(r.Days), 1))
 	for i, d := range r.Days {
 		v, width := value(d.Figures), min(0.8*step, 8)
-		p.Bars = append(p.Bars, bar{step*(float64(i)+0.5) - width/2, (top - max(v, 0)) * scale, width, max(v, -v) * scale, d.Name + ": " + format(v)})
+		p.Bars = append(p.Bars, bar{step*(float64(i)+0.5) - width/2, (top - max(v, 0)) * scale, width, max(v, -v) * scale, d.Name + ": " + format(d.Figures, v)})
 		p.First, p.Last = r.Days[0].Name, d.Name
 	}
-	p.Top = format(bottom) + " to " + format(top)
+	p.Top = format(r.Figures, bottom) + " to " + format(r.Figures, top)
 	return p
 }
 
@@ -48,9 +48,8 @@ func (r Report) WritePage(w io.Writer) error {
 		Plots     []plot
 		Divisions []division
 	}{r, r.period(), []plot{
-		r.plot("Delivered", "delivered", func(f Figures) float64 { return float64(f.Delivered) }, func(n float64) string { return count(uint64(n)) }),
-		r.plot("Rescued, of those sent", "rescued", func(f Figures) float64 { return f.share(f.Rescued) }, percent),
-		r.plot("Missing, of those expected", "lost", func(f Figures) float64 { return f.ofExpected(f.Missing) }, percent),
-		r.plot("Airtime saved", "saved", func(f Figures) float64 { return f.AirtimeSavedShare }, percent),
+		r.plot("Delivered", "delivered", func(f Figures) float64 { return float64(f.Delivered) }, func(_ Figures, n float64) string { return count(uint64(n)) }),
+		r.plot("Rescued, of those sent", "rescued", func(f Figures) float64 { return f.share(f.Rescued) }, Figures.percentIfAny),
+		r.plot("Missing, of those expected", "lost", func(f Figures) float64 { return f.ofExpected(f.Missing) }, Figures.percentIfAny),
 	}, r.divisions()})
 }

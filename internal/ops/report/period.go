@@ -45,7 +45,7 @@ func dayName(day uint32) string {
 	return time.Unix(int64(day)*daySeconds, 0).UTC().Format(time.DateOnly)
 }
 
-// ParseSince reads a time in the past: a span back from now, such as 90m, 24h or 7d, a day in UTC, or a moment.
+// ParseSince reads a time in the past: a span back from now, such as 90m, 24h or 7d, a day in UTC, a moment, today or now.
 func ParseSince(text string, now time.Time) (time.Time, error) {
 	t, _, err := parseTime(text, now)
 	if err == nil && t.After(now) {
@@ -65,6 +65,12 @@ func ParseUntil(text string, now time.Time) (time.Time, error) {
 
 // parseTime also says how long the named day, minute or second lasts. It takes every form that reports and the dashboard print.
 func parseTime(text string, now time.Time) (_ time.Time, lasts time.Duration, _ error) {
+	switch strings.ToLower(text) {
+	case "now":
+		return now, 0, nil
+	case "today":
+		text = now.UTC().Format(time.DateOnly)
+	}
 	span, err := time.ParseDuration(text)
 	if number, ok := strings.CutSuffix(text, "d"); ok {
 		var days uint64

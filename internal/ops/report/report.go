@@ -26,18 +26,15 @@ type Figures struct {
 	// CollectedShare is the delivered, of the delivered and missing. CollectedWithoutRecovery leaves out the rescued.
 	CollectedShare           float64 `json:"collected_share"`
 	CollectedWithoutRecovery float64 `json:"collected_share_without_recovery"`
-	// AirtimeSaved is against plain frames with one retry for each rescued reading. It is negative where longer
-	// frames cost more than those, and an upper bound otherwise: a meter skips its retry only if it is answered in time.
-	AirtimeSavedS     float64 `json:"airtime_saved_s"`
-	AirtimeSavedShare float64 `json:"airtime_saved_share"`
+	// These are always null. A rescued reading saves airtime only if its meter then skips a retry, and nothing measures that.
+	AirtimeSavedS     *float64 `json:"airtime_saved_s"`
+	AirtimeSavedShare *float64 `json:"airtime_saved_share"`
 }
 
 // FiguresOf takes a tally, which may be nil.
 func FiguresOf(t *api.Tally) Figures {
-	saved := float64(t.GetAirtimeWithoutUs()) - float64(t.GetAirtimeUs())
 	f := Figures{
 		Delivered: t.GetDelivered(), Rescued: t.GetRescued(), Lost: t.GetLost(), Witnessed: t.GetWitnessed(), Missing: t.Missing(),
-		AirtimeSavedS: saved / 1e6, AirtimeSavedShare: saved / float64(max(t.GetAirtimeWithoutUs(), 1)),
 	}
 	f.CollectedShare, f.CollectedWithoutRecovery = f.ofExpected(f.came()), f.ofExpected(f.came()-min(f.Rescued, f.Delivered))
 	return f

@@ -3,7 +3,10 @@ package report
 import (
 	"context"
 	"encoding/csv"
+	"encoding/json"
+	"errors"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,11 +27,27 @@ func TestNamesStayText(t *testing.T) {
 		t.Fatal(err)
 	}
 	records, err := csv.NewReader(strings.NewReader(table.String())).ReadAll()
-	if want := []string{"type", "'" + name, "", "96", "4", "4", "-9.000", "-0.08654", "", "4", "0.96000", "0.92000"}; err != nil || !slices.Equal(records[3], want) {
+	if want := []string{"type", "'" + name, "", "96", "4", "4", "", "", "", "4", "0.96000", "0.92000"}; err != nil || !slices.Equal(records[3], want) {
 		t.Errorf("%v in the CSV\n%s", err, &table)
 	}
 	if text := r.String(); strings.Contains(text, "\x1b") || !strings.Contains(text, "96 delivered, 4 rescued (4.00%), 4 lost (4.00%)") {
 		t.Errorf("the text is\n%s", text)
+	}
+}
+
+func TestAReportClaimsNoSavingAndNoShareOfAnEmptyDay(t *testing.T) {
+	retried := &api.Tally{Delivered: 100, Rescued: 100, AirtimeUs: 80e6, AirtimeWithoutUs: 100e6}
+	r := New(&api.AccountsRequest{}, &api.Accounts{Days: []*api.DayAccount{{Day: 20_000, Tally: retried}}}, time.Unix(20_001*daySeconds, 0))
+	var all strings.Builder
+	if err := errors.Join(r.WritePage(&all), r.WriteCSV(&all), json.NewEncoder(&all).Encode(r)); err != nil {
+		t.Fatal(err)
+	}
+	said := all.String() + r.String()
+	if claim := regexp.MustCompile(`(?i)airtime saved|20\.0|0\.2\b`).FindString(said); claim != "" {
+		t.Errorf("it says %q", claim)
+	}
+	if !strings.Contains(said, "2024-10-05<td>0<td>0<td>0<td>0<td>-<td>-\n") || strings.Contains(said, "2024-10-05: 0.00%") {
+		t.Errorf("the empty day has a share in\n%s", said)
 	}
 }
 
@@ -52,7 +71,7 @@ func TestAReportBoundsItsRescuesOnlyIfCopiesWentUnchecked(t *testing.T) {
 
 func TestSince(t *testing.T) {
 	now := time.Date(2026, 12, 3, 10, 0, 0, 0, time.UTC)
-	for text, back := range map[string]time.Duration{"90m": 90 * time.Minute, "2d": 48 * time.Hour, "2026-12-02": 34 * time.Hour, "2026-12-03T10:00:00+01:00": time.Hour} {
+	for text, back := range map[string]time.Duration{"now": 0, "Today": 10 * time.Hour, "90m": 90 * time.Minute, "2d": 48 * time.Hour, "2026-12-02": 34 * time.Hour, "2026-12-03T10:00:00+01:00": time.Hour} {
 		if got, err := ParseSince(text, now); err != nil || now.Sub(got) != back {
 			t.Errorf("%s gave %v, %v", text, got, err)
 		}

@@ -6,8 +6,6 @@ import (
 	"iter"
 	"strings"
 	"text/tabwriter"
-
-	"github.com/dustin/go-humanize"
 )
 
 // textRows of types and stations are printed, which are the worst.
@@ -15,13 +13,9 @@ const textRows = 20
 
 func newTable(b *strings.Builder) *tabwriter.Writer { return tabwriter.NewWriter(b, 0, 0, 2, ' ', 0) }
 
-func (f Figures) saved() string {
-	return fmt.Sprintf("%s s (%s)", humanize.FormatFloat("#,###.#", f.AirtimeSavedS), percent(f.AirtimeSavedShare))
-}
-
 // percentIfAny prints a share of the expected readings, if there were any.
 func (f Figures) percentIfAny(share float64) string {
-	if f.Delivered+f.Missing == 0 {
+	if f.came()+f.Missing == 0 {
 		return "-"
 	}
 	return percent(share)
@@ -32,7 +26,7 @@ func (r Row) label() string { return cmp.Or(Printable(r.Name), "(none)") }
 // String is the report as `reweave report` prints it.
 func (r Report) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s: %s.\nExpected readings: %s.\nAirtime saved: %s.\n", r.period(), r.Summary(), r.Collection(), r.saved())
+	fmt.Fprintf(&b, "%s: %s.\nExpected readings: %s.\n", r.period(), r.Summary(), r.Collection())
 	if doubt := r.Doubt(); doubt != "" {
 		fmt.Fprintln(&b, doubt)
 	}
@@ -45,10 +39,10 @@ func (r Report) String() string {
 			rows = rows[:min(len(rows), textRows)]
 		}
 		table := newTable(&b)
-		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tMISSING\tCOLLECTED\tWITHOUT RECOVERY\tAIRTIME SAVED\n", strings.ToUpper(d.By))
+		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tMISSING\tCOLLECTED\tWITHOUT RECOVERY\n", strings.ToUpper(d.By))
 		for _, row := range rows {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost),
-				count(row.Missing), row.percentIfAny(row.CollectedShare), row.percentIfAny(row.CollectedWithoutRecovery), row.saved())
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost),
+				count(row.Missing), row.percentIfAny(row.CollectedShare), row.percentIfAny(row.CollectedWithoutRecovery))
 		}
 		table.Flush()
 		if more := len(d.Rows) - len(rows); more > 0 {

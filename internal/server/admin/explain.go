@@ -64,6 +64,7 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 		all.Readings, all.Verdicts = append(all.Readings, one.Readings...), append(all.Verdicts, one.Verdicts...)
 		all.Neighbours = append(all.Neighbours, one.Neighbours...)
 		all.Complete, all.Erased = all.Complete && one.Complete, all.Erased || one.Erased
+		all.KeptFromUnixMs = max(all.KeptFromUnixMs, one.KeptFromUnixMs)
 	}
 	return all, nil
 }
@@ -87,7 +88,7 @@ func (s Service) trace(ctx context.Context, r *control.TraceRequest) (*api.Expla
 	for _, part := range parts {
 		all.Readings, all.Verdicts = append(all.Readings, part.Readings...), append(all.Verdicts, part.Verdicts...)
 		all.Neighbours, all.Complete = append(all.Neighbours, part.Neighbours...), all.Complete && part.Complete
-		all.Erased = all.Erased || part.Erased
+		all.Erased, all.KeptFromUnixMs = all.Erased || part.Erased, max(all.KeptFromUnixMs, part.KeptFromUnixMs)
 	}
 	if all.Neighbours = beside(all.Neighbours, r.Fcnt); len(all.Readings) > 0 {
 		all.Neighbours = nil
@@ -183,6 +184,7 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	}
 	found.Verdicts = verdicts[max(0, len(verdicts)-tracedVerdicts):]
 	found.Complete = (found.Complete || len(found.Readings) > 0) && complete && len(verdicts) < tracedVerdicts
+	found.KeptFromUnixMs = max(p.keptFrom(s, s.Readings, record.ReadingTime), p.keptFrom(s, s.Verdicts, record.VerdictTime))
 	return found, err
 }
 

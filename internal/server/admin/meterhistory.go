@@ -119,7 +119,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 				return false
 			},
 		})
-		found.ReadingsFromUnixMs = keptFrom(s.Readings, record.ReadingTime)
+		found.ReadingsFromUnixMs = p.keptFrom(s, s.Readings, record.ReadingTime)
 		return err
 	})
 	searches.Try(func() (err error) {
@@ -135,7 +135,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 					newest.admits(record.VerdictTime(stored))
 			},
 		})
-		found.FailuresFromUnixMs = keptFrom(s.Verdicts, record.VerdictTime)
+		found.FailuresFromUnixMs = p.keptFrom(s, s.Verdicts, record.VerdictTime)
 		return err
 	})
 	if err := searches.Wait(); err != nil {
@@ -209,16 +209,21 @@ func (p PeerService) searchVerdicts(ctx context.Context, s *hosted.Shard, q feed
 	return decoder.Verdicts(), complete, err
 }
 
-// keptFrom returns the time of a feed's oldest records, or 0 unless it has deleted some.
-// It takes the latest in a block, since a station's backlog bears earlier times.
-func keptFrom(f *feed.Feed, timeOf func(record []byte) int64) (unixMs int64) {
-	oldest, err := f.Numbered().Oldest()
-	if err != nil || oldest == f.Numbered().Forks().Offset(0) {
+// keptFrom returns a time from which on a feed has deleted no record, or 0 if it has deleted none. It may still have earlier ones.
+func (p PeerService) keptFrom(s *hosted.Shard, f *feed.Feed, timeOf func(record []byte) int64) (unixMs int64) {
+	numbered := f.Numbered()
+	oldest, err := numbered.Oldest()
+	position, _ := numbered.Forks().Resume(oldest)
+	switch {
+	case err != nil || position == 0:
 		return 0
+	case numbered.Expired(numbered.Forks().Offset(position - 1)):
+		return hosted.ExpiredBy(s).UnixMilli()
 	}
-	run, _ := f.Numbered().NewReader().Read(oldest) // the search has met any error
+	// They went early, for room. It takes the latest of the oldest block, since a station's backlog bears earlier times.
+	run, _ := numbered.NewReader().Read(oldest) // the search has met any error
 	for _, record := range run.All() {
 		unixMs = max(unixMs, timeOf(record))
 	}
-	return unixMs
+	return cmp.Or(unixMs, p.Process.Wall().UnixMilli())
 }

@@ -134,6 +134,9 @@ func (s *Shard) endSegments(before time.Duration) {
 	}
 }
 
+// ExpiredBy returns a time of day before which all the history that has passed its age was stored.
+func ExpiredBy(s *Shard) time.Time { return s.env.Process.Wall().Add(-s.env.History) }
+
 // unexpired returns where history begins, as of the last entry.
 func (s *Shard) unexpired() positions { return s.ages.storedBy(s.state.Clock() - s.env.History) }
 

@@ -13,6 +13,8 @@ const (
 	lagMs = 3000
 	// A meter is silent once so many readings are overdue. One is lost often enough to mean nothing.
 	silentAfter = 2
+	// rateOverMs is the time over which readings that fall overdue give a rate.
+	rateOverMs = 5000
 )
 
 // OverdueAfter returns how many readings a meter owes that has been silent for so long.
@@ -32,6 +34,7 @@ type Overdue struct {
 	next, nextSession table.Row
 
 	readings, scheduled, silent uint64
+	lately                      uint64 // of the readings, those that fell overdue within rateOverMs
 	silentByDay                 uint64 // of the meters with no interval
 
 	// The rest is nil unless the readings are wanted by day, type and station.
@@ -91,6 +94,7 @@ func (s *Schedule) addOverdue(o *Overdue, b beat, m record.Session) (work int) {
 	intervalMs, lastMs := s.sessions.IntervalMs(m), b.unixMs(o.nowMs)
 	overdue := overdueAt(b, o.nowMs, intervalMs)
 	o.readings += overdue
+	o.lately += overdue - overdueAt(b, o.nowMs-rateOverMs, intervalMs)
 	if b.isSilent(overdue) {
 		o.silent++
 	}
@@ -149,7 +153,7 @@ func (o *Overdue) Accounts() *api.Accounts {
 func (o *Overdue) AddTo(t *api.ShardTotals) {
 	if o != nil {
 		t.Unheard, t.ScheduledMeters, t.SilentMeters = t.Unheard+o.readings, o.scheduled, o.silent
-		t.SilentUnscheduledMeters = o.silentByDay
+		t.SilentUnscheduledMeters, t.OverduePerS = o.silentByDay, float64(o.lately)*1000/rateOverMs
 	}
 }
 
