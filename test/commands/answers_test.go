@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -50,8 +53,13 @@ func TestAConsumerHasOneLag(t *testing.T) {
 	s := newSite(t)
 	m, station := s.register(1)[0], s.station(s.credential("station:"+gateway), client.StationOptions{})
 	s.transmit(station, 0, m)
-	s.delivered(1)
-	//HOLD
+	shard := s.delivered(1)[0].Shard
+	// Its first holder is sent that reading, and dies.
+	conn := must(grpc.NewClient(s.Node(1).Address, grpc.WithTransportCredentials(credentials.NewTLS(s.credential("consumer:billing").ClientTLS())), grpc.WithNoProxy()))
+	request := &api.SubscribeRequest{Name: "billing", Holder: must(s.admin.Register(s.ctx, "billing")).Holder, Take: []uint32{shard}}
+	stream := must(api.NewFeedClient(conn).Subscribe(s.ctx, request))
+	await.Until(s, "the reading", func() bool { return len(must(stream.Recv()).Readings) > 0 })
+	s.check(conn.Close())
 	for fcnt := range uint32(40) {
 		s.transmit(station, 1+fcnt, m)
 	}
@@ -145,7 +153,7 @@ func TestTheWorstServedMeterStaysListedThroughItsRejoins(t *testing.T) {
 
 func TestASimulatedRunLeavesOnlyItsOwnStationsKnown(t *testing.T) {
 	s := newSite(t)
-	s.run("sim run --payloads water --meters 4000 --stations 3 --rate 1000 --duration 4s --credential " + s.Dir.Admin())
+	s.run("sim run --profile lean --payloads water --meters 4000 --stations 3 --rate 1000 --duration 4s --credential " + s.Dir.Admin())
 	if known := decoded[struct{ Stations []any }](s, "stations list --json").Stations; len(known) != 3 {
 		t.Errorf("%d stations are known", len(known))
 	}

@@ -18,6 +18,13 @@ import (
 
 var screenshots = flag.String("screenshots", "", "a directory in which to save what the browser shows")
 
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
 type browser struct {
 	*testing.T
 	ctx context.Context

@@ -23,13 +23,6 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // site is real nodes, which a browser watches through the real command.
 type site struct {
 	*testing.T

@@ -5,6 +5,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -182,9 +183,10 @@ func TestBrowserAsksAgainOnceTheClusterAnswers(t *testing.T) {
 func TestBrowserListsStationsUnderARestingMouseAndTheirHeadings(t *testing.T) {
 	t.Parallel()
 	b := open(t, serve(t, newFakeCluster(t, 30, 0)).Link())
-	b.counts("#stations a", 30)
+	b.sees("#story", "Recovered from")
+	b.sees("#accounts", "delivered")
 	b.run(`window.list = document.querySelector("#stations"); list.scrollIntoView(); list.scrollTop = 200`)
-	b.do(chromedp.MouseEvent("mouseMoved", 200, 100))
+	b.do(chromedp.MouseEvent("mouseMoved", 200, 100+must(strconv.ParseFloat(b.text(`"" + list.getBoundingClientRect().top`), 64))))
 	b.counts("#stations.held:hover", 1)
 	b.run(`window.before = list.textContent`)
 	b.until(`list.matches(":hover") && list.textContent !== before`)

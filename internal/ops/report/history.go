@@ -25,8 +25,12 @@ type History struct {
 	Lost         uint64  `json:"lost"`
 	FailedCopies int     `json:"failed_copies"`
 	Events       []Event `json:"events"`
-	// Overdue counts the readings that were due in the period by the meter's interval, and since which it has been silent.
+	// Overdue counts the readings that were due in the period by the meter's interval, and that no counter shows: it is still silent, or did not send them.
 	Overdue uint64 `json:"overdue,omitempty"`
+	// Missing is the lost and the overdue together, as in a report.
+	Missing uint64 `json:"missing"`
+	// AtLeast says that the counts are of only a part of the period. Notes say why.
+	AtLeast bool `json:"at_least,omitempty"`
 	// LastReading may be before Since.
 	LastReading time.Time `json:"last_reading,omitzero"`
 	// EarlierUntil is set if the oldest events were left out. A history until then has the next of them.
@@ -53,10 +57,11 @@ type Session struct {
 const (
 	KindReading = "reading"
 	KindGap     = "gap"
+	KindOverdue = "overdue"
 	KindFailed  = "failed_copy"
 )
 
-// Event is a reading, a run of counters that have none, or a copy that gave none.
+// Event is a reading, a run of counters that have none, a run of overdue readings that has ended, or a copy that gave none.
 type Event struct {
 	// A gap has the time at which its first reading was due, and is cut to the period. If its meter has no interval, it
 	// has the time of the reading after it, or of the one before if there is none.
@@ -68,7 +73,7 @@ type Event struct {
 	// not, it may be from another meter with the same address.
 	Session string  `json:"session,omitempty"`
 	FCnt    *uint32 `json:"fcnt,omitempty"`
-	// Missing is a gap's length, from FCnt on.
+	// Missing is a gap's length, from FCnt on, or the number that are overdue.
 	Missing uint32 `json:"missing,omitempty"`
 	// Outcome is clean or recovered, or a failed copy's reason.
 	Outcome string      `json:"outcome,omitempty"`
@@ -125,6 +130,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		h.fromMs = min(cut+1, h.untilMs) // the next page ends earlier, even if one millisecond fills this
 		h.EarlierUntil = timeOf(h.fromMs - 1)
 	}
+	h.AtLeast = !found.Complete || asked.SinceUnixMs > 0 && max(found.ReadingsFromUnixMs, found.FailuresFromUnixMs) > asked.SinceUnixMs
 	sessions := map[uint64]*api.SessionInfo{}
 	for _, s := range found.Meter.GetSessions() {
 		h.Sessions, sessions[s.Session] = append(h.Sessions, sessionOf(s)), s
@@ -145,6 +151,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		// Between two unlisted readings there may be more.
 		if i > 0 && readings[i-1].Session == r.Session && (!unlisted[r] || !unlisted[readings[i-1]]) {
 			h.addGap(sessions[r.Session], readings[i-1], r.Fcnt, r.TimeUnixMs, r.TimeUnixMs)
+			h.addSilence(sessions[r.Session].GetIntervalS(), readings[i-1], r.Fcnt, r.TimeUnixMs)
 		}
 		if unlisted[r] {
 			continue
@@ -153,6 +160,10 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		// A network server may have told of later counters. But a node that gives no Later may well have their readings.
 		if last := i == len(readings)-1 || readings[i+1].Session != r.Session; last && (h.Until.IsZero() || found.AsOfUnixMs > 0) {
 			h.addGap(sessions[r.Session], r, sessions[r.Session].GetNextFcnt(), r.TimeUnixMs, found.AsOfUnixMs)
+			// A session that has been replaced leaves its silence to the next.
+			if s, next := sessions[r.Session], firstAfter(readings, r); next != nil && s.GetSilence() == nil {
+				h.addSilence(cmp.Or(s, sessions[next.Session]).GetIntervalS(), r, s.GetNextFcnt(), next.TimeUnixMs)
+			}
 		}
 	}
 	for _, v := range found.Failures {
@@ -165,6 +176,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		}
 		h.Events, h.FailedCopies = append(h.Events, e), h.FailedCopies+1
 	}
+	h.Missing = h.Lost + h.Overdue
 	slices.SortStableFunc(h.Events, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	return h
 }
@@ -215,6 +227,33 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 	}
 }
 
+// addSilence adds the readings that were due between one and the meter's return, beyond those that the counters up to end show.
+func (h *History) addSilence(intervalS uint32, after *api.Reading, end uint32, returnedMs int64) {
+	stepMs, skipped := 1000*int64(intervalS), max(int64(end)-int64(after.Fcnt)-1, 0)
+	if stepMs == 0 {
+		return
+	}
+	unsent := int64(stats.DueIn(returnedMs-after.TimeUnixMs, stepMs)) - skipped
+	if unsent <= 0 {
+		return
+	}
+	afterMs := after.TimeUnixMs + skipped*stepMs
+	if before, overdue := h.dueInPeriod(afterMs, stepMs, uint64(unsent)); overdue > 0 {
+		h.Events = append(h.Events, Event{Time: timeOf(afterMs + int64(before+1)*stepMs), Kind: KindOverdue, Missing: uint32(overdue)})
+		h.Overdue += overdue
+	}
+}
+
+// firstAfter returns the earliest reading of another session that came after one, or nil.
+func firstAfter(readings []*api.Reading, last *api.Reading) (first *api.Reading) {
+	for _, r := range readings {
+		if r.Session != last.Session && r.TimeUnixMs > last.TimeUnixMs && (first == nil || r.TimeUnixMs < first.TimeUnixMs) {
+			first = r
+		}
+	}
+	return first
+}
+
 func (h *History) addReading(r *api.Reading) {
 	e := Event{Time: timeOf(r.TimeUnixMs), TimeUncertain: r.TimeUncertain, Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload}
 	if e.Time.After(h.LastReading) {
@@ -235,10 +274,10 @@ func (h *History) addReading(r *api.Reading) {
 func notes(asked *api.MeterHistoryRequest, found *api.MeterHistory) []string {
 	notes := []string{}
 	if from := found.ReadingsFromUnixMs; from > asked.SinceUnixMs {
-		notes = append(notes, "Readings before "+stamp(timeOf(from))+" have been deleted: see --history and --history-bytes of serve.")
+		notes = append(notes, "Readings from before "+stamp(timeOf(from))+" may have been deleted, and a silence that began by then may not show: see --history and --history-bytes of serve.")
 	}
 	if from := found.FailuresFromUnixMs; from > asked.SinceUnixMs {
-		notes = append(notes, "Failed copies before "+stamp(timeOf(from))+" have been deleted.")
+		notes = append(notes, "Failed copies from before "+stamp(timeOf(from))+" may have been deleted.")
 	}
 	if slices.ContainsFunc(found.Readings, (*api.Reading).GetTimeUncertain) {
 		notes = append(notes, "Some readings waited at a gateway while it rebooted, so their times are only guesses. Their counters give their order.")
@@ -262,7 +301,10 @@ func stamp(t time.Time) string {
 // String is the history as `reweave meters history` prints it.
 func (h History) String() string {
 	var b strings.Builder
-	period, byThen, overdue := "in all that is kept", "", ""
+	period, byThen, atLeast, overdue := "in all that is kept", "", "", ""
+	if h.AtLeast {
+		atLeast = "at least "
+	}
 	if !h.Since.IsZero() {
 		period = "since " + stamp(h.Since)
 	}
@@ -272,7 +314,10 @@ func (h History) String() string {
 	if h.Overdue > 0 {
 		overdue = fmt.Sprintf(" %d overdue,", h.Overdue)
 	}
-	fmt.Fprintf(&b, "Meter %s, %s: %d delivered, %d lost,%s %d failed copies.\n", h.DevEUI, period, h.Delivered, h.Lost, overdue, h.FailedCopies)
+	fmt.Fprintf(&b, "Meter %s, %s: %s%d delivered, %d lost,%s %d failed copies.\n", h.DevEUI, period, atLeast, h.Delivered, h.Lost, overdue, h.FailedCopies)
+	if h.Overdue > 0 {
+		fmt.Fprintf(&b, "The lost and the overdue make %s%d missing.\n", atLeast, h.Missing)
+	}
 	if h.LastReading.IsZero() {
 		fmt.Fprintf(&b, "No reading of it%s is kept.\n", byThen)
 	} else {
@@ -307,12 +352,14 @@ func (e Event) line() string {
 	if e.FCnt != nil {
 		counter = fmt.Sprint(*e.FCnt)
 	}
-	if e.Missing > 1 {
+	if e.Kind == KindGap && e.Missing > 1 {
 		counter += fmt.Sprint("-", *e.FCnt+e.Missing-1)
 	}
 	switch e.Kind {
 	case KindGap:
 		what = fmt.Sprintf("gap: %d lost", e.Missing)
+	case KindOverdue:
+		what = fmt.Sprintf("%d overdue, with no counter used", e.Missing)
 	case KindFailed:
 		what = "failed copy: " + strings.ReplaceAll(e.Outcome, "_", " ")
 	}

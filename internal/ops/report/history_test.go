@@ -40,3 +40,12 @@ func TestNoShareIsGivenOfNoExpectedReadings(t *testing.T) {
 		t.Errorf("it says %q", said)
 	}
 }
+
+func TestAHistoryThatWasCutShortSaysAtLeast(t *testing.T) {
+	for complete, want := range map[bool]string{true: ": 3 delivered", false: ": at least 2 delivered"} {
+		found := &api.MeterHistory{Complete: complete, Readings: []*api.Reading{{Fcnt: 1, TimeUnixMs: 1000}, {Fcnt: 2, TimeUnixMs: 2000}, {Fcnt: 3, TimeUnixMs: 3000}}}
+		if said := NewHistory(&api.MeterHistoryRequest{}, found).String(); !strings.Contains(said, want) {
+			t.Errorf("want %q in\n%s", want, said)
+		}
+	}
+}

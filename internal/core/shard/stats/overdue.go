@@ -20,6 +20,9 @@ const (
 // OverdueAfter returns how many readings a meter owes that has been silent for so long.
 func OverdueAfter(silenceMs, intervalMs int64) uint64 { return dueIn(silenceMs-lagMs, intervalMs) }
 
+// DueIn returns how many a meter has missed that is heard again after so long.
+func DueIn(silenceMs, intervalMs int64) uint64 { return dueIn(silenceMs, intervalMs) }
+
 func overdueAt(b beat, nowMs, intervalMs int64) uint64 {
 	return OverdueAfter(nowMs-b.unixMs(nowMs), intervalMs)
 }
