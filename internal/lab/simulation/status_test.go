@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/health"
@@ -77,13 +75,16 @@ func TestEveryNodeCallsACutLinkDegraded(t *testing.T) {
 	})
 }
 
-// lateByMetrics is what ReweaveDeadlineMissed counts.
-func (c *cluster) lateByMetrics() (late uint64) {
+// The histograms of ReweaveDeadlineMissed and ReweaveStoodStill.
+const byShardsClock, byTimeOfDay = "reweave_resolve_seconds", "reweave_standstill_wait_seconds"
+
+// lateByMetrics is what an alert counts.
+func (c *cluster) lateByMetrics(histogram string) (late uint64) {
 	for _, m := range c.active() {
 		for _, family := range must(m.life.node.Metrics().Registry().Gather()) {
 			waits := family.Metric[0].GetHistogram()
 			for _, b := range waits.GetBucket() {
-				if family.GetName() == "reweave_resolve_seconds" && b.GetUpperBound() == timing.Deadline.Seconds() {
+				if family.GetName() == histogram && b.GetUpperBound() == timing.Deadline.Seconds() {
 					late += waits.GetSampleCount() - b.GetCumulativeCount()
 				}
 			}
@@ -107,7 +108,7 @@ func TestTheTimeForWhichAllNodesWereDownCountsAsAWait(t *testing.T) {
 					c.wait(down)
 				})
 				c.wait(timing.Deadline)
-				if late := c.lateByMetrics(); (late > 0) != (down > timing.Deadline) {
+				if late := c.lateByMetrics(byTimeOfDay); (late > 0) != (down > timing.Deadline) {
 					c.fail("the metrics count %d late verdicts", late)
 				}
 			})
@@ -129,17 +130,14 @@ func TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate(t *testing.T) {
 			}
 		})
 		c.wait(timing.Deadline)
-		late = c.lateByMetrics()
+		late = c.lateByMetrics(byShardsClock)
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "deadline-alert-after-restart", func() error {
-		if late > 0 {
-			return fmt.Errorf("the metrics count %d late verdicts", late)
-		}
-		return nil
-	})
+	if late > 0 {
+		t.Errorf("the metrics count %d late verdicts", late)
+	}
 }
 
 func TestAStatusWaitsForNoRead(t *testing.T) {

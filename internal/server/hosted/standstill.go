@@ -11,9 +11,10 @@ func (s *Shard) noteInherited() {
 	}
 }
 
-// realWaits is for a new leader. Its result corrects a wait that has just ended, if the copy is older than this process.
-// Only such copies' times of hearing tell how old. The newest is believed, since the others may have come in a backlog.
-func (s *Shard) realWaits() func(time.Duration) time.Duration {
+// waitNoter is for a new leader. Its result gives the metrics a wait that has just ended. If the copy is older than this process, only such
+// copies' times of hearing tell how old. The newest is believed, since the others may have come in a backlog. That may be
+// false too, as may the time of day, so that wait has a metric of its own.
+func (s *Shard) waitNoter() func(time.Duration) {
 	s.noteInherited()
 	var stopped time.Time // when the clock showed s.inherited
 	for h := range s.state.Held().From(0) {
@@ -21,10 +22,10 @@ func (s *Shard) realWaits() func(time.Duration) time.Duration {
 			stopped = at
 		}
 	}
-	return func(wait time.Duration) time.Duration {
+	return func(wait time.Duration) {
+		s.env.Metrics.Resolved(wait)
 		if since := s.state.Clock() - wait; since <= s.inherited && !stopped.IsZero() {
-			return max(wait, s.env.Process.Wall().Sub(stopped.Add(since-s.inherited)))
+			s.env.Metrics.StoodStill(max(wait, s.env.Process.Wall().Sub(stopped.Add(since-s.inherited))))
 		}
-		return wait
 	}
 }

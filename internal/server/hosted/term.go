@@ -35,8 +35,8 @@ type term struct {
 	order  *registry.Order
 	gather func(*retry.Round)
 	sealed func() bool
-	// realWait takes a wait that has just ended, by the shard's clock.
-	realWait func(time.Duration) time.Duration
+	// noteWait takes a wait that has just ended, by the shard's clock.
+	noteWait func(time.Duration)
 	// inquire brings a request back later, with what the archive has for it.
 	inquire func(routing.Request, *leader.Inquiry)
 
@@ -156,7 +156,7 @@ func (t *term) carryOut(out *leader.Output) {
 		env.Pool.Add(&search.Copy{Shard: t.number, Number: request.Number, Report: request.Report, Origin: env.ID, Request: request})
 	}
 	for _, wait := range out.Waits {
-		env.Metrics.Resolved(t.realWait(wait))
+		t.noteWait(wait)
 	}
 	if out.Retry != nil {
 		t.gather(out.Retry)
