@@ -79,6 +79,7 @@ type completed struct {
 	mends                                   bool         // it has been replaced, and stays so
 	silence                                 *api.Silence // that it inherits
 	arrears                                 *control.Arrears
+	trouble                                 *api.MeterTrouble
 }
 
 // complete gives m the settings that it lacks, from its earlier session if it had one.
@@ -151,18 +152,19 @@ func (g Registry) putCommand(meters []completed) *control.Command {
 		if m.mends {
 			put.Mends = append(append(put.Mends, make([]bool, len(put.Meters)-1-len(put.Mends))...), true)
 		}
-		if m.arrears != nil {
-			for len(put.Arrears) < len(put.Meters)-1 {
-				put.Arrears = append(put.Arrears, &control.Arrears{})
-			}
-			put.Arrears = append(put.Arrears, m.arrears)
-		}
-		if m.silence != nil {
-			for len(put.Silences) < len(put.Meters)-1 {
-				put.Silences = append(put.Silences, &api.Silence{})
-			}
-			put.Silences = append(put.Silences, m.silence)
-		}
+		at := len(put.Meters) - 1
+		put.Arrears, put.Silences, put.Troubles = placed(put.Arrears, at, m.arrears), placed(put.Silences, at, m.silence), placed(put.Troubles, at, m.trouble)
 	}
 	return &control.Command{Op: &control.Command_Put{Put: put}}
+}
+
+// placed appends a message at some place, after empty ones, unless it is nil.
+func placed[M any](list []*M, at int, message *M) []*M {
+	if message == nil {
+		return list
+	}
+	for len(list) < at {
+		list = append(list, new(M))
+	}
+	return append(list, message)
 }

@@ -140,6 +140,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	}
 	sessions, changes := s.plan(meters, listed, k)
 	s.expectedUntil = k.handOverSilences(sessions, listed, known)
+	k.handOverTroubles(sessions, listed)
 	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
 	if err := g.configure(ctx, changes); err != nil {
 		return storing{}, err

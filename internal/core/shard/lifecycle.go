@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -251,6 +252,11 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			chill{l}.describeThawed(r, info)
 			info.FirstExpectedFcnt = l.accounts.Horizon(r)
 			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)
+			if l.level.Has(levels.InheritedTrouble) && sessions.IsCurrent(m) {
+				if t := l.accounts.Trouble(r, new(api.MeterTrouble)); t.Lost+t.Recovered > 0 {
+					info.Trouble = t
+				}
+			}
 			if m.Is(record.Ended) && l.dormant.Has(r) && !sessions.MayBeFreed(m, l.clock+sessions.Grace) { // it was current when it was disabled
 				info.Silence = l.accounts.Schedule.LeftSilence(r, 0, l.nowMs)
 			}

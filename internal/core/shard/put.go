@@ -103,7 +103,19 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			l.accounts.Schedule.Expect(r, l.nowMs, flagged(put.Replaces, i))
 		}
 	}
+	l.inheritTroubles(put)
 	return result
+}
+
+func (l *lifecycle) inheritTroubles(put *control.Put) {
+	for i, t := range put.Troubles[:min(len(put.Troubles), len(put.Meters))] {
+		if t.GetCounters() == 0 || !l.level.Has(levels.InheritedTrouble) {
+			continue
+		}
+		if r, stored := l.sessions.RowOf(record.OriginOfMeter(put.Meters[i])); stored && sessions.IsCurrent(l.sessions.At(r)) {
+			l.accounts.InheritTrouble(r, t)
+		}
+	}
 }
 
 // noteAge gives a horizon to a session that was put from 0 just now, for its backlog, and proves to be old. A new meter's

@@ -15,6 +15,7 @@ import (
 //
 // first is the lowest delivered counter, once that has left the window, or 0 if none below it is open. early
 // counts the unheard readings that were counted at the first reading, and that lower counters may yet turn out to be.
+// Until a delivered counter has left the window, the bytes of first are free for the session's heritage.
 // rescued has a bit for each of the counters in a window below top, at the counter's place in a ring.
 //
 // A session that was old when it was added, with all its counters open, has a horizon. The counters
@@ -33,6 +34,7 @@ const (
 var emptyLedger = make(ledger, ledgerBytes)
 
 func (l ledger) first() uint32        { return le.Uint32(l) }
+func (l ledger) heritage() heritage   { return heritage(l[:3]) }
 func (l ledger) early() uint16        { return le.Uint16(l[4:]) }
 func (l ledger) top() uint32          { return le.Uint32(l[6:]) }
 func (l ledger) horizon() uint32      { return le.Uint32(l[horizonAt:]) }

@@ -51,26 +51,6 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 	}
 }
 
-// Trouble fills in how well a session is served, by the counters in its window.
-func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble {
-	m := record.Session(as.sessions.Rows.At(r))
-	lowest, _ := lowestDelivered(m)
-	lost := int(m.Next()-lowest) - m.DeliveredInWindow()
-	if m.Is(record.HeardEarlier) {
-		lost = max(0, m.Tracked()-m.DeliveredInWindow())
-	}
-	if horizon := as.Horizon(r); horizon > 0 && !isBelowWindow(m, horizon) {
-		lost = min(lost, int(as.sessions.OpenFrom(r, horizon)))
-	}
-	t.DevEui, t.DevAddr, t.Profile = m.EUI(), uint32(m.Addr()), record.APIProfile(m.Profile())
-	rescued := min(m.Recoveries(), m.DeliveredInWindow())
-	if as.fourthLevel {
-		rescued = as.Ledgers.of(r).rescuedFrom(max(m.Next(), record.WindowBits) - record.WindowBits)
-	}
-	t.Recovered, t.Lost = uint32(rescued), uint32(lost)
-	return t
-}
-
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 	m := record.Session(as.sessions.Rows.At(r))
