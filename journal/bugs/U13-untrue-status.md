@@ -16,3 +16,7 @@ Both would hide a loss to spare a false alarm, so the first was dropped, and the
 The shards' logs are the same, and so is all that the client sees, yet the first should count as added and the second as known. Asking before the put does not part them either.
 An attempt had the client count as added whatever followed a lost answer. In a staged case it then called a known meter added, and so it was dropped.
 Only an id for each call, in the API and in the shards' replicated state, would part the two. That was not built, for one line that an import prints. `client.TestAMeterWhoseFirstAnswerWasLostCountsAsAdded` is expected to fail.
+
+**How two of them ended.** A silence no longer claims that reports are missing, and `serve --silence-after` takes the longest usual pause from the operator. The old test demanded a healthy cluster with no such word, which nobody can tell from a dead network.
+Its successor demands that with the flag, an alarm after the pause, and no claim of missing reports either way.
+After a try whose answer was lost, the client counts the meters that turn out to be stored as `perhaps_new`. A try that never reached a node does not count, so a node that is down blurs nothing.

@@ -20,3 +20,5 @@ The storm is then as wrong in the other direction, and an ordinary day with nois
 The feeds and the gaps in the counters are the same. Yet those readings are heard and lost in the first alone, so the true shares differ by all that they weigh. Only a range can hold both, and the pilot's does.
 
 **The test.** `pilot_test.TestThePilotIsNotTooHopefulWhereAStormDestroysFramesWhole` is an expected failure.
+
+**How it ended.** Where unrecognisable frames may add 0.5% or more to the lost readings, the report gives the range and no single value. The test now demands that any value shown is within 2 points, as before, and also that the range holds the truth.

@@ -14,3 +14,6 @@
 Only the time of day measures a time in which nothing ran, so a clock that was set forward by a minute and a minute's outage leave the nodes the same. No fix exists for that.
 The time of the log's file would not be misled by a backlog, but any start or vote renews it, so a second restart would hide a real outage. A false alert is the safer mistake.
 `TestAClockThatIsSetDuringAQuickRestartMakesNoVerdictLate` is expected to fail, as `deadline-alert-after-restart`.
+
+**How it ended.** The two measures now have a metric and an alert each. `ReweaveDeadlineMissed` goes by the shard's clock alone, and `ReweaveStoodStill` says that it goes by the time of day.
+The expected failure is an ordinary test. The test of a true outage reads the new histogram, with the same limits.

@@ -11,3 +11,5 @@
 **The cost.** A kilobyte for each replica. After every node has restarted in a silence, only the mean is known.
 
 **The test.** `trend.TestNeitherABurstNorASilenceChangesTheUsualRate` and `health.TestASilenceIsMeasuredByTheUsualRate`.
+
+**Superseded.** The median was forgotten at a restart, and the estimate is gone. See [overdue-by-intervals](../overdue-by-intervals.md).
