@@ -1271,7 +1271,7 @@ type SessionInfo struct {
 	FirstExpectedFcnt uint32 `protobuf:"varint,95,opt,name=first_expected_fcnt,json=firstExpectedFcnt,proto3" json:"first_expected_fcnt,omitempty"`
 	// That of its latest frame with a tag, or else the one that it was registered with. 0 stands for 1.
 	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
-	// Only in GetMeter, from level 5 on, and if it has had a reading lost or rescued.
+	// Only between nodes, which hand it to the session that replaces this one.
 	Trouble       *MeterTrouble `protobuf:"bytes,80,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

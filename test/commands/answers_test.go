@@ -153,7 +153,7 @@ func TestTheWorstServedMeterStaysListedThroughItsRejoins(t *testing.T) {
 
 func TestASimulatedRunLeavesOnlyItsOwnStationsKnown(t *testing.T) {
 	s := newSite(t)
-	s.run("sim run --profile lean --payloads water --meters 4000 --stations 3 --rate 1000 --duration 4s --credential " + s.Dir.Admin())
+	s.run("sim run --scenario normal --profile lean --payloads water --meters 4000 --stations 3 --rate 1000 --duration 4s --credential " + s.Dir.Admin())
 	if known := decoded[struct{ Stations []any }](s, "stations list --json").Stations; len(known) != 3 {
 		t.Errorf("%d stations are known", len(known))
 	}

@@ -169,6 +169,7 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 		if !isLive(session) {
 			session.AppSKeyFingerprint, session.Silence = nil, nil
 		}
+		session.Trouble = nil
 		// A session that was removed and added again is listed twice.
 		info.Sessions = append(slices.DeleteFunc(info.Sessions, func(old *api.SessionInfo) bool { return old.Session == session.Session }), session)
 	})

@@ -113,7 +113,7 @@ func (l *lifecycle) inheritTroubles(put *control.Put) {
 			continue
 		}
 		if r, stored := l.sessions.RowOf(record.OriginOfMeter(put.Meters[i])); stored && sessions.IsCurrent(l.sessions.At(r)) {
-			l.accounts.InheritTrouble(r, t)
+			l.accounts.Ledgers.InheritTrouble(r, l.sessions.At(r), t)
 		}
 	}
 }

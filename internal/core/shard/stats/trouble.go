@@ -45,8 +45,8 @@ func (h heritage) addTo(t *api.MeterTrouble) {
 }
 
 // InheritTrouble gives a session that of the one which it replaces. A repeat changes nothing.
-func (as *Accounts) InheritTrouble(r table.Row, t *api.MeterTrouble) {
-	if all := min(t.GetCounters(), record.WindowBits); all > 0 && !record.Session(as.sessions.Rows.At(r)).Is(record.HeardEarlier) {
-		copy(as.Ledgers.edit(r).heritage(), heritage{byte(all), byte(min(t.Lost, all)), byte(min(t.Recovered, all))})
+func (ls Ledgers) InheritTrouble(r table.Row, m record.Session, t *api.MeterTrouble) {
+	if all := min(t.GetCounters(), record.WindowBits); all > 0 && !m.Is(record.HeardEarlier) {
+		copy(ls.edit(r).heritage(), heritage{byte(all), byte(min(t.Lost, all)), byte(min(t.Recovered, all))})
 	}
 }
