@@ -8,6 +8,7 @@ Removing its JSON keys and CSV columns would break scripts, and 0 would be a cla
 **"No leader" during a rebuild.** The guess was a change of leader between two nodes' answers. Twelve nodes with a zone killed showed another cause: 2 of 241 statuses said `unavailable`, for 12 and 15 shards.
 Their leaders were not `ready`, because that also waits for a change of membership. A replica now says whether it is `current`, and a leader that is so serves.
 The guessed case is covered too, if a current replica of the newest term names a node that answered in an older one.
+That left 1 of 340 statuses. It came from a node that had run for 0.1 s, and had yet to meet a leader, so such a view now gets a second opinion.
 
 **A consumer's lag** ran from its first reading in doubt, and so included all that it had confirmed since. It is now the unconfirmed readings and those in doubt. The old figure is what fills disks, so it stays as `kept`, and the alert uses it.
 

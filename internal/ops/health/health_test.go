@@ -144,6 +144,14 @@ func TestACutOffNodeDoesNotSpeakForTheCluster(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasYetToMeetALeaderDoesNotSpeakForTheCluster(t *testing.T) {
+	justStarted, whole := sound(), sound()
+	kill(justStarted, 1)
+	if got, err := Ask(t.Context(), &inTurn{justStarted, whole}, nil); err != nil || got != whole {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
 func TestTheLaterTermLeads(t *testing.T) {
 	s := sound()
 	s.Nodes[2].Replicas[0].Leader, s.Nodes[2].Replicas[0].Term = 3, 1
