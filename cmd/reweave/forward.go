@@ -67,7 +67,7 @@ func (f *sourceFlags) run(ctx context.Context, target string, use func(context.C
 	if errors.Is(err, client.ErrFenced) {
 		return fenced{err}
 	}
-	if ctx.Err() != nil && err != nil {
+	if ctx.Err() != nil && err != nil && !errors.As(err, new(brokerDropped)) {
 		return errors.New("interrupted") // before it had begun, or in a replay
 	}
 	return err

@@ -3,14 +3,17 @@
 package forward_test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const stockQueue = "max_queued_messages 1000"
@@ -68,4 +71,44 @@ func TestALimitBeyondTheProbeStopsTheForwarderAndNamesTheReadings(t *testing.T) 
 	}
 	run(t, c.forwardArgs(append([]string{"mqtt", broker.url()}, strings.Fields(advice)...)...)...)
 	await.Until(t, "the readings again", func() bool { return len(received()) == 10 })
+}
+
+// The broker counts every 10 s, so each run has published all that it has long before the count shows.
+func TestARunThatEndsWaitsForTheBrokersCountOfDrops(t *testing.T) {
+	t.Parallel()
+	c, broker := startCluster(t), startMosquitto(t, "max_queued_messages 6000", "sys_interval 10")
+	c.backlog(7000)
+	broker.subscribeSlowly(t, 1)
+	args := []string{"mqtt", broker.url(), "--rate", "100000"}
+	forwarder := c.forward(args...)
+	await.Until(t, "the backlog to clear", func() bool { return c.unconfirmed("mqtt") == 0 || !forwarder.Running() })
+	end := forwarder.Stop(t.Context())
+	_, advice, _ := strings.Cut(logOf(forwarder), "run this command with ")
+	if advice == "" {
+		t.Fatal(end, logOf(forwarder))
+	}
+	replay := start(t, c.forwardArgs(append(args, strings.Fields(advice)...)...)...)
+	await.Until(t, "the replay to end", func() bool { return !replay.Running() })
+	if end := fmt.Sprint(replay.Crash()); !strings.Contains(end, "exit status 5") {
+		t.Error(end, logOf(replay))
+	}
+}
+
+func TestADropJustBeforeAKillIsNoticed(t *testing.T) {
+	t.Parallel()
+	c, broker := startCluster(t), startMosquitto(t, "max_queued_messages 6000")
+	received := broker.subscribe(t)
+	killed := c.forward("mqtt", broker.url())
+	c.fiveMeters()(0)
+	await.Until(t, "the readings", func() bool { return len(received()) == 5 && c.unconfirmed("mqtt") == 0 })
+	check(killed.Pause()) // so that it hears no count
+	broker.fillAQueue(t, 6100)
+	killed.Kill()
+	next := c.forward("mqtt", broker.url())
+	knownbug.Expect(t, "drop-before-the-count", func() error {
+		if time.Sleep(3 * time.Second); next.Running() && len(c.inDoubt("mqtt")) == 0 {
+			return errors.New("nothing names the readings that may have been dropped")
+		}
+		return nil
+	})
 }

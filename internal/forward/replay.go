@@ -53,6 +53,9 @@ func (s *Subscriber) ReplaySpans(ctx context.Context, doubts []*api.Span) error 
 			return fmt.Errorf("replaying shard %d: %w", span.Shard, err)
 		}
 	}
+	if err := s.audit(conn); err != nil {
+		return err
+	}
 	s.Log.Info("replayed", "consumer", s.Name, "readings", settled)
 	if left := read - settled; left > 0 {
 		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)

@@ -3,10 +3,11 @@
 package forward_test
 
 import (
-	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -157,8 +159,11 @@ func (m *mosquitto) delayed(t *testing.T, held *atomic.Bool, release <-chan stru
 				if err != nil {
 					return
 				}
-				context.AfterFunc(t.Context(), func() { out.Close() })
-				go io.Copy(in, out) //nolint:errcheck // it ends with the connections
+				defer out.Close()
+				go func() {
+					_, _ = io.Copy(in, out) // it ends with the connections
+					in.Close()
+				}()
 				for p, err := packets.ReadPacket(in); err == nil; p, err = packets.ReadPacket(in) {
 					if login, is := p.Content.(*packets.Connect); is {
 						login.KeepAlive = 0 // so that the broker waits, however slow the test is
@@ -177,31 +182,54 @@ func (m *mosquitto) delayed(t *testing.T, held *atomic.Bool, release <-chan stru
 	return "mqtt://" + listener.Addr().String()
 }
 
+// replaceWithAMessageOnItsWay returns an error if that message comes after a newer one.
+func (c *cluster) replaceWithAMessageOnItsWay(t *testing.T, broker *mosquitto, meanwhile func(), shares ...string) error {
+	received, held, release := broker.subscribe(t), new(atomic.Bool), make(chan struct{})
+	old := c.forward("mqtt", broker.delayed(t, held, release))
+	await.Until(t, "a message to be on its way", held.Load)
+	old.Kill()
+	meanwhile()
+	for _, share := range shares {
+		c.forward("mqtt", broker.url(), "--share", share)
+	}
+	await.Until(t, "the takeover", func() bool { return len(c.inDoubt("mqtt")) == 1 })
+	c.sendRound(1, 2)
+	await.Until(t, "the newer reading", func() bool { return len(received()) == 1 })
+	close(release)
+	await.Until(t, "the older one to go on", func() bool { return !held.Load() })
+	c.sendRound(1, 3)
+	await.Until(t, "another reading", func() bool { return len(received()) > 1 })
+	if second := string(received()[1].Payload); !strings.Contains(second, `"fCnt":3`) {
+		return fmt.Errorf("the older reading came after the newer: %s", second)
+	}
+	return nil
+}
+
 func TestAReplacedForwarderPublishesNothingAfterItsSuccessor(t *testing.T) {
 	for _, shares := range [][]string{{"1/1"}, {"1/2", "2/2"}} {
 		t.Run(strconv.Itoa(len(shares)), func(t *testing.T) {
 			t.Parallel()
-			c, broker := startCluster(t), startMosquitto(t)
+			c := startCluster(t)
 			c.backlogOfOneMeter(1)
-			received, held, release := broker.subscribe(t), new(atomic.Bool), make(chan struct{})
-			old := c.forward("mqtt", broker.delayed(t, held, release))
-			await.Until(t, "a message to be on its way", held.Load)
-			old.Kill()
-			for _, share := range shares {
-				c.forward("mqtt", broker.url(), "--share", share)
-			}
-			await.Until(t, "the takeover", func() bool { return len(c.inDoubt("mqtt")) == 1 })
-			c.sendRound(1, 2)
-			await.Until(t, "the newer reading", func() bool { return len(received()) == 1 })
-			close(release)
-			await.Until(t, "the older one to go on", func() bool { return !held.Load() })
-			c.sendRound(1, 3)
-			await.Until(t, "another reading", func() bool { return len(received()) > 1 })
-			if second := string(received()[1].Payload); !strings.Contains(second, `"fCnt":3`) {
-				t.Error("the older reading came after the newer:", second)
+			if err := c.replaceWithAMessageOnItsWay(t, startMosquitto(t), func() {}, shares...); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+// The old forwarder has too few connections, so the reading goes under the client id of a share that has yet to start.
+func TestANewShareCutsOffAForwarderThatHadFewConnections(t *testing.T) {
+	t.Parallel()
+	c, broker := startCluster(t), startMosquitto(t, "max_connections 3")
+	c.backlogOfOneMeter(1)
+	c.reweave("consumers", "register", consumerName+"/mqtt")
+	spans := c.consumer("mqtt").Unconfirmed
+	shard := spans[slices.IndexFunc(spans, func(s *api.Span) bool { return s.To > 0 })].Shard
+	other := must(net.Dial("tcp", broker.address))
+	knownbug.Expect(t, "few-connections-escape-fence", func() error {
+		return c.replaceWithAMessageOnItsWay(t, broker, func() { other.Close() }, fmt.Sprintf("%d/%d", shard+1, len(spans)))
+	})
 }
 
 func TestAReplacedForwarderThatWakesDoesNotCutOffItsSuccessor(t *testing.T) {

@@ -44,7 +44,7 @@ type mosquitto struct {
 func startMosquitto(t testing.TB, settings ...string) *mosquitto {
 	m := &mosquitto{address: must(localcluster.FreeAddress())}
 	host, port, _ := strings.Cut(m.address, ":")
-	config := file(t, "mosquitto.conf", fmt.Sprintf("user %s\nlistener %s %s\nallow_anonymous true\nmax_queued_messages 0\n%s\n",
+	config := file(t, "mosquitto.conf", fmt.Sprintf("user %s\nlistener %s %s\nallow_anonymous true\nmax_queued_messages 0\nsys_interval 1\n%s\n",
 		must(user.Current()).Username, port, host, strings.Join(settings, "\n")))
 	m.Process = start(t, find(t, "mosquitto", "/usr/sbin"), "-c", config)
 	await.Until(t, "Mosquitto", func() bool {

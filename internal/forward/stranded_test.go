@@ -3,14 +3,17 @@
 package forward_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
@@ -55,4 +58,42 @@ func TestAnOldReadingGoesByACopyFromAStationsBacklog(t *testing.T) {
 	if copies := must(c.admin.FindCopies(t.Context(), shard, readings)); len(copies) > 0 {
 		t.Errorf("an erased meter's copies are %v", copies)
 	}
+}
+
+func TestACopyWithADamagedAddressIsFound(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.register(1)
+	const stations = 8
+	for n := range stations {
+		station := must(client.NewStation(must(c.Issue(pki.StationIdentity(uint64(n+1)))), client.StationOptions{}))
+		defer station.Close()
+		heard := onAir(0, 1)
+		heard[1] ^= byte(n)
+		check(station.Offer(&api.Report{Id: 1, Frame: heard, FrequencyHz: 868_100_000, DataRate: 7}, time.Now()))
+	}
+	await.Until(t, "each copy's verdict to name the reading", func() bool {
+		return strings.Count(c.reweave("tail", "--audit", "--no-follow"), `"fcnt":1`) == stations
+	})
+	spans := must(c.admin.Register(t.Context(), "any")).Unconfirmed
+	shard := spans[slices.IndexFunc(spans, func(s *api.Span) bool { return s.To > 0 })].Shard
+	knownbug.Expect(t, "damaged-address-strands-reading", func() error {
+		if found := len(must(c.admin.FindCopies(t.Context(), shard, c.readings(1)))); found < stations {
+			return fmt.Errorf("%d of %d copies are found", found, stations)
+		}
+		return nil
+	})
+}
+
+// The other consumer confirms the cluster's first readings while the forwarder is still trying the server.
+func TestAFirstStartWaitsForAGatewayThatItsServerKnows(t *testing.T) {
+	t.Parallel()
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	server.Register(1)
+	c.forward("network-server", semtechtest.NewNetworkServer(t).Address(), "--name", consumerName+"/other")
+	awaitLogged(t, start(t, c.forwardArgs("network-server", server.Address())...), "until a gateway reports")
+	c.backlogOfOneMeter(5)
+	await.Until(t, "the readings", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(server.Record().Uplinks), func(u semtechtest.Uplink) bool { return u.Resent })) == 5
+	})
 }

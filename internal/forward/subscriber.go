@@ -135,6 +135,9 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		}
 		err = s.hold(ctx, work, len(topology.Shards))
 	}
+	if err == nil {
+		err = s.audit(s.conn)
+	}
 	s.disconnect()
 	abandon()
 	background.Wait()

@@ -33,6 +33,20 @@ type DroppedError struct {
 
 func (*DroppedError) Error() string { return "it has dropped messages that it had acknowledged" }
 
+// Auditor is a Target that tells of its drops only a while after it has acknowledged the messages.
+type Auditor interface {
+	// Audit waits until the target has told of all that was sent, and returns any *DroppedError. last is nil if it has failed.
+	Audit(last Conn) error
+}
+
+// audit ends a run, so that a drop among its last readings is not missed.
+func (s *Subscriber) audit(last Conn) error {
+	if auditor, is := s.Target.(Auditor); is {
+		return auditor.Audit(last)
+	}
+	return nil
+}
+
 // Item is a reading on its way to a Target.
 type Item struct {
 	Reading *api.Reading

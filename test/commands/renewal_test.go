@@ -1,7 +1,9 @@
 package commands_test
 
 import (
+	"bufio"
 	"crypto/tls"
+	"io"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -126,7 +128,21 @@ func TestTheCredentialOfANightlyJobRaisesAnAlertUntilItIsRenewed(t *testing.T) {
 
 func TestAWrongNetworkServerAddressIsRefused(t *testing.T) {
 	s := newSite(t)
-	s.refused("forward network-server "+semtechtest.Listen(t).LocalAddr().String(), "was not registered")
+	closed, silent := semtechtest.Listen(t), "forward network-server "+semtechtest.Listen(t).LocalAddr().String()
+	closed.Close()
+	s.refused("forward network-server "+closed.LocalAddr().String(), "was not registered")
+
+	// Until a gateway has reported, The Things Stack is just as silent.
+	early := s.command(silent)
+	log := bufio.NewReader(must(early.StderrPipe()))
+	s.check(early.Start())
+	await.Until(s, "the forwarder to wait", func() bool { return strings.Contains(must(log.ReadString('\n')), "until a gateway reports") })
+	s.refused("consumers list admin/network-server", "no consumer")
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(1)...)
+	s.refused(silent, "was not registered")
+	if said := string(must(io.ReadAll(log))); early.Wait() == nil || !strings.Contains(said, "was not registered") {
+		t.Errorf("the forwarder that had waited said: %s", said)
+	}
 	s.refused("consumers list admin/network-server", "no consumer")
 	s.run("credential issue station " + gateway)
 	own := must(localcluster.FreeAddress())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -20,6 +21,7 @@ const droppedTopic, uptimeTopic = "$SYS/broker/publish/messages/dropped", "$SYS/
 type dropWatch struct {
 	mu    sync.Mutex
 	count uint64
+	ticks bool // the broker has told its uptime
 	// recent has what was published in the present interval and the two before, by shard. A new
 	// count is of the last whole interval, and of messages that were on their way when that began.
 	recent  [3]spansByShard
@@ -52,6 +54,7 @@ func (w *dropWatch) note(items []*forward.Item) {
 func (w *dropWatch) hear(p *packets.Publish) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.ticks = w.ticks || p.Topic == uptimeTopic
 	if p.Topic == uptimeTopic && !p.Retain {
 		w.recent = [3]spansByShard{nil, w.recent[0], w.recent[1]}
 	}
@@ -80,4 +83,31 @@ func (w *dropWatch) err() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.dropped
+}
+
+// awaitsCount reports whether something has been published in the present interval.
+func (w *dropWatch) awaitsCount() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.ticks && w.dropped == nil && len(w.recent[0]) > 0
+}
+
+// countPatience outlasts Mosquitto's usual interval of 10 s.
+const countPatience = 15 * time.Second
+
+// Audit implements forward.Auditor.
+func (b *Broker) Audit(last forward.Conn) error {
+	if c, open := last.(*conn); open && b.drops.awaitsCount() {
+		b.config.Log.Info("waiting for the broker's next count of dropped messages")
+		for began := time.Now(); b.drops.awaitsCount() && c.alive.Err() == nil && time.Since(began) < countPatience; {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if !b.drops.awaitsCount() {
+			_ = c.sessions[0].ping() // its answer follows the count, and a failure leaves nothing to wait for
+		}
+	}
+	if b.drops.awaitsCount() {
+		b.config.Log.Warn("the broker has not said whether it dropped any of the last readings; its log does")
+	}
+	return b.drops.err()
 }

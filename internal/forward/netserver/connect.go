@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -18,7 +19,7 @@ import (
 const (
 	// connectFor outlasts the move from a silent address, and a slow answer from the next.
 	connectFor = semtech.LongestRoundTrip + time.Second
-	// A first start reads verdicts for at most sampleFor, to learn the names of so many real gateways.
+	// A first start reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
 	sampleFor, sampledGateways = 2 * time.Second, 16
 )
 
@@ -66,17 +67,32 @@ func (s *Server) answers(ctx context.Context, gateways ...uint64) bool {
 }
 
 // checkAddress is for a first start. It needs an answer, if only for a gateway that has reported to the cluster.
+// Until one has, a wrong address looks just like The Things Stack, and no reading exists that could be held up.
 func (s *Server) checkAddress(ctx context.Context, feed auditFeed) error {
 	if _, err := s.Connect(ctx); err != nil || s.pusher.AnsweredSince(time.Time{}) {
 		return err
 	}
-	sampling, enough := context.WithTimeout(ctx, sampleFor)
+	gateways, err := s.sampleGateways(ctx, feed)
+	if err == nil && !s.answers(ctx, gateways...) {
+		return fmt.Errorf("no network server answers at %s, even for gateways that have reported to the cluster", s.pusher.Address)
+	}
+	return err
+}
+
+// sampleGateways waits for at least one.
+func (s *Server) sampleGateways(ctx context.Context, feed auditFeed) (gateways []uint64, _ error) {
+	sampling, enough := context.WithCancel(ctx)
 	defer enough()
-	var gateways []uint64
-	_ = feed(sampling, client.ReadOptions{}, func(b *api.VerdictBatch) error { // it ends by its context
+	note := time.AfterFunc(sampleFor, func() {
+		s.log.Warn("the address cannot be checked until a gateway reports to the cluster; the forwarder registers its name then", "address", s.pusher.Address)
+	})
+	defer note.Stop()
+	endSoon := sync.OnceFunc(func() { note.Stop(); time.AfterFunc(sampleFor, enough) })
+	err := feed(sampling, client.ReadOptions{}, func(b *api.VerdictBatch) error {
 		for _, v := range b.Verdicts {
 			if !v.Erased && len(gateways) < sampledGateways && !slices.Contains(gateways, v.Station) {
 				gateways = append(gateways, v.Station)
+				endSoon()
 			}
 		}
 		if len(gateways) == sampledGateways {
@@ -85,11 +101,46 @@ func (s *Server) checkAddress(ctx context.Context, feed auditFeed) error {
 		return nil
 	})
 	if len(gateways) == 0 {
-		return fmt.Errorf("no network server answers at %s. The Things Stack answers only gateways that it knows, and none has reported to the cluster: "+
-			"if that is your server, wait until one has, or first run `reweave consumers register` with this name", s.pusher.Address)
+		return nil, fmt.Errorf("reading the audit feed: %w", err)
 	}
-	if !s.answers(ctx, gateways...) {
-		return fmt.Errorf("no network server answers at %s, even for gateways that have reported to the cluster", s.pusher.Address)
-	}
-	return nil
+	return gateways, nil
 }
+
+// begin registers a new name once the address has passed its check. That takes
+// seconds, so it also sends the readings that other consumers have confirmed meanwhile.
+func (s *Server) begin(ctx context.Context, from forward.Source) error {
+	var ends client.Cursors
+	err := from.CheckNew(ctx, func() error {
+		ends = client.Cursors{}
+		if err := from.Client.ReadReadings(ctx, client.ReadOptions{Start: client.Newest, ToEnd: true}, func(b *api.ReadingBatch) error {
+			ends[b.Shard] = b.NextOffset
+			return nil
+		}); err != nil {
+			return err
+		}
+		return s.checkAddress(ctx, from.Client.ReadVerdicts)
+	})
+	if err != nil || ends == nil {
+		return err
+	}
+	consumer, err := from.Client.AwaitRegistration(ctx, from.Name)
+	if err != nil {
+		return err
+	}
+	owed, err := from.Client.InShare(ctx, from.Share, consumer.Unconfirmed)
+	for _, span := range owed {
+		if missed := (&api.Span{Shard: span.Shard, From: ends[span.Shard], To: span.From}); missed.From < missed.To {
+			if err := (&forward.Subscriber{Source: from, Target: lent{s}}).ReplaySpans(ctx, []*api.Span{missed}); err != nil {
+				s.log.Warn("the network server may lack some readings that came before the forwarder's name was registered", "span", missed)
+			}
+		}
+	}
+	return err
+}
+
+// lent is a Server that outlasts its user.
+type lent struct{ *Server }
+
+func (l lent) Connect(context.Context) (forward.Conn, error) { return l, nil }
+
+func (lent) Close() {}

@@ -18,10 +18,10 @@ func TestAFirstStartNeedsAnAnswerForSomeGateway(t *testing.T) {
 	t.Parallel()
 	const gateway = 7
 	for name, c := range map[string]struct{ strict, deaf, quiet bool }{
-		"any gateway is answered":        {quiet: true},
-		"only a registered one is":       {strict: true},
-		"and none has reported anything": {strict: true, quiet: true},
-		"none is":                        {deaf: true},
+		"any gateway is answered":   {quiet: true},
+		"only a registered one is":  {strict: true},
+		"and none has reported yet": {strict: true, quiet: true},
+		"none is":                   {deaf: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -29,13 +29,16 @@ func TestAFirstStartNeedsAnAnswerForSomeGateway(t *testing.T) {
 			if mock.SetDeaf(c.deaf); c.strict {
 				mock.Register(gateway)
 			}
-			err := s.checkAddress(t.Context(), func(_ context.Context, _ client.ReadOptions, handle func(*api.VerdictBatch) error) error {
+			err := s.checkAddress(t.Context(), func(ctx context.Context, _ client.ReadOptions, handle func(*api.VerdictBatch) error) error {
 				if c.quiet {
-					return nil
+					time.Sleep(sampleFor + time.Second)
+				}
+				if ctx.Err() != nil {
+					return ctx.Err()
 				}
 				return handle(&api.VerdictBatch{Verdicts: []*api.Verdict{{Station: gateway + 1}, {Station: gateway}}})
 			})
-			if (err != nil) != (c.deaf || c.strict && c.quiet) {
+			if (err != nil) != c.deaf {
 				t.Errorf("it gave %v", err)
 			}
 			if record := mock.Record(); len(record.Uplinks)+record.Routes+record.Statuses > 0 {

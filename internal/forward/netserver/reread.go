@@ -76,23 +76,23 @@ func (s *Server) reread(ctx context.Context, feed forward.ReadingFeed, shard uin
 	}
 }
 
-// withholdShard reports false if that has been done already.
-func (s *Server) withholdShard(shard uint32) bool {
+// withholdShard reports whether it began the withholding. If not, it takes back the readings that were released too soon.
+func (s *Server) withholdShard(shard uint32) (began bool) {
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	if _, waiting := s.withheld[shard]; waiting {
-		return false
+	_, waiting := s.withheld[shard]
+	if !waiting {
+		s.withheld[shard] = nil
 	}
 	s.rereadNote.Do(func() {
 		s.log.Warn("cannot check whether some waiting readings have been erased; they wait until their shard answers, and may be listed as in doubt meanwhile", "shard", shard)
 	})
-	s.withheld[shard] = nil
 	for _, d := range s.undelivered {
-		if d.item.Shard == shard {
+		if d.item.Shard == shard && !d.withheld {
 			d.withhold()
 		}
 	}
-	return true
+	return !waiting
 }
 
 // takeWithheld adds those that have been withheld since to a shard's waiting readings. If none needs checking, it ends the withholding.

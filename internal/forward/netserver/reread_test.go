@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/long"
 )
 
@@ -93,4 +94,30 @@ func TestReadingsWaitInOrderWhileTheirShardCannotBeAskedAboutErasures(t *testing
 	if !slices.Equal(got, []uint32{0, 1, 3, 4, 5}) {
 		t.Errorf("the server got the readings %v", got)
 	}
+}
+
+// The shard answers for the first reading, which then ages again while the second still waits for an answer.
+func TestAReadingThatWasReleasedCanBeWithheldAgain(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	s, mock := start(t)
+	var askedForFirst atomic.Int32
+	defer s.rereadIn(func(_ context.Context, span *api.Span, _ func(*api.ReadingBatch) error) error {
+		if span.From == 1 && askedForFirst.Add(1) == 2 || askedForFirst.Load() > 3 {
+			return nil
+		}
+		return status.Error(codes.Unavailable, "down")
+	})()
+	var items []*forward.Item
+	for offset := range uint32(2) {
+		p := item(time.Now().Add(-time.Hour), reception(1, offset, 1, 0))
+		p.Reading.Offset, items = uint64(offset+1), append(items, p)
+	}
+	mock.SetDeaf(true)
+	send(t, s, items...)
+	await.Until(t, "a second failure", func() bool { return askedForFirst.Load() >= 3 })
+	time.Sleep(time.Second)
+	askedForFirst.Add(1)
+	mock.SetDeaf(false)
+	awaitFate(t, forward.Delivered, items...)
 }

@@ -89,11 +89,11 @@ func (s *Server) Alive() context.Context { return s.alive }
 // retransmissions are no deliveries: they come from the newest end of the audit
 // feed, and are never stored or replayed.
 func (s *Server) Run(ctx context.Context, from forward.Source) error {
-	if err := from.CheckNew(ctx, func() error { return s.checkAddress(ctx, from.Client.ReadVerdicts) }); err != nil {
-		return err
-	}
 	defer s.searchIn(from.Client.FindCopies)()
 	defer s.rereadIn(from.Client.Replay)()
+	if err := s.begin(ctx, from); err != nil {
+		return err
+	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return (&forward.Subscriber{Source: from, Target: s, Behind: s.behind}).Run(ctx) })
 	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
