@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-func TestABackupHasTheArchive(t *testing.T) {
+func TestABackupHasTheArchives(t *testing.T) {
 	t.Parallel()
 	top, cfg := loneCluster(t)
 	cfg.Layout, cfg.Sweeping = must(bootstrap(cfg, top, true)), leader.Sweeping{After: time.Millisecond, Sweep: time.Millisecond, ArchiveAt: 1}
@@ -22,9 +22,13 @@ func TestABackupHasTheArchive(t *testing.T) {
 	refs := &control.SessionRefs{Refs: []*control.SessionRef{record.RefOf(meter)}}
 	lost.run(put)
 	lost.run(&control.Command{Op: &control.Command_End{End: refs}})
+	disabled := &api.Meter{DevEui: 3, DevAddr: 4, NwkSKey: meter.NwkSKey, AppSKey: meter.AppSKey, Profile: meter.Profile}
+	coldRefs := &control.SessionRefs{Refs: []*control.SessionRef{record.RefOf(disabled)}, KeepSettings: true}
+	lost.run(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{disabled}}}})
+	lost.run(&control.Command{Op: &control.Command_End{End: coldRefs}})
 	lost.pulseUntil("a spill", func() bool {
 		lost.shard.tick()
-		return lost.shard.tombstones.Batches() == 1
+		return lost.shard.tombstones.Batches() == 1 && lost.shard.cold.Batches() == 1
 	})
 	var backup bytes.Buffer
 	must(lost.shard.Export(t.Context(), bufio.NewWriter(&backup), func() {}))
@@ -38,6 +42,9 @@ func TestABackupHasTheArchive(t *testing.T) {
 	lost.check(restorer.Close())
 	cfg.Layout = restorer.env.Layout
 	l := startLone(t, cfg)
+	if len(l.run(&control.Command{Op: &control.Command_Wake{Wake: coldRefs}}).Refs) != 1 {
+		t.Error("the cold session has lost its keys")
+	}
 	meter.NextFcnt = 0
 	l.run(put)
 	if got := l.run(&control.Command{Op: &control.Command_Describe{Describe: refs}}).Sessions; len(got) != 1 || got[0].NextFcnt != 70 {
