@@ -144,11 +144,11 @@ func withAReboot(log []sim.Transmission) []sim.Transmission {
 	return append(slices.Clone(log), rebooted)
 }
 
-func TestAMeterThatRebootsIsOwedAVerdictButNoReading(t *testing.T) {
+func TestAMeterThatRebootsDeliversTheCountersThatHaveNoReading(t *testing.T) {
 	cluster, _ := smallCluster(t)
 	fleet, _, log := scenario(t, frame.Lean, calm)
 	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, withAReboot(log), 0), Admin: cluster.Admin, Authority: cluster.Authority})
-	if err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
+	if err != nil || r.Err() != nil || r.Delivered != r.Readings {
 		t.Errorf("%v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
 	}
 }
@@ -215,7 +215,7 @@ func TestARebootBelowTheFirstImportsCounterIsNoLoss(t *testing.T) {
 	cluster, _ := smallCluster(t)
 	fleet, _, log := scenario(t, frame.Lean, calm)
 	logged := Config{Traffic: FromLog(fleet, withAReboot(log), 0), Local: cluster}
-	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
+	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings {
 		t.Errorf("a reboot: %v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
 	}
 }
