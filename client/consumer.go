@@ -14,9 +14,17 @@ import (
 // Cursors holds, by shard, the offset of the next record to read. A reader keeps them in a Place.
 type Cursors map[uint32]uint64
 
-// Register makes retention wait for a consumer's confirmations.
+// Register makes retention wait for a consumer's confirmations. It fails with FAILED_PRECONDITION if the name
+// is new, and would miss readings from after a restore or an accepted loss, which may have undone its registration.
 func (c *Client) Register(ctx context.Context, name string) (*api.Consumer, error) {
 	return c.changeName(ctx, api.Feed_Register_FullMethodName, name, false)
+}
+
+// RegisterAnyway is Register, but counts those readings in the result's Missed, and goes ahead.
+func (c *Client) RegisterAnyway(ctx context.Context, name string) (*api.Consumer, error) {
+	return callOnName[api.Consumer](ctx, c, api.Feed_Register_FullMethodName, func(ticket []byte) api.Message {
+		return &api.ConsumerRequest{Name: name, Ticket: ticket, AcceptMissed: true}
+	})
 }
 
 // RegisterPartly is Register in the shards that have a leader. The others are

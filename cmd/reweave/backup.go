@@ -20,8 +20,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
+	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -243,7 +245,12 @@ func (c *restoreCmd) Run(ctx context.Context, line *kong.Context) error {
 	for _, eui := range slices.Sorted(maps.Keys(made.Rekeyed)) {
 		fmt.Printf("Meter %s got another AppSKey after the backup: import it again, or use sync --confirm-keys.\n", frame.EUI64(eui))
 	}
+	for _, name := range slices.Sorted(maps.Keys(made.Consumers)) {
+		for _, period := range topology.ForgotFor(&api.Topology{Recoveries: []*api.Recovery{topology.Recovering(made.Topology)}}, name) {
+			fmt.Printf("Consumer %s %s.\n", name, health.Missed(period))
+		}
+	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
-	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")
+	printRecovery(made.Topology)
 	return nil
 }

@@ -21,6 +21,7 @@ type clusterCmd struct {
 	Vouch      vouchCmd          `cmd:"" help:"Say that the survivors' disks were not restored, so that waiting groups go on with nothing lost."`
 	AcceptLoss acceptLossCmd     `cmd:"" help:"Give up the nodes that are down, lose what only they held, and restart the groups that wait."`
 	Discard    discardCmd        `cmd:"" help:"Delete what an accepted loss has set aside on some nodes, which no erasure reaches."`
+	Recovered  recoveredCmd      `cmd:"" help:"Open the cluster after a restore or an accepted loss, once it has been told what it forgot."`
 }
 
 // moving holds what the commands that move replicas share.

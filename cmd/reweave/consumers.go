@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/tail"
 )
 
@@ -57,6 +58,9 @@ func (c *consumersListCmd) Run(ctx context.Context) error {
 			if consumer.Incomplete {
 				fmt.Fprintf(os.Stderr, "%s is only partly registered, and some shards may keep nothing for it: register it again, or remove it.\n", name)
 			}
+			for _, period := range consumer.Forgotten {
+				fmt.Fprintf(os.Stderr, "%s %s.\n", name, health.Missed(period))
+			}
 			var spans []string
 			for _, span := range consumer.InDoubt {
 				spans = append(spans, tail.FormatSpan(span))
@@ -76,7 +80,10 @@ type consumersRegisterCmd struct{ namedConsumer }
 
 func (c *consumersRegisterCmd) Run(ctx context.Context) error {
 	return c.with(func(cluster *client.Client) error {
-		consumer, err := cluster.Register(ctx, c.Name)
+		consumer, err := cluster.RegisterAnyway(ctx, c.Name)
+		if consumer.GetMissed() > 0 {
+			fmt.Printf("It will not get the %s that the other consumers have confirmed since a restore or an accepted loss. `reweave tail` prints those that are still kept.\n", readings(consumer.Missed))
+		}
 		if err == nil {
 			fmt.Printf("%s is registered, with %s to confirm.\n", c.Name, readings(readingsIn(consumer.Unconfirmed)))
 		}

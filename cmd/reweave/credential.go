@@ -20,6 +20,7 @@ type credentialCmd struct {
 	Issue  credentialIssueCmd  `cmd:"" help:"Make credential files for stations, consumers or admins."`
 	Renew  credentialRenewCmd  `cmd:"" help:"Give credential files a new key and term, in place."`
 	Revoke credentialRevokeCmd `cmd:"" help:"Bar credentials, also on connections that are open."`
+	Admit  credentialAdmitCmd  `cmd:"" help:"Let in the consumers and admins that are older than a restore or an accepted loss."`
 	Rotate credentialRotateCmd `cmd:"" help:"Take the next of three steps that replace the authority's key."`
 }
 

@@ -28,9 +28,14 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 	c.Server = servers
 	return c.with(func(admin *client.Client) error {
 		loss, err := c.list(ctx, admin)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
+		}
+		defer func() {
+			top, _ := admin.Topology(ctx) // status says the same
+			printRecovery(top)
+		}()
+		switch {
 		case len(loss.Groups) == 0:
 			fmt.Println("No group is waiting, so there is nothing to accept.")
 			if c.Yes { // an earlier run may have ended before this step
@@ -81,8 +86,10 @@ func (c *acceptLossCmd) accept(ctx context.Context, admin *client.Client, loss p
 	if err != nil {
 		return err
 	}
-	fmt.Println("Recent changes to meters may have been lost. Repeat the removals and erasures of meters that the admin log lists, and then run sync, or import your list of meters.")
 	top, err := admin.Topology(ctx)
+	if topology.Recovering(top) == nil {
+		fmt.Println("Recent changes to meters may have been lost. Repeat the removals and erasures of meters that the admin log lists, and then run sync, or import your list of meters.")
+	}
 	if err != nil {
 		return err
 	}

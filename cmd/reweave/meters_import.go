@@ -23,6 +23,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
+	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 
@@ -83,6 +84,10 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
+	imported, err := provision.BeginImport(ctx, admin, c.File.Name())
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
 	bar = progressBar("importing", int64(list.Good+list.Pending))
 	done, err := admin.LoadMeters(ctx, list.Meters(second), func(stored int) { _ = bar.Set(stored) })
 	_ = bar.Finish()
@@ -104,6 +109,9 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	err = cmp.Or(err, list.Err())
 	if err != nil {
 		return fmt.Errorf("the import stopped part way, and is safe to run again: %w", err)
+	}
+	if err := imported(list.Good + list.Pending); err != nil {
+		return err
 	}
 	if status.Code(refusal) == codes.ResourceExhausted {
 		return fmt.Errorf("all was imported but for the sessions at full addresses, and any named above: %w", refusal)

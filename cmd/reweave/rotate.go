@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server/roster"
 )
 
 type credentialRotateCmd struct {
 	connection
 	authorityFlag
-	Force bool `help:"Take the step although some holders are behind, or the cluster cannot be asked. Those that are behind are cut off until they are renewed."`
+	Force bool `help:"Take the step although some holders are behind, or the cluster cannot be asked or was lately restored. Those that are behind are cut off until they are renewed."`
 }
 
 func (c *credentialRotateCmd) Run(ctx context.Context) error {
@@ -70,6 +72,9 @@ func checkFollowed(ctx context.Context, admin *client.Client, step uint32, calle
 	// The caller's own file is renewed, so what runs under its name, such as a dashboard, needs only a restart.
 	if slices.ContainsFunc(behind, func(l health.Laggard) bool { return l.Identity != caller.String() }) {
 		return errors.New("it would cut off those listed. Renew their credentials and restart them, or revoke those that are retired")
+	}
+	if err := roster.CheckWhole(status.Topology, time.Now()); err != nil {
+		return fmt.Errorf("%w. Check by your own records that every credential has been renewed", err)
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/ops/metersync"
 	"fernmoor.example/reweave/internal/ops/metersync/chirpstack"
 	"fernmoor.example/reweave/internal/ops/metersync/thingsstack"
+	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/probe"
 )
 
@@ -92,6 +93,9 @@ func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
 	}
 	defer admin.Close()
 	config.Registry = admin
+	config.BeginRound = func(ctx context.Context) (func(int) error, error) {
+		return provision.BeginImport(ctx, admin, "sync of "+strings.Join(f.Applications, ", ")+" at "+f.URL)
+	}
 	syncer := metersync.New(config)
 	if len(f.ConfirmKeys) > 0 {
 		return f.confirmKeys(ctx, syncer)

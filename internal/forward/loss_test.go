@@ -58,6 +58,7 @@ func (c *cluster) goOnFromFirstNode() {
 		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
 	})
 	check(c.nodes[1].StartEmpty())
+	c.open(c.Dir)
 }
 
 func TestAHolderGoesOnThroughTheLossOfItsClaim(t *testing.T) {

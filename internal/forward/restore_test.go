@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,7 +29,53 @@ func (c *cluster) restore(backup string, flags ...string) (said string, nodes []
 		id := uint32(first + i)
 		nodes = append(nodes, start(c.t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address))
 	}
+	c.open(dir)
 	return said, nodes
+}
+
+// open is an operator who has nothing to tell a recovering cluster.
+func (c *cluster) open(dir provision.Dir) {
+	for _, line := range []string{"credential admit --all", "cluster recovered --yes --force"} {
+		await.Until(c.t, line, func() bool {
+			return exec.CommandContext(c.t.Context(), binary, append(strings.Fields(line), "--credential", dir.Admin())...).Run() == nil
+		})
+	}
+}
+
+func TestAnMQTTForwarderThatWasRestartedSinceTheBackupGoesOnThroughARestore(t *testing.T) {
+	t.Parallel()
+	const meters = 200
+	c, broker, db := startCluster(t), startMosquitto(t), startPostgres(t)
+	c.register(meters)
+	c.reweave("consumers", "register", "stopped")
+	c.forward("postgres", db.url)
+	received, forwarder := broker.subscribe(t), c.forward("mqtt", broker.url())
+	send := func(fcnt int) {
+		t.Helper()
+		c.sendRound(meters, uint32(fcnt))
+		await.Until(t, "a round", func() bool {
+			return len(received()) == fcnt*meters && c.unconfirmed("mqtt") == 0 && db.count("SELECT count(*) FROM reweave_readings") == fcnt*meters || !forwarder.Running()
+		})
+		if !forwarder.Running() {
+			t.Fatal(logOf(forwarder))
+		}
+	}
+	send(1)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.reweave("backup", backup)
+	check(forwarder.Stop(t.Context()))
+	forwarder = c.forward("mqtt", broker.url())
+	send(2)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	said, _ := c.restore(backup, "--postgres", db.url)
+	send(3)
+	for _, said := range []string{said, c.reweave("consumers", "list")} {
+		if !strings.Contains(said, "stopped has missed those that it had not read of the 200 readings") || strings.Contains(said, "postgres has missed") {
+			t.Errorf("a command said:\n%s", said)
+		}
+	}
 }
 
 func TestTheTableGoesOnThroughARestore(t *testing.T) {

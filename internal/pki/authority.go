@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -239,6 +240,12 @@ func newTemplate(now time.Time, validFor time.Duration) *x509.Certificate {
 
 // IssuedAt returns when a certificate was made, to the second.
 func IssuedAt(cert *x509.Certificate) time.Time { return time.Unix(issuedUnix(cert.SerialNumber), 0) }
+
+// IssuedWith is IssuedAt for a serial number as Serial spells it. Any other text is of 1970.
+func IssuedWith(serial string) time.Time {
+	number, _ := new(big.Int).SetString(serial, 16)
+	return time.Unix(issuedUnix(cmp.Or(number, new(big.Int))), 0)
+}
 
 func issuedUnix(serial *big.Int) int64 { return new(big.Int).Rsh(serial, 64).Int64() }
 

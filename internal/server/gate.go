@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"net"
@@ -72,7 +73,22 @@ func (g *gate) check(id pki.Identity, cert *x509.Certificate, service string) er
 	if !slices.Contains(roles[service], id.Role) {
 		return status.Errorf(codes.PermissionDenied, "a %s credential may not use %s", id.Role, service)
 	}
-	return admissible(g.topology(), cert)
+	top := g.topology()
+	return cmp.Or(admissible(top, cert), undoubted(top, cert, service))
+}
+
+// undoubted refuses a credential whose revocation the cluster may have lost. While the recovery lasts, the code has readers wait for the operator's word.
+func undoubted(top *api.Topology, cert *x509.Certificate, service string) error {
+	id, _ := pki.IdentityOf(cert) // admissible refuses one that has none
+	if !topology.Doubts(top, id, pki.Serial(cert)) {
+		return nil
+	}
+	recovery, code := topology.SetBack(top), codes.Unauthenticated
+	if !recovery.Finished && service == api.Feed_ServiceDesc.ServiceName {
+		code = codes.Unavailable
+	}
+	return status.Errorf(code, "the credential of %s is older than %s, which may have undone its revocation. To let it in, run `reweave credential admit --serial %s` "+
+		"with the admin credential that restore wrote or accept-loss used, or with a new one", id, topology.Cause(recovery), pki.Serial(cert))
 }
 
 func (g *gate) checkCall(ctx context.Context, method string) error {
@@ -183,7 +199,7 @@ func (g *gate) sweep(all bool) {
 	defer g.mu.Unlock()
 	top := g.topology()
 	for conn, p := range g.open {
-		if all || admissible(top, p.cert) != nil {
+		if all || admissible(top, p.cert) != nil || undoubted(top, p.cert, "") != nil {
 			_ = conn.Close()
 		}
 	}

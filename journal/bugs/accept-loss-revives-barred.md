@@ -14,3 +14,5 @@ A lone voter takes such a revocation outside the log, as it already took a repla
 No fix can find them: the survivor's disk and this admin's files are the same whether or not the change was made. To refuse a revocation while a node is down would be worse. `TestAnAcceptedLossRevivesNoCredentialThatAProgramRevoked` shows it.
 
 **Test.** `TestAnAcceptedLossRevivesNoCredentialAndNoID`.
+
+**Fixed later.** Older consumers and admins are now [refused until they are admitted](../shut-until-told.md). Stations and nodes remain, as `loss-revives-stations-and-nodes`.

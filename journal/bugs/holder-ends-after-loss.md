@@ -23,3 +23,5 @@ A holder retries its confirmations through the outage, so one could come before 
 From level 4 on, `Release` takes the holder back as `Claim` does, and lists what is unconfirmed before its place. It does not if another holder has been sent any of what is given back, so it never lowers what was sent.
 
 **Tests.** `TestAHolderGoesOnThroughTheLossOfItsClaim`, `TestOnlyAHolderWhoseClaimWasLostIsReinstated`, and those in `internal/core/shard/lostclaim_test.go`. `TestAHolderGoesOnThroughTheLossOfItsName` is expected to fail, as `H7-holder-needs-restart`.
+
+**Fixed later.** No name can be removed while the cluster is [shut until it is told](../shut-until-told.md), so a node then registers the name of any holder that resumes. The test now runs on real processes. A holder whose predecessor came back first still ends, rightly, since that one holds the subscription.

@@ -19,3 +19,5 @@ The first must keep them until the consumer returns, however late that is.
 
 **Tests.** `TestReadingsAreHeldForTheNamesThatALossMayHaveTaken`, `TestNoReadingIsHeldBeforeTheFourthLevel`, `TestAHoldKeepsNoMoreThanHistoryWould` and `TestHeldReadingsGoWhenHistoryWould`.
 `TestANameThatEveryShardHasLostMissesNoLaterReading` has a name return after the hold, and is expected to fail, as `lost-name-misses-readings`.
+
+**Fixed later.** The cluster now stays [shut until it is told](../shut-until-told.md), and the hour begins when it opens. A name that comes later still is refused until `consumers register` has said what it misses. The test is now `TestANameThatEveryShardHasLostMissesNoLaterReadingUntold`.

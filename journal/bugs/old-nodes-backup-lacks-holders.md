@@ -11,3 +11,5 @@
 **Open, as `old-nodes-backup-lacks-consumers`.** Consumers and admins stay unknown. Those nodes give the same answers whether or not one of them connected earlier, read and left, so no backup can tell.
 
 **Tests.** `roster.TestABackupOfOldNodesKnowsThatStationsHoldCredentials`, and the expected failure `roster.TestABackupOfOldNodesKnowsTheirConsumers`.
+
+**Fixed later.** For 30 days after a restore, a rotation takes no step that could cut off a holder without `--force`. `TestARestoredRosterIsNotWholeUntilItWouldHaveForgottenWhatItLacks` replaces the expected failure.

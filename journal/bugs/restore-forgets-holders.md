@@ -11,3 +11,5 @@
 **The test.** `commands.TestARestoredClusterMissesTheLostOnesStations`.
 
 **Open, as `restore-forgets-later-holders`.** The backup is the same whether or not a holder connected after it. Yet a rotation must wait in the one case, and go on in the other. `commands.TestARestoredClusterMissesAStationThatFirstConnectedAfterTheBackup` is the expected failure.
+
+**Fixed later.** For 30 days after a restore, a rotation takes no step that could cut off a holder without `--force`. The expected failure asked the cluster to name a station that it never saw. `TestARotationCutsOffNoStationThatFirstConnectedAfterTheBackup` replaces it.

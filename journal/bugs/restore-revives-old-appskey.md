@@ -11,3 +11,5 @@
 **What remains.** If the table has no reading under the new key, or the restore has no table, the old key is used. No fix exists for that: the backup, the table and the frames are then what a meter with an unchanged key and other payloads would have left. Holding all deliveries until the next import would turn every restore into an outage that loses frames once the room for kept frames is full. `meters correct` mends the readings. A cluster at level 2 cannot suspend, so there the meter is only named.
 
 **The test.** `TestARestoreSuspendsASessionWhoseAppSKeyHasChangedSince` in `internal/core/shard`, with the expected failure beside it, and `TestARestoreNamesTheMetersThatTheStoreHasUnderAnotherAppSKey` in `internal/forward`.
+
+**Fixed later.** The cluster now stays [shut until it is told](../shut-until-told.md), so the frames wait at the stations. The expected failure asked a shard to know the change by itself. `TestARestoredClusterDecryptsNothingWithAKeyThatHasChangedSinceItsBackup` replaces it, on real processes.

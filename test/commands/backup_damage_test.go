@@ -36,6 +36,8 @@ func TestABackupOfLostReadingsRestoresTheRestAndKeepsTheEarlierFile(t *testing.T
 	}
 	s.run("restore site.backup new --accept-repeats"+withPassphrase, "1 session")
 	s.startRestored("new")
+	s.admitAdmin("new")
+	s.open()
 	var named []string
 	await.Until(s, "an alert to name the lost readings", func() bool {
 		named = regexp.MustCompile(`readings (\S+), .*consumers skip`).FindStringSubmatch(s.alerts())

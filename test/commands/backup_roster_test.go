@@ -1,7 +1,6 @@
 package commands_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
@@ -40,7 +38,7 @@ func TestARestoredClusterMissesTheLostOnesStations(t *testing.T) {
 	}
 }
 
-func TestARestoredClusterMissesAStationThatFirstConnectedAfterTheBackup(t *testing.T) {
+func TestARotationCutsOffNoStationThatFirstConnectedAfterTheBackup(t *testing.T) {
 	s := newSite(t)
 	meters := s.register(30)
 	s.run("backup site.backup" + withPassphrase)
@@ -51,13 +49,16 @@ func TestARestoredClusterMissesAStationThatFirstConnectedAfterTheBackup(t *testi
 		n.Kill()
 	}
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
-	s.serveRestored()
+	nodes := s.serveRestored()
 
-	cluster := must(s.admin.GetStatus(s.ctx, &api.StatusRequest{Detail: true}))
-	knownbug.Expect(t, "restore-forgets-later-holders", func() error {
-		if behind := health.Behind(cluster, 1); !slices.ContainsFunc(behind, func(l health.Laggard) bool { return strings.Contains(l.Identity, gateway) }) {
-			return fmt.Errorf("a rotation would wait only for %v", behind)
-		}
-		return nil
-	})
+	s.run("credential rotate", "Step 1 of 3")
+	s.run("credential renew new/node101/credential.pem new/node102/credential.pem new/node103/credential.pem " + s.Dir.Admin())
+	s.admin.Close()
+	for _, n := range nodes {
+		n.Kill()
+		s.check(n.Start())
+	}
+	s.awaitHealthy()
+	s.refused("credential rotate", "forget holders that have not connected since")
+	s.run("credential rotate --force", "Step 2 of 3")
 }

@@ -30,7 +30,9 @@ const withPassphrase = " REWEAVE_PASSPHRASE=only-for-these-tests"
 // serveRestored starts the nodes that were restored to the directory "new", in the lost ones' places.
 func (s *site) serveRestored() []*localcluster.Process {
 	nodes := s.startRestored("new")
+	s.admitAdmin("new")
 	s.awaitHealthy()
+	s.open()
 	return nodes
 }
 

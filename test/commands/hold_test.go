@@ -26,14 +26,21 @@ func TestHeldReadingsGoWhenHistoryWould(t *testing.T) {
 		s.check(n.StartEmpty())
 	}
 	s.check(s.WaitReady(s.ctx))
+	s.open()
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(meters)...)
 	s.delivered(meters)
 	if got := len(s.lines("tail --no-follow --subscription billing")); got != meters {
 		t.Fatalf("the subscription got %d of %d readings", got, meters)
 	}
 	await.Until(s, "a new name to be owed nothing", func() bool {
-		owed := must(s.admin.AwaitRegistration(s.oneStep(), "late")).Unconfirmed
+		owed := must(s.admin.RegisterAnyway(s.oneStep(), "late")).Unconfirmed
 		s.run("consumers remove late --yes")
 		return !slices.ContainsFunc(owed, func(span *api.Span) bool { return span.From < span.To })
 	})
+
+	// A name that the loss may have taken is told what it misses.
+	s.refused("tail --no-follow --subscription late", "reweave consumers register late")
+	s.refused("consumers list late", "is registered")
+	s.run("consumers register late", "It will not get the 60 readings")
+	s.run("tail --no-follow --subscription late")
 }

@@ -17,9 +17,15 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 )
 
-// lose makes the cluster forget what it acknowledges while meanwhile runs: node
-// 1 misses that, and then is the only survivor. The others come back empty.
 func (s *site) lose(meanwhile func()) {
+	s.Helper()
+	s.loseAndWait(meanwhile)
+	s.open()
+}
+
+// loseAndWait makes the cluster forget what it acknowledges while meanwhile runs: node
+// 1 misses that, and then is the only survivor. The others come back empty.
+func (s *site) loseAndWait(meanwhile func()) {
 	s.Helper()
 	await.Until(s, "three voters with the same log", func() bool {
 		status, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})

@@ -108,6 +108,7 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	address := must(localcluster.FreeAddress())
 	s.run("cluster replace --no-wait 2 "+address, "Node 4 ")
 	s.check(must(s.Adopt(4, localcluster.NodeSpec{Address: address})).Start())
+	s.open()
 	s.transmit(station, 1, fleet...)
 	await.Until(s, "new readings", func() bool {
 		return len(slices.DeleteFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt != 1 })) == 30

@@ -28,6 +28,7 @@ func TestAShardThatBeginsAgainKeepsReadingsForEveryConsumer(t *testing.T) {
 		_ = s.command("cluster accept-loss --yes").Run() // the nodes may still be starting
 		return s.command("status --nodes-only").Run() == nil
 	})
+	s.open()
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(meters)...)
 	s.delivered(meters)
 	for _, name := range []string{"archive", "billing"} {

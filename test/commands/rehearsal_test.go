@@ -107,6 +107,7 @@ func (s *site) checkRehearsalIsRefused() {
 	rehearsal, live := provision.Dir(filepath.Join(s.work, "rehearsal")), provision.Dir(filepath.Join(s.work, "new"))
 	s.check(errors.Join(os.RemoveAll(live.NodeData(103)), os.Rename(rehearsal.NodeData(103), live.NodeData(103))))
 	stranger := s.startRestored("new")[2]
+	s.admin = s.client(must(client.LoadCredential(live.Admin())))
 	await.Until(s, "an alert that a node is refused", func() bool {
 		cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
 		if err == nil && topology.Answers(cluster, 101) && topology.Answers(cluster, 103) {

@@ -28,7 +28,9 @@ func TestAReaderThatBeganInARestoredClusterGoesOnAfterASecondRestore(t *testing.
 	}
 	s.run("restore site.backup again --accept-repeats" + withPassphrase)
 	s.startRestored("again")
+	s.admitAdmin("again")
 	s.awaitHealthy()
+	s.open()
 	s.transmit(s.station(credential, client.StationOptions{}), 1, fleet...)
 	s.delivered(60)
 	if got := len(s.lines(audit)); got < len(fleet) {

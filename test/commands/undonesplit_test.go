@@ -30,6 +30,7 @@ func TestAfterALossEvenAnUnharmedShardsChildrenBeginInTheNewestEra(t *testing.T)
 		top, err := s.admin.Topology(s.ctx)
 		return err == nil && top.NewestEra > 0 && s.command("cluster split 0 1 2 3 4 5").Run() == nil
 	})
+	s.open()
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(60)...)
 	s.delivered(60)
 	cluster := must(s.admin.GetStatus(s.ctx, &api.StatusRequest{}))

@@ -237,6 +237,8 @@ func TestAcceptLoss(t *testing.T) {
 			r.requireWaitFor(c)
 			r.history.LossAccepted()
 			r.command(os.Getenv(binaryVariable), "cluster", "accept-loss", "--yes", "--credential", r.dir.Admin())
+			r.command(os.Getenv(binaryVariable), "credential", "admit", "--all", "--credential", r.dir.Admin())
+			r.command(os.Getenv(binaryVariable), "cluster", "recovered", "--yes", "--force", "--credential", r.dir.Admin())
 		})
 		r.wantVerdict(clean, second, s.hear(first))
 		m.wantDelivered(1, 2)

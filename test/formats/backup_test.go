@@ -2,12 +2,19 @@ package formats
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
@@ -31,16 +38,14 @@ func (s *site) restore() {
 		s.check(p.Start())
 		s.Cleanup(p.Kill)
 	}
+	await.Until(s, "the old credentials' admission", func() bool {
+		return exec.CommandContext(s.ctx, clustertest.Binary(s), "credential", "admit", "--all", "--credential", dir.Admin()).Run() == nil
+	})
 }
 
 // The backup was taken between the rounds, which are of equal size.
 func TestTheStoredBackupRestores(t *testing.T) {
-	inEachVersion(t, func(t *testing.T, golden string) {
-		if !hasLaterMeters(golden) {
-			t.Skip("that release had no backups")
-		}
-		s := openStored(t, golden)
-		s.restore()
+	inEachRestoredVersion(t, func(t *testing.T, golden string, s *site) {
 		backedUp := delivered(s.storedTotals()) / 2
 		await.Until(s, "the backup's readings", func() bool { return delivered(s.totals()) == backedUp })
 		for shard, totals := range s.totals() {
@@ -59,6 +64,12 @@ func TestTheStoredBackupRestores(t *testing.T) {
 			t.Errorf("in doubt: %v", spans)
 		}
 
+		// At every level the cluster is shut.
+		if top := must(s.admin.Topology(s.ctx)); !topology.Shut(top, 0) {
+			t.Error("the restored cluster is open")
+		}
+		s.reweave("cluster", "recovered", "--yes", "--force", "--credential", s.Dir.Admin())
+
 		// Used counters are closed, skipped ones open, and kept frames still wait.
 		sessions := sessionsOf(0)[removed+1:]
 		for _, one := range sessions {
@@ -70,5 +81,47 @@ func TestTheStoredBackupRestores(t *testing.T) {
 		if got := delivered(s.totals()); got != want {
 			t.Errorf("%d readings, want %d", got, want)
 		}
+	})
+}
+
+func inEachRestoredVersion(t *testing.T, test func(t *testing.T, golden string, s *site)) {
+	inEachVersion(t, func(t *testing.T, golden string) {
+		if !hasLaterMeters(golden) {
+			t.Skip("that release had no backups")
+		}
+		s := openStored(t, golden)
+		s.restore()
+		test(t, golden, s)
+	})
+}
+
+func TestAHolderThatBeganAfterTheStoredBackupResumes(t *testing.T) {
+	inEachRestoredVersion(t, func(_ *testing.T, _ string, s *site) {
+		later := must(s.admin.Register(s.ctx, consumerOf(0)))
+		resume := &api.SubscribeRequest{Name: later.Name, Holder: later.Holder, Resume: []*api.Cursor{{Offset: later.Unconfirmed[0].From}}, Keeps: true}
+		conn := must(grpc.NewClient(s.Node(1).Address, grpc.WithTransportCredentials(credentials.NewTLS(s.Admin.ClientTLS()))))
+		defer conn.Close()
+		var err error
+		await.Until(s, "an answer", func() bool {
+			_, err = must(api.NewFeedClient(conn).Subscribe(s.ctx, resume, grpc.WaitForReady(true))).Recv()
+			return status.Code(err) != codes.Unavailable
+		})
+		s.check(err)
+	})
+}
+
+func TestAnImportIntoAShutClusterClosesNoCounterThatAStationHolds(t *testing.T) {
+	inEachRestoredVersion(t, func(_ *testing.T, _ string, s *site) {
+		joined := newSession(4, 1, 0)
+		joined.Profile = frame.Strong
+		row := joined.meter()
+		row.NextFcnt = 5
+		if added := must(s.admin.PutMeters(s.ctx, row)); added.Added+added.Known != 1 {
+			s.Errorf("the put gave %v", added)
+		}
+		s.reweave("cluster", "recovered", "--yes", "--force", "--credential", s.Dir.Admin())
+		before := delivered(s.totals())
+		s.offer(joined.report(4))
+		await.Until(s, "its reading", func() bool { return delivered(s.totals()) > before })
 	})
 }

@@ -22,6 +22,7 @@ var lackedBelow = [Newest + 1][]string{
 		"A kept frame can expire before it is tried although its keys came in time, and one that is moved to free room waits its 72 hours anew.",
 	},
 	Fifth: {
+		"After an accepted loss, the cluster goes on at once, though it may have forgotten keys, consumers and revocations.",
 		"A report is not searched again when its keys, or another station's copy, come late.",
 		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
 		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",

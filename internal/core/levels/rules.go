@@ -52,5 +52,5 @@ const (
 	UncheckedCopies  Rule = Fifth // a clean copy that is too late to take a rescue back is counted
 	InheritedTrouble Rule = Fifth // a meter stays among the worst served when it joins again
 	NamedHistories   Rule = Fifth // an accepted loss gives up nodes, and begins a history with a name
-	ShutRecoveries   Rule = Fifth // a recovered cluster takes no report until it has been told what it forgot
+	ShutRecoveries   Rule = Fifth // a name that a loss may have taken misses no reading in silence
 )

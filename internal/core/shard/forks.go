@@ -33,9 +33,21 @@ func (l *lifecycle) forkAfterLoss(base uint64) {
 }
 
 func (l *lifecycle) holdForLostConsumers() {
-	if l.mayHaveLostConsumers() {
+	switch {
+	case !l.mayHaveLostConsumers():
+	case l.level.Has(levels.ShutRecoveries): // a lost name may be owed what others have yet to confirm, too
+		l.consumers.BeginHold(l.consumers.Needed())
+	default:
 		l.consumers.BeginHold(l.readingForks.Last().At)
 	}
+}
+
+// missedByNewName counts the readings since the shard's first loss that it has let go of. A name which that loss took was owed them.
+func (l *lifecycle) missedByNewName() uint64 {
+	if !l.level.Has(levels.ShutRecoveries) || len(l.readingForks) == 0 {
+		return 0
+	}
+	return l.consumers.Needed() - min(l.consumers.Needed(), l.readingForks[0].At)
 }
 
 // HoldOf returns what a shard keeps for the consumers that a loss may have taken.
@@ -118,11 +130,15 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 	}
 	name := command.GetRegister()
 	isNew := name != "" && l.level.Has(levels.LostHistories) && l.consumers.Get(name).Code == uint32(codes.NotFound)
+	if isNew && command.UnlessMissed && l.missedByNewName() > 0 {
+		return control.Failure(codes.FailedPrecondition, consumers.WouldMiss(name))
+	}
 	result := l.execute(command)
 	if isNew && result.Code == uint32(codes.OK) {
 		result.Sent = l.consumers.AssumeSentBefore(name, l.readingForks.Last().At)
 	}
 	if get, ok := command.Op.(*control.Command_GetConsumer); ok && result.Code == uint32(codes.NotFound) {
+		result.Missed = l.missedByNewName()
 		if result.MayHaveLostConsumers = l.mayHaveLostConsumers(); get.GetConsumer == "" {
 			result.Consumers = l.consumers.FinalNames()
 		}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -64,18 +63,6 @@ func TestASealedShardTakesBackAHolderWhoseClaimWasLost(t *testing.T) {
 	if got := r.standing(resumeAt("c", holder, 2)); got != "OK at 2, doubts 0-2" {
 		t.Errorf("got %q", got)
 	}
-}
-
-func TestAHolderGoesOnThroughTheLossOfItsName(t *testing.T) {
-	r := newRig(t)
-	holder := r.beforeLostClaim()
-	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
-	knownbug.Expect(t, "H7-holder-needs-restart", func() error {
-		if got := r.standing(resumeAt("lost", holder, 0)); got != "OK at 0" {
-			return fmt.Errorf("got %q", got)
-		}
-		return nil
-	})
 }
 
 // releaseAt has a holder give back the readings from an offset on, and describes the answer and how the name then stands.
@@ -135,19 +122,31 @@ func TestOtherShardsNamesAreAddedOnlyJustAfterALoss(t *testing.T) {
 	}
 }
 
-func TestANameThatEveryShardHasLostMissesNoLaterReading(t *testing.T) {
+func TestANameThatEveryShardHasLostMissesNoLaterReadingUntold(t *testing.T) {
 	r := newRig(t)
 	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
 	r.beforeLostClaim()
 	r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
 	r.endHold()
-	knownbug.Expect(t, "lost-name-misses-readings", func() error {
-		result := r.state.lifecycle.executeInOffsets(&control.Command{Op: &control.Command_Register{Register: "lost"}})
-		if result.Confirmed == result.End && len(result.InDoubt) == 0 {
-			return errors.New("the readings since the loss are neither owed to it nor in doubt")
+	if got := r.standing(&control.Command{Op: &control.Command_Register{Register: "lost"}, UnlessMissed: true}); got != "FailedPrecondition at 0" {
+		t.Errorf("got %q, though the readings since the loss are neither owed to it nor in doubt", got)
+	}
+	if missed := r.state.lifecycle.executeInOffsets(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: "lost"}}).Missed; missed != 5 {
+		t.Errorf("it is told of %d readings", missed)
+	}
+}
+
+func TestALossHoldsTheEarlierReadingsThatWereUnconfirmedToo(t *testing.T) {
+	for level, want := range map[levels.Level]uint64{levels.Fourth: 0, levels.Fifth: 5} {
+		r := (&rig{t: t, upTo: level}).start()
+		r.beforeLostClaim()
+		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+		r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
+		r.standing(&control.Command{Op: &control.Command_Register{Register: "lost"}, UnlessMissed: true})
+		if got := r.state.consumers.Get("lost"); got.Sent != 5 || got.Sent-got.Confirmed != want {
+			t.Errorf("at level %d the name stands at %v", level, got)
 		}
-		return nil
-	})
+	}
 }
 
 func TestASecondLossKeepsWhatTheFirstHeld(t *testing.T) {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
@@ -130,15 +128,4 @@ func TestARestoreSuspendsASessionWhoseAppSKeyHasChangedSince(t *testing.T) {
 	if r.state.Close(d) {
 		t.Error("the same key counts as a change")
 	}
-}
-
-func TestARestoreKnowsOfAChangeOfAppSKeyThatNoReadingShows(t *testing.T) {
-	knownbug.Expect(t, "restore-revives-old-appskey", func() error {
-		r, m := rekeyedAfterTheBackup(t)
-		r.lead()
-		if got := r.send(m, 0); len(got) > 0 && !bytes.Equal(r.delivered()[0].Payload, payload(0, 0)) {
-			return errors.New("a reading is decrypted with the backup's key")
-		}
-		return nil
-	})
 }

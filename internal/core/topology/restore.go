@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -64,6 +65,8 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	t.Version, t.Nodes = Overruling(lost.Version+1, time.Unix(nowUnix, 0)), append(gone, t.Nodes...)
 	t.Revoked = append(slices.Clip(lost.Revoked), pki.BarEarlierNodes(max(nowUnix, RestoreOf(lost)+1)))
 	t.OtherReadingBytes, t.NewestEra, t.Histories = lost.OtherReadingBytes, lost.NewestEra, lost.Histories
-	t.Level = LevelOf(lost) // only the operator makes an upgrade final
+	t.Recoveries = slices.Collect(Recoveries(lost))
+	// Only the operator makes an upgrade final. But a lower level would fence the holders that began after the backup.
+	t.Level = max(LevelOf(lost), levels.Previous)
 	return t, nil
 }

@@ -88,6 +88,8 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 		err = revoke(next, c.Revoke)
 	case *api.TopologyChange_Split:
 		err = split(next, c.Split.GetShards())
+	case *api.TopologyChange_Recover:
+		err = takeStep(next, c.Recover)
 	default:
 		err = errors.New("the change is empty")
 	}
@@ -97,7 +99,7 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 	if proto.Equal(next, t) {
 		return t, nil
 	}
-	if change.GetRevoke() == nil && change.GetSplit() == nil {
+	if change.GetRevoke() == nil && change.GetSplit() == nil && change.GetRecover() == nil {
 		place(next)
 	}
 	next.Version++
@@ -215,16 +217,26 @@ func replace(t *api.Topology, r *api.Replacement) error {
 
 var serialForm = regexp.MustCompile(`^[1-9a-f][0-9a-f]{0,39}$`)
 
+// parseSerial gives a serial number its one spelling.
+func parseSerial(text string) (string, error) {
+	serial := strings.TrimLeft(strings.ToLower(text), "0")
+	if !serialForm.MatchString(serial) {
+		return "", errors.New("a serial number is up to 40 hexadecimal digits")
+	}
+	return serial, nil
+}
+
 func revoke(t *api.Topology, r *api.Revocation) error {
 	if (r.GetSerial() == "") == (r.GetIdentity() == "") {
 		return errors.New("a revocation names either a serial number or an identity")
 	}
 	r = proto.CloneOf(r)
 	if r.Serial != "" {
-		r.Serial, r.IssuedUpToUnix = strings.TrimLeft(strings.ToLower(r.Serial), "0"), 0
-		if !serialForm.MatchString(r.Serial) {
-			return errors.New("a serial number is up to 40 hexadecimal digits")
+		serial, err := parseSerial(r.Serial)
+		if err != nil {
+			return err
 		}
+		r.Serial, r.IssuedUpToUnix = serial, 0
 	} else {
 		id, err := pki.ParseIdentity(r.Identity)
 		if err != nil {

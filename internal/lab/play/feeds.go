@@ -54,7 +54,7 @@ func (r *run) joinAsConsumer(ctx context.Context) (c *client.Client, leave func(
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := c.Register(ctx, r.consumerName()); err != nil {
+	if _, err := c.RegisterAnyway(ctx, r.consumerName()); err != nil {
 		c.Close()
 		return nil, nil, fmt.Errorf("register the consumer: %w", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/long"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -34,8 +35,23 @@ func (c *cluster) lossRequest() *api.AcceptLossRequest {
 	}
 	c.note("accept loss")
 	c.history.LossAccepted()
+	if !c.replicas.forked {
+		c.clients.Go(c.finishRecoveries)
+	}
 	c.replicas.forked = true
 	return request
+}
+
+// finishRecoveries is an operator who has nothing to tell the cluster, and opens it as soon as it can be.
+func (c *cluster) finishRecoveries() {
+	for loop.Sleep(c.ctx, c.clients, 200*ms) {
+		if r := topology.Recovering(c.topology()); r != nil {
+			ctx, cancel := c.clients.WithTimeout(c.ctx, time.Second)
+			step := &api.RecoveryStep{Name: r.Name, Finish: true}
+			_, _ = api.NewAdminClient(c.anyChannel()).ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Recover{Recover: step}}) // or else the next try
+			cancel()
+		}
+	}
 }
 
 func (c *cluster) acceptLoss() {
@@ -90,7 +106,7 @@ func acceptedLoss(c *cluster) error {
 
 func TestAcceptedLoss(t *testing.T) {
 	long.Skip(t)
-	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 || total.seen[givenUpExits] == 0 {
-		t.Errorf("no group was forced, or no node given up: %+v", total)
+	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 || total.seen[givenUpExits] == 0 || total.seen[refused(api.RefusalReason_REFUSAL_REASON_RECOVERING)] == 0 {
+		t.Errorf("no group was forced or shut, or no node given up: %+v", total)
 	}
 }

@@ -68,6 +68,8 @@ type Restored struct {
 	Torn []uint64
 	// Rekeyed has the meters that a witness has readings of under another AppSKey than the backup's.
 	Rekeyed map[uint64]bool
+	// Consumers has the names that the backup knows.
+	Consumers map[string]bool
 }
 
 // Restore fills a new or empty directory with the files of a cluster on nodes at
@@ -77,7 +79,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}, listings: listings{maphash.MakeSeed(), map[uint32][]uint64{}}}
-	r.Rekeyed = map[uint64]bool{}
+	r.Rekeyed, r.Consumers = map[uint64]bool{}, map[string]bool{}
 	now := time.Now().Truncate(time.Second)
 	// This second names the restore, so no other may begin in it.
 	defer func() { time.Sleep(min(time.Until(now.Add(time.Second)), time.Second)) }()
@@ -87,6 +89,12 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	}
 	r.Topology.RestoreSalt = rand.Uint64()
 	witnesses.name(r.Topology)
+	// This is at any level. No log depends on it, and an earlier release passes over it.
+	r.recovery = &api.Recovery{Name: r.Topology.RestoreSalt, BeganUnix: topology.RestoreOf(r.Topology), BackupUnix: max(b.Taken.Unix(), 1)}
+	for _, w := range witnesses.All {
+		r.recovery.Stored = append(r.recovery.Stored, &api.NamedCount{Name: w.Consumer()})
+	}
+	r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
 	err = fillAtOnce(dir, func(dir provision.Dir) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})
@@ -120,6 +128,7 @@ func fillAtOnce(dir provision.Dir, fill func(provision.Dir) error) (err error) {
 type restorer struct {
 	Restored
 	witnesses Witnesses
+	recovery  *api.Recovery // the last of the topology's
 	nodes     map[uint32]hosted.Restorer
 	shards    *shardmap.Map
 	listings  listings
@@ -164,7 +173,23 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 	if err := from.rest.end(); err != nil {
 		return err
 	}
-	return dir.WriteCredentials(from.Authority, r.Topology)
+	if err := dir.WriteCredentials(from.Authority, r.Topology); err != nil {
+		return err
+	}
+	return r.storeRecovery(dir)
+}
+
+// storeRecovery gives the nodes what is known only at the end: the witnesses' counts, and the one credential that is admitted.
+func (r *restorer) storeRecovery(dir provision.Dir) error {
+	admin, err := pki.LoadCredential(dir.Admin())
+	if err != nil {
+		return err
+	}
+	r.recovery.Admitted = []string{pki.Serial(admin.Certificate())}
+	for _, n := range r.nodes {
+		err = errors.Join(err, n.StoreTopology(r.Topology))
+	}
+	return err
 }
 
 func (r *restorer) close() (err error) {

@@ -68,6 +68,7 @@ func (r *restorer) closeCounters(ctx context.Context, state shard.Restoring, num
 				r.Rekeyed[d.EUI] = true
 			}
 			r.Witnessed++
+			r.recovery.Stored[s.witness].Count++
 		} else {
 			others[owner] = true
 		}
@@ -88,6 +89,9 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 	state := shard.Restoring{State: replica.State()}
 	end, resume := state.Reopen(), replica.End()
 	r.endUnlisted(state, number)
+	for _, lag := range state.Lags() {
+		r.Consumers[lag.Name] = true
+	}
 	forks, _ := state.Forks()
 	reached := map[uint64]uint64{} // the furthest cursor under each base
 	reach := func(cursor uint64) {

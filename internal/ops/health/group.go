@@ -28,6 +28,8 @@ type Group struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// SplitLost means that the shard refuses reports, since it was split in a history that an accepted loss has overruled.
 	SplitLost bool `json:"split_lost,omitempty"`
+	// Shut means that the shard refuses reports until an operator finishes its recovery.
+	Shut bool `json:"shut,omitempty"`
 	// Placed are the nodes that should hold the group, and Ready those of them
 	// whose replica is trusted and caught up.
 	Placed  []uint32 `json:"placed"`
@@ -112,8 +114,9 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			roomyFollower := slices.ContainsFunc(g.Placed, func(node uint32) bool { return node != g.Leader && roomy[node] })
 			g.Full = !roomy[g.Leader] || fullFollower && !roomyFollower
 		}
+		g.Shut = g.takesReports() && topology.Shut(status.Topology, i)
 		switch {
-		case g.Leader == 0 || g.Full || g.Stalled || g.SplitLost:
+		case g.Leader == 0 || g.Shut || g.Full || g.Stalled || g.SplitLost:
 			g.State = Unavailable
 		case len(g.Ready) < len(g.Placed):
 			g.State = Degraded

@@ -43,6 +43,8 @@ type Report struct {
 	TroubledMeters []TroubledMeter `json:"troubled_meters,omitempty"`
 	// SecondPass is zero until the cluster has one.
 	SecondPass SecondPass `json:"second_pass,omitzero"`
+	// Unadmitted are the credentials that have connected lately, and are refused since a restore or an accepted loss.
+	Unadmitted []Unadmitted `json:"unadmitted,omitempty"`
 	// Rotation is nil unless one is under way.
 	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
@@ -82,6 +84,8 @@ type Consumer struct {
 	InDoubt uint64 `json:"in_doubt_readings"`
 	// Kept is the readings that cannot be deleted, which are all from the first of those on.
 	Kept uint64 `json:"kept_readings"`
+	// Missed says which readings a restore or an accepted loss may have taken before it had read them.
+	Missed []string `json:"missed,omitempty"`
 }
 
 const secondsAYear = 365.25 * 24 * 3600
@@ -101,6 +105,12 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r.Shards = shardsOf(r.Groups, status)
 
 	r.Totals, r.Consumers = totalsOf(status), consumersOf(r.Groups)
+	for i, c := range r.Consumers {
+		for _, period := range topology.ForgotFor(status.Topology, c.Name) {
+			r.Consumers[i].Missed = append(r.Consumers[i].Missed, Missed(period))
+		}
+	}
+	r.Unadmitted = unadmittedOf(status)
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	r.TroubledMeters = troubledMeters(status)
 	traffic := trafficProblems(status, r.Totals, r.TroubledMeters, now)
@@ -118,7 +128,7 @@ func consumersOf(groups []Group) []Consumer {
 		for _, c := range g.Furthest.GetConsumers() {
 			sum := byName[c.Name]
 			owed, kept := c.Owed(g.Furthest.Totals)
-			byName[c.Name] = Consumer{c.Name, sum.Lag + owed, sum.InDoubt + c.InDoubt, sum.Kept + kept}
+			byName[c.Name] = Consumer{Name: c.Name, Lag: sum.Lag + owed, InDoubt: sum.InDoubt + c.InDoubt, Kept: sum.Kept + kept}
 		}
 	}
 	all := slices.AppendSeq([]Consumer{}, maps.Values(byName))

@@ -101,6 +101,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			What: "Writes do not commit in " + nameGroups(stalled) + ", so reports are refused.",
 			Do:   "A write must reach the disks of two nodes. Start any node that is down, and check the others' disks, links and load. Service then resumes by itself."})
 	}
+	problems = append(problems, recoveryProblems(r, status.Topology, now)...)
 	for _, n := range r.Nodes {
 		if n.Error == "" {
 			continue

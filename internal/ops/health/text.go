@@ -95,6 +95,9 @@ func (r Report) String() string {
 			fmt.Fprintf(w, ", of which %s in doubt. Until those are settled, no later reading is deleted", count(c.InDoubt))
 		}
 		fmt.Fprintln(w)
+		for _, missed := range c.Missed {
+			fmt.Fprintf(w, "\tIt %s\n", missed)
+		}
 	}
 	w.Flush()
 	return b.String()

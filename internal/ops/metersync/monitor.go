@@ -63,7 +63,7 @@ var partNames = [...]string{"server", "events", "cluster"}
 // tally is what a round found.
 type tally struct {
 	devices             [len(outcomeNames)]int
-	changed             int
+	sessions, changed   int
 	applicationsLeftOut int
 }
 

@@ -34,6 +34,13 @@ func (s *Syncer) round(ctx context.Context) (*tally, error) {
 	if first < 0 {
 		first, from = 0, position{s.Applications[0], 0}
 	}
+	var done func(sessions int) error
+	if err := s.insist(ctx, clusterPart, s.clusterMayYetAccept, func() (err error) {
+		done, err = s.BeginRound(ctx)
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	s.Log.Info("going round the server's devices", "application", from.Application, "offset", from.Offset)
 	firstPage, err := s.walk(ctx, from, trail{}, found)
 	for i := 1; i < len(s.Applications) && err == nil; i++ {
@@ -46,6 +53,9 @@ func (s *Syncer) round(ctx context.Context) (*tally, error) {
 		return nil, err
 	}
 	s.mark(position{})
+	if err := done(found.sessions); err != nil {
+		s.Log.Error("the round must be repeated", "error", err)
+	}
 	s.finished(found, time.Since(began))
 	return found, nil
 }

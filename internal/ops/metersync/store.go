@@ -33,6 +33,7 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 	noteRefusals(answers, response)
 	for _, a := range answers {
 		s.name(a)
+		found.sessions += len(a.sessions)
 		if len(a.sessions) > 0 && len(s.Defaults.Rules) > 0 && !s.Defaults.Rules.Has(a.sessions[0].GetType()) {
 			s.noteUnruled(a.sessions[0].GetType())
 		}

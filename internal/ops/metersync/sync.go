@@ -48,6 +48,8 @@ type Config struct {
 	Log   *slog.Logger
 	// Expired, if set, reports whether the credential for the registry has expired.
 	Expired func() bool
+	// BeginRound, if set, is called before each round, and its result afterwards, with the number of sessions that were put.
+	BeginRound func(context.Context) (done func(sessions int) error, _ error)
 }
 
 const (
@@ -78,6 +80,9 @@ func New(c Config) *Syncer {
 	c.Applications = slices.Compact(slices.Sorted(slices.Values(c.Applications)))
 	if c.Defaults.Rules == nil { // a meter's model is its type even so
 		c.Defaults.Rules = meterlist.Rules{}
+	}
+	if c.BeginRound == nil {
+		c.BeginRound = func(context.Context) (func(int) error, error) { return func(int) error { return nil }, nil }
 	}
 	s := &Syncer{Config: c, pace: newPacer(c.Rate), events: make(chan Device, mostWaiting), owed: make(chan struct{}, 1)}
 	s.inquiries.open = map[Device]inquiry{}

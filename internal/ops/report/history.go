@@ -25,6 +25,8 @@ type History struct {
 	Lost         uint64  `json:"lost"`
 	FailedCopies int     `json:"failed_copies"`
 	Events       []Event `json:"events"`
+	// Forgotten counts the counters in the gaps that have OutcomeForgotten. They are not among the lost.
+	Forgotten uint64 `json:"forgotten,omitempty"`
 	// Overdue counts the readings that were due in the period by the meter's interval, and that no counter shows: it is still silent, or did not send them.
 	Overdue uint64 `json:"overdue,omitempty"`
 	// Missing is the lost and the overdue together, as in a report.
@@ -40,6 +42,7 @@ type History struct {
 
 	// The events are those from one of these times to the other, so that no two pages share any.
 	fromMs, untilMs int64
+	forgotten       []forgottenPeriod
 }
 
 // Session is one of a meter's, without its keys.
@@ -73,9 +76,9 @@ type Event struct {
 	// not, it may be from another meter with the same address.
 	Session string  `json:"session,omitempty"`
 	FCnt    *uint32 `json:"fcnt,omitempty"`
-	// Missing is a gap's length, from FCnt on, or the number that are overdue.
+	// Missing is a gap's length, from FCnt on, or the number that are overdue. A forgotten gap may have neither.
 	Missing uint32 `json:"missing,omitempty"`
-	// Outcome is clean or recovered, or a failed copy's reason.
+	// Outcome is clean or recovered, a failed copy's reason, or OutcomeForgotten.
 	Outcome string      `json:"outcome,omitempty"`
 	Payload explain.Hex `json:"payload,omitempty"`
 	Heard   []Heard     `json:"heard,omitempty"`
@@ -131,6 +134,9 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		h.EarlierUntil = timeOf(h.fromMs - 1)
 	}
 	h.AtLeast = !found.Complete || asked.SinceUnixMs > 0 && max(found.ReadingsFromUnixMs, found.FailuresFromUnixMs) > asked.SinceUnixMs
+	for _, period := range found.Forgotten {
+		h.forgotten = append(h.forgotten, forgottenPeriod{Forgotten: period})
+	}
 	sessions := map[uint64]*api.SessionInfo{}
 	for _, s := range found.Meter.GetSessions() {
 		h.Sessions, sessions[s.Session] = append(h.Sessions, sessionOf(s)), s
@@ -176,6 +182,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		}
 		h.Events, h.FailedCopies = append(h.Events, e), h.FailedCopies+1
 	}
+	h.addForgotten()
 	h.Missing = h.Lost + h.Overdue
 	slices.SortStableFunc(h.Events, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	return h
@@ -221,10 +228,16 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 		before, missing = h.dueInPeriod(after.TimeUnixMs, stepMs, missing)
 		unixMs = after.TimeUnixMs + int64(before+1)*stepMs
 	}
-	if missing > 0 && h.fromMs <= unixMs && unixMs <= h.untilMs {
-		h.Events = append(h.Events, Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(uint32(from + before)), Missing: uint32(missing)})
+	if missing == 0 || unixMs < h.fromMs || unixMs > h.untilMs {
+		return
+	}
+	gap := Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(uint32(from + before)), Missing: uint32(missing)}
+	if h.spansForgotten(after.TimeUnixMs, sentByMs) {
+		gap.Outcome, h.Forgotten = OutcomeForgotten, h.Forgotten+missing
+	} else {
 		h.Lost += missing
 	}
+	h.Events = append(h.Events, gap)
 }
 
 // addSilence adds the readings that were due between one and the meter's return, beyond those that the counters up to end show.
@@ -314,7 +327,7 @@ func (h History) String() string {
 	if h.Overdue > 0 {
 		overdue = fmt.Sprintf(" %d overdue,", h.Overdue)
 	}
-	fmt.Fprintf(&b, "Meter %s, %s: %s%d delivered, %d lost,%s %d failed copies.\n", h.DevEUI, period, atLeast, h.Delivered, h.Lost, overdue, h.FailedCopies)
+	fmt.Fprintf(&b, "Meter %s, %s: %s%d delivered, %d lost,%s %d failed copies.\n", h.DevEUI, period, atLeast, h.Delivered, h.Lost, h.forgottenCount()+overdue, h.FailedCopies)
 	if h.Overdue > 0 {
 		fmt.Fprintf(&b, "The lost and the overdue make %s%d missing.\n", atLeast, h.Missing)
 	}
@@ -357,7 +370,7 @@ func (e Event) line() string {
 	}
 	switch e.Kind {
 	case KindGap:
-		what = fmt.Sprintf("gap: %d lost", e.Missing)
+		what = e.describeGap()
 	case KindOverdue:
 		what = fmt.Sprintf("%d overdue, with no counter used", e.Missing)
 	case KindFailed:

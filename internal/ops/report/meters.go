@@ -64,6 +64,19 @@ func eachPage(ctx context.Context, registry Registry, top *api.Topology, request
 	return shards.Wait()
 }
 
+// CountCurrent counts the sessions that have not been replaced.
+func CountCurrent(ctx context.Context, from Registry, top *api.Topology) (sessions uint64, err error) {
+	err = eachPage(ctx, from, top, &api.ListMetersRequest{}, func(page *api.MeterPage) error {
+		for _, s := range page.Sessions {
+			if s.Info.GetState() != api.SessionState_SESSION_STATE_SUPERSEDED {
+				sessions++
+			}
+		}
+		return nil
+	})
+	return sessions, err
+}
+
 // Silent asks for the meters that have missed their last two readings. Of those with
 // no interval, it asks for the ones that have had a reading, but none yesterday or today.
 func Silent(now time.Time) *api.ListMetersRequest {

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/server/peers"
 )
@@ -70,6 +71,13 @@ func (s Service) beginHistory(ctx context.Context, cluster *api.ClusterStatus, g
 	}
 	next := topology.Branch(&api.ClusterStatus{Topology: s.Layout.Get(), Nodes: cluster.Nodes}, s.Process.Uint64(), groups)
 	history := topology.OwnHistory(next)
+	if len(groups) > 0 {
+		_, caller, err := pki.Caller(ctx)
+		if err != nil {
+			return err
+		}
+		history.Recovery = &api.Recovery{Name: history.Name, BeganUnix: s.Process.Wall().Unix(), Groups: groups, Admitted: []string{pki.Serial(caller)}}
+	}
 	for _, n := range cluster.Nodes { // the topology records an era only while the metadata group can commit
 		for _, r := range n.Replicas {
 			era, _ := consensus.Era(consensus.Lineage(r.Term))

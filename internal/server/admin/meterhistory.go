@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/peers"
@@ -65,7 +67,27 @@ func (s Service) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest
 		all.Later, all.AsOfUnixMs = append(all.Later, part.Later...), min(all.AsOfUnixMs, part.AsOfUnixMs)
 		all.Complete, all.Erased = all.Complete && part.Complete, all.Erased || part.Erased
 	}
+	all.Forgotten = forgottenIn(s.Layout.Get(), slices.Collect(maps.Keys(byShard)), all.Readings)
 	return cut(all, usedBy(all.Later, false), r.SinceUnixMs, neighbours), nil
+}
+
+// forgottenIn returns the periods that a meter's shards have forgotten. That of an accepted loss begins after the last reading that outlasted it.
+func forgottenIn(top *api.Topology, shards []uint32, readings []*api.Reading) (periods []*api.Forgotten) {
+	for r := range topology.Recoveries(top) {
+		if !slices.ContainsFunc(shards, func(shard uint32) bool { return topology.Concerns(top, r, int(shard)) }) {
+			continue
+		}
+		period := topology.Forgot(r)
+		if loss := slices.IndexFunc(top.Histories, func(h *api.History) bool { return h.Name == r.Name }); loss >= 0 {
+			for _, reading := range readings {
+				if reading.Offset>>api.EraShift < top.Histories[loss].Era {
+					period.FromUnixMs = max(period.FromUnixMs, reading.TimeUnixMs)
+				}
+			}
+		}
+		periods = append(periods, period)
+	}
+	return periods
 }
 
 // cut keeps the newest of a history. The readings from before its period only show where a gap begins, so it is complete without some.

@@ -1,17 +1,21 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/server/peers"
 )
 
@@ -29,8 +33,25 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
 		g.AddLengths, g.Reached = s.addLengths, s.reached
 		g.OnAppKeyChange = s.logAppKeyChange
+		if top := s.Layout.Get(); topology.Recovering(top) != nil && !topology.Has(top, levels.OpenFirstImports) {
+			return putLeavingOpen(ctx, g, r)
+		}
 		return g.PutMeters(ctx, r)
 	})
+}
+
+// putLeavingOpen puts meters from the counter 0, and then moves them on. Below the fifth level, a new meter's
+// lower counters would otherwise be closed to the frames that a shut cluster has left at the stations.
+func putLeavingOpen(ctx context.Context, g registry.Registry, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
+	fromZero := proto.CloneOf(r)
+	for _, m := range fromZero.Meters {
+		if !m.Handover {
+			m.NextFcnt = 0
+		}
+	}
+	response, err := g.PutMeters(ctx, fromZero)
+	_, movedErr := g.PutMeters(ctx, r) // also after a refusal of some, which stores the rest
+	return response, cmp.Or(movedErr, err)
 }
 
 // RemoveMeters implements api.AdminServer.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,7 +14,9 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/peers"
 )
 
 // ChangeTopology implements api.AdminServer.
@@ -37,7 +40,7 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 		return s.Layout.Get(), nil
 	}
 	// An Add of a known node changes nothing, and only asks for the latest topology.
-	if (change.GetReplace() != nil || change.GetRevoke() != nil || topology.Find(s.Layout.Get(), change.GetAdd().GetId()) != nil) && s.survivesAlone() {
+	if (change.GetReplace() != nil || change.GetRevoke() != nil || change.GetRecover() != nil || topology.Find(s.Layout.Get(), change.GetAdd().GetId()) != nil) && s.survivesAlone() {
 		return s.changeAlone(command)
 	}
 	result, err := s.Router.Execute(ctx, topology.MetadataGroup(s.Layout.Get()), command)
@@ -45,7 +48,24 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 		return nil, err
 	}
 	s.Layout.Adopt(result.Topology)
+	if change.GetRecover() != nil { // a credential that it admits may be used at once, on any node
+		s.awaitSpread(ctx, result.Topology)
+	}
 	return result.Topology, nil
+}
+
+// awaitSpread gives the nodes that this one hears a moment to learn of a topology.
+func (s Service) awaitSpread(ctx context.Context, top *api.Topology) {
+	ctx, cancel := s.Process.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for _, id := range topology.Peers(top, s.ID) {
+		for s.hears(id) {
+			theirs, err := peers.Ask(ctx, s.Peers, id, control.PeerClient.GetTopology, &api.GetTopologyRequest{})
+			if err != nil || theirs.Version >= top.Version || !loop.Sleep(ctx, s.Process, 20*time.Millisecond) {
+				break
+			}
+		}
+	}
 }
 
 // prepareRaise names a restored cluster that has no name, since every node answers now.

@@ -77,12 +77,21 @@ func inDoubt(number int, result *control.Result) []*api.Span {
 
 // Unregister implements api.FeedServer.
 func (s *Server) Unregister(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
+	if recovering, err := s.recovering(ctx); err != nil {
+		return nil, err
+	} else if recovering {
+		return nil, status.Error(codes.FailedPrecondition, "no consumer can be removed while the cluster recovers, since its holder would bring it back: run `reweave cluster recovered` first")
+	}
 	return s.consumer(ctx, &api.ConsumerRequest{Name: r.Name, Ticket: r.Ticket}, &control.Command{Op: &control.Command_Unregister{Unregister: r.Name}})
 }
 
 // GetConsumer implements api.FeedServer.
 func (s *Server) GetConsumer(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	return s.consumer(ctx, r, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
+	consumer, err := s.consumer(ctx, r, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
+	if err == nil {
+		consumer.Forgotten = topology.ForgotFor(s.cfg.Topology(), r.Name)
+	}
+	return consumer, err
 }
 
 // inShards runs a command for a consumer in each shard that some item names.
@@ -103,8 +112,10 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 	if err != nil {
 		return err
 	}
-	_, err = control.Scatter(ctx, shards, existing, func(item T) int { return int(item.GetShard()) }, build)
-	return err
+	return s.regaining(ctx, name, func() error {
+		_, err := control.Scatter(ctx, shards, existing, func(item T) int { return int(item.GetShard()) }, build)
+		return err
+	})
 }
 
 // Confirm implements api.FeedServer.

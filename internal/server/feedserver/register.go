@@ -1,6 +1,7 @@
 package feedserver
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Register implements api.FeedServer.
@@ -32,13 +34,20 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 	if at := slices.IndexFunc(all, func(shard int) bool { return found[shard] == nil }); at >= 0 && (!whole || !r.Partial) {
 		return nil, status.Errorf(codes.Unavailable, "shard %d has no leader that answers, and %q must be registered in every shard, or it could miss readings there: try again", all[at], r.Name)
 	}
+	var missed uint64
+	for _, result := range found {
+		missed += result.GetMissed()
+	}
+	if missed > 0 && !r.AcceptMissed { // the shards check too, but some would have taken the name by then
+		return nil, status.Error(codes.FailedPrecondition, consumers.WouldMiss(r.Name))
+	}
 	if !whole {
 		lost, err := lostNames(ctx, shards, found)
 		if err != nil {
 			return nil, err
 		}
 		if _, err := shards.InEach(ctx, func(shard int) *control.Command {
-			return &control.Command{Op: register, Provisional: true, OtherConsumers: lost[shard]}
+			return &control.Command{Op: register, Provisional: true, OtherConsumers: lost[shard], UnlessMissed: !r.AcceptMissed}
 		}); err != nil {
 			return nil, err
 		}
@@ -52,9 +61,37 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 	}
 	consumer, err := everywhere(ctx, shards, r, &control.Command{Op: register})
 	if err == nil {
+		consumer.Missed = missed
 		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << consumers.HolderTieBits)
 	}
 	return consumer, err
+}
+
+// recovering asks the metadata group before it says yes, since this node may not have heard of the finish.
+func (s *Server) recovering(ctx context.Context) (bool, error) {
+	top := s.cfg.Topology()
+	if topology.Recovering(top) == nil {
+		return false, nil
+	}
+	nothing := &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{}}}
+	result, err := s.cfg.Shards().Execute(ctx, topology.MetadataGroup(top), nothing)
+	return topology.Recovering(result.GetTopology()) != nil, err
+}
+
+// regaining makes a running consumer's call. While the cluster recovers no name is removed, so one that is
+// not found has been lost: it is registered again, and the call repeated.
+func (s *Server) regaining(ctx context.Context, name string, call func() error) error {
+	failure := call()
+	if status.Code(failure) != codes.NotFound {
+		return failure
+	}
+	if recovering, err := s.recovering(ctx); !recovering {
+		return cmp.Or(err, failure)
+	}
+	if _, err := s.Register(ctx, &api.ConsumerRequest{Name: name, AcceptMissed: true}); err != nil {
+		return err
+	}
+	return call()
 }
 
 // lostNames returns, for each shard that may have lost some consumers, those that only other shards have.
@@ -106,7 +143,7 @@ func (s *Server) shardsFor(ctx context.Context, name string, given []byte) (cont
 	}
 	execute := shards.Execute
 	shards.Execute = func(ctx context.Context, shard int, command *control.Command) (*control.Result, error) {
-		return execute(ctx, shard, &control.Command{Op: command.Op, Provisional: command.Provisional, OtherConsumers: command.OtherConsumers, Ticket: ticket})
+		return execute(ctx, shard, &control.Command{Op: command.Op, Provisional: command.Provisional, OtherConsumers: command.OtherConsumers, UnlessMissed: command.UnlessMissed, Ticket: ticket})
 	}
 	return shards, nil
 }

@@ -61,8 +61,11 @@ type subscription struct {
 func (s *subscription) claim(handled *uint64) func(context.Context, *follower) error {
 	return func(ctx context.Context, f *follower) error {
 		claim := &control.Claim{Name: s.name, Holder: s.holder, Stream: s.stream, Handled: handled, Keeps: s.keeps && handled != nil}
-		result, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Claim{Claim: claim}})
-		if err != nil {
+		var result *control.Result
+		if err := f.server.regaining(ctx, s.name, func() (err error) {
+			result, err = f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Claim{Claim: claim}})
+			return err
+		}); err != nil {
 			return err
 		}
 		f.offset = result.Sent

@@ -6,19 +6,20 @@ import (
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
-// longestHold gives an operator time to restart the consumers after a loss. Backups carry all that is held.
+// longestHold is for a consumer that the operator overlooked when opening the cluster. Backups carry all that is held.
 const longestHold = time.Hour
 
-// seenHold is a shard's hold, and when this replica first saw it.
+// seenHold is a shard's hold, and when this replica first saw it with the shard open.
 type seenHold struct {
 	consumers.Hold
 	since time.Duration
 }
 
-func (was seenHold) next(hold consumers.Hold, now time.Duration) seenHold {
-	if hold == was.Hold {
+func (was seenHold) next(hold consumers.Hold, shut bool, now time.Duration) seenHold {
+	if hold == was.Hold && !shut {
 		return was
 	}
 	return seenHold{hold, now}
@@ -36,6 +37,9 @@ func endHolds(ctx context.Context, set *Set) {
 	shards := set.Shards()
 	live, sealed := historyParts(set.env, shards)
 	for _, s := range shards {
+		if topology.Shut(set.env.Layout.Get(), s.number) && !set.env.disk.Load().Filling {
+			continue
+		}
 		if now := s.summary.Load(); now.holdIsOver(set.env.History, s.Readings.Bytes(), s.partOf(live, sealed).readings) && s.Replica.Status().Leader != 0 {
 			_, err := set.env.Router.Execute(ctx, s.number, &control.Command{Op: &control.Command_EndHold{EndHold: uint64(now.hold.Hold)}})
 			set.env.Logger.Debug("stopped holding readings for lost consumers", "shard", s.number, "error", err)

@@ -15,9 +15,10 @@ func TestAHoldKeepsNoMoreThanHistoryWould(t *testing.T) {
 	for name, c := range map[string]struct {
 		lasted, history    time.Duration
 		aged, historyBytes uint64
-		filling            bool
+		filling, shut      bool
 	}{
 		"it lasts":            {lasted: time.Hour - 1, history: day, aged: 10},
+		"a day shut":          {lasted: day, history: day, shut: true},
 		"an hour":             {lasted: time.Hour, history: day},
 		"a short history":     {lasted: time.Minute, history: time.Minute},
 		"aged over a restart": {history: day, aged: 11},
@@ -30,8 +31,8 @@ func TestAHoldKeepsNoMoreThanHistoryWould(t *testing.T) {
 		if now.holdIsOver(c.history, feedBytes, room.Live) {
 			t.Errorf("%s: a hold that never began is to be ended", name)
 		}
-		now.hold = seenHold{}.next(names.Hold(), day).next(names.Hold(), now.at)
-		if over := now.holdIsOver(c.history, feedBytes, room.Live); over == (name == "it lasts") {
+		now.hold = seenHold{}.next(names.Hold(), false, day).next(names.Hold(), c.shut, now.at)
+		if over := now.holdIsOver(c.history, feedBytes, room.Live); over == (name == "it lasts" || c.shut) {
 			t.Errorf("%s: the hold is over: %v", name, over)
 		}
 	}

@@ -42,6 +42,10 @@ func bootstrap(cfg Config, top *api.Topology, shards bool) (*layout.Layout, erro
 	if err := replica.Bootstrap(idleLog(cfg), groups); err != nil {
 		return nil, err
 	}
+	return createLayout(cfg, top)
+}
+
+func createLayout(cfg Config, top *api.Topology) (*layout.Layout, error) {
 	return layout.Create(layout.Config{FS: cfg.FS, Dir: cfg.Dir, Node: cfg.ID}, top)
 }
 
@@ -66,6 +70,12 @@ func NewRestorer(cfg Config, top *api.Topology, keys ...seal.Key) (r Restorer, e
 		env.Host, err = replica.OpenIdle(idleLog(cfg))
 	}
 	return Restorer{env}, err
+}
+
+// StoreTopology replaces the one that the node will start with. It must place the groups alike.
+func (r Restorer) StoreTopology(top *api.Topology) error {
+	_, err := createLayout(r.env.Config, top)
+	return err
 }
 
 // Close makes all that was saved durable.

@@ -93,7 +93,7 @@ func (s *Shard) summarize() {
 	s.summarizeOverdue(now)
 	s.expire(now)
 	now.forgetErasures, now.censusOwed = s.spentErasures(now), shard.CensusOwed(s.state)
-	now.hold = was.hold.next(shard.HoldOf(s.state), now.at)
+	now.hold = was.hold.next(shard.HoldOf(s.state), topology.Shut(s.env.Layout.Get(), s.number), now.at)
 	s.summary.Store(now)
 	s.budget.SetPart(s.oneIn())
 	s.budget.Earn(env.Process.Now(), rate, earnsFor)

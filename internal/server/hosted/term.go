@@ -88,6 +88,8 @@ func (t *term) serve(r routing.Request) {
 	switch {
 	case r.Kind != routing.Execute && (t.sealed() || t.env.Router.Map().Sealed(t.number)):
 		r.Decline() // its sender then takes it to the children
+	case (r.Kind == routing.Store || r.Kind == routing.Try) && topology.Shut(t.env.Layout.Get(), t.number):
+		r.Decline() // it was admitted before the loss, or rebuilt from another shard's copies
 	case r.Kind == routing.Store && t.diskFull:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
 	case r.Kind == routing.Store && behind, r.Kind == routing.Store && !topology.TakesReports(t.env.Layout.Level()):

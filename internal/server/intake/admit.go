@@ -127,6 +127,9 @@ func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.
 	box := &in.outboxes[shards.OfKey(key)]
 	box.mu.Lock()
 	defer box.mu.Unlock()
+	if box.shut {
+		return api.RefusalReason_REFUSAL_REASON_RECOVERING
+	}
 	// All of the stream's reports count, since which of them are this shard's is not known.
 	if room := (admit.Quota[int]{Limit: in.shardLimit(shards), Used: box.inFlight}); !room.Allows(ahead) {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE

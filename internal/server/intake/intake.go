@@ -91,6 +91,7 @@ type outbox struct {
 	reports  []byte
 	senders  []sender
 	inFlight int // admitted, and not yet answered by the shard
+	shut     bool
 }
 
 // sender is whom to tell about one report.

@@ -188,7 +188,11 @@ var retryAfter = map[api.RefusalReason]time.Duration{
 	api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE: 100 * time.Millisecond,
 	api.RefusalReason_REFUSAL_REASON_DISK_FULL:         time.Second,
 	api.RefusalReason_REFUSAL_REASON_RISK_BUDGET:       2 * time.Second,
+	api.RefusalReason_REFUSAL_REASON_RECOVERING:        time.Second,
 }
+
+// details are for the refusals that only a person can end.
+var details = map[api.RefusalReason]string{api.RefusalReason_REFUSAL_REASON_RECOVERING: shutDetail}
 
 // acknowledge is for some of the stream's reports, which came at cameAt or later.
 func (s *stream) acknowledge(now, cameAt time.Duration, reports []sender) {
@@ -204,7 +208,7 @@ func (s *stream) acknowledge(now, cameAt time.Duration, reports []sender) {
 func (s *stream) turnAway(now time.Duration, id uint64, reason api.RefusalReason) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.refuse(id, reason, "")
+	s.refuse(id, reason, details[reason])
 	s.promptUntil = now + promptFor
 	s.answered(now, now, 1, false)
 }

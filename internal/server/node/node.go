@@ -143,7 +143,7 @@ func (n *Node) Open() (err error) {
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats,
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats, steered.RemindOfRecovery,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys, admin.Service{Node: n.admin}.LeaveOldLevels, again.Run, again.MeasureReach, n.layout.Run, func(ctx context.Context) {
 		n.layout.Seek(ctx, func() bool { return len(n.router.Alive()) == 0 })

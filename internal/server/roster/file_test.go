@@ -1,13 +1,14 @@
 package roster
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 const stationSeven = "station:0000000000000007"
@@ -36,11 +37,12 @@ func TestABackupOfOldNodesKnowsThatStationsHoldCredentials(t *testing.T) {
 	}
 }
 
-func TestABackupOfOldNodesKnowsTheirConsumers(t *testing.T) {
-	knownbug.Expect(t, "old-nodes-backup-lacks-consumers", func() error {
-		if behind := behindAfterRestore(nil); !slices.Contains(behind, "consumer:job") {
-			return fmt.Errorf("only %v are behind", behind)
-		}
-		return nil
-	})
+func TestARestoredRosterIsNotWholeUntilItWouldHaveForgottenWhatItLacks(t *testing.T) {
+	restored := &api.Topology{Revoked: []*api.Revocation{pki.BarEarlierNodes(now.Unix())}} // by any release, from any backup
+	if CheckWhole(restored, now.Add(Memory-time.Minute)) == nil {
+		t.Errorf("a rotation would wait only for %v, and not for consumer:job", behindAfterRestore(nil))
+	}
+	if err := errors.Join(CheckWhole(restored, now.Add(Memory)), CheckWhole(&api.Topology{}, now)); err != nil {
+		t.Error(err)
+	}
 }

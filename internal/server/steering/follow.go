@@ -16,10 +16,11 @@ func (n Node) FollowFormats(ctx context.Context) {
 	}
 }
 
-// UseFormats tells the search, the intake and so the stations of the lengths in use, and the intake what a stored report may say.
+// UseFormats tells the search, the intake and so the stations of the lengths in use, and the intake which shards are shut and what a stored report may say.
 func (n Node) UseFormats(top *api.Topology) {
 	n.Pool.SetLongest(topology.LongestFormat(top))
 	n.Intake.SetLengths(topology.ReadingBytes(top))
+	n.Intake.FollowRecovery(top)
 	if topology.Has(top, levels.UncertainTimes) {
 		n.Intake.StoreUncertainTimes()
 	}

@@ -13,13 +13,14 @@ function describe(history, wanted) {
     const outcome = e.outcome?.replaceAll("_", " ");
     const counters = e.missing > 1 ? `${e.fcnt}–${e.fcnt + e.missing - 1}` : `${e.fcnt}`;
     return [when(e.time), e.session ? link({ eui: history.dev_eui, fcnt: e.fcnt, session: e.session }, "mono", counters) : "–",
-      element("span", e.kind, { gap: `${count(e.missing ?? 0)} lost`, overdue: `${count(e.missing ?? 0)} overdue, with no counter used`, failed_copy: `failed copy: ${outcome}` }[e.kind] ?? outcome),
+      element("span", e.kind, { gap: e.missing ? `${count(e.missing)} ${outcome ?? "lost"}` : "any readings are forgotten", overdue: `${count(e.missing ?? 0)} overdue, with no counter used`, failed_copy: `failed copy: ${outcome}` }[e.kind] ?? outcome),
       element("span", "", ...(e.heard ?? []).flatMap((h) => [link({ station: h.station }, "mono", h.station), ` ${h.rssi_dbm} dBm `]))];
   };
   const period = [history.since && `since ${when(history.since)}`, history.until && `until ${when(history.until)}`].filter(Boolean).join(" ");
   const earlier = history.earlier_until ? [element("p", "", link({ ...wanted, until: new Date(history.earlier_until).toISOString() }, "", "Show earlier events"))] : [];
   const overdue = history.overdue ? `${count(history.overdue)} overdue, ` : "", byThen = history.until ? "by then " : "";
-  const counts = `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${overdue}${plural(history.failed_copies, "failed copy", "failed copies")}`;
+  const forgotten = history.forgotten ? `${count(history.forgotten)} forgotten, ` : "";
+  const counts = `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${forgotten}${overdue}${plural(history.failed_copies, "failed copy", "failed copies")}`;
   return [
     element("p", "", history.at_least ? "At least " : "", element("b", "", counts),
       ` ${period || "in all that is kept"}. `,

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/ops/report"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// printRecovery says what the cluster waits for, if anything.
+func printRecovery(top *api.Topology) {
+	if steps := health.RecoverySteps(top); steps != nil {
+		fmt.Printf("\nTHE SHARDS THAT LOST DATA TAKE NO REPORTS until you have told the cluster what it forgot:\n  %s\n%s\n", strings.Join(steps, "\n  "), health.SpoolsFill)
+	}
+}
+
+type recoveredCmd struct {
+	connection
+	Yes   bool `help:"Go ahead. Without it, the command only shows what the cluster has been told."`
+	Force bool `help:"Go ahead although the imports have not had every meter, or some shards cannot be asked. A meter whose AppSKey has changed then gives garbage until it is imported."`
+}
+
+func (c *recoveredCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		top, err := provision.LatestTopology(ctx, admin)
+		if err != nil {
+			return err
+		}
+		recovery := topology.Recovering(top)
+		if recovery == nil {
+			fmt.Println("The cluster is open, and waits for nothing.")
+			return nil
+		}
+		status, err := health.Ask(ctx, admin, &api.StatusRequest{Detail: true})
+		if err != nil {
+			return err
+		}
+		status.Topology = top
+		found := health.Assess(status, time.Now())
+		var names []string
+		for _, consumer := range found.Consumers {
+			names = append(names, consumer.Name)
+		}
+		fmt.Printf("These consumers are registered, and any other may miss readings: %s.\n", cmp.Or(report.Printable(strings.Join(names, ", ")), "none"))
+		for _, credential := range found.Unadmitted {
+			fmt.Printf("%s is refused until you run `reweave credential admit` for it.\n", credential)
+		}
+		switch unready := errors.Join(checkImports(ctx, admin, top, recovery), completeNames(ctx, admin, names)); {
+		case unready != nil && !c.Force:
+			return fmt.Errorf("the cluster stays shut: %w. To open it all the same, add --force", unready)
+		case !c.Yes:
+			return errors.New("the cluster stays shut. If no consumer is missing, and you have repeated the revocations, removals and erasures that it lost, add --yes")
+		}
+		if err := provision.TakeStep(ctx, admin, &api.RecoveryStep{Name: recovery.Name, Finish: true, Consumers: names}); err != nil {
+			return err
+		}
+		fmt.Println("The cluster is open, and the stations now send what they have kept. Take a new backup.")
+		return nil
+	})
+}
+
+// checkImports fails unless the lists that a recovering cluster has been given are large enough to have all of its meters.
+func checkImports(ctx context.Context, admin *client.Client, top *api.Topology, recovery *api.Recovery) error {
+	var imported uint64
+	for _, one := range recovery.Imports {
+		fmt.Printf("It has been given %s by %s.\n", english.Plural(int(one.Count), "session", ""), report.Printable(one.Name))
+		imported += one.Count
+	}
+	current, err := report.CountCurrent(ctx, admin, top)
+	if err == nil && imported < current {
+		return fmt.Errorf("it has %s, and has been given %d since %s. The others' keys may have changed, so import your whole list of meters, or restart sync and let it finish a round",
+			english.Plural(int(current), "current session", ""), imported, topology.Cause(recovery))
+	}
+	return err
+}
+
+// completeNames registers consumers again in the shards that have lost them.
+func completeNames(ctx context.Context, admin *client.Client, names []string) error {
+	for _, name := range names {
+		consumer, err := admin.GetConsumer(ctx, name)
+		if consumer.GetIncomplete() {
+			_, err = admin.RegisterAnyway(ctx, name)
+		}
+		if err != nil {
+			return fmt.Errorf("some shards may lack the consumer %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+type credentialAdmitCmd struct {
+	connection
+	Role   pki.Role `arg:"" optional:"" help:"consumer or admin."`
+	Names  []string `arg:"" optional:"" name:"name" help:"Every credential of these is admitted, unless the cluster knows that it is revoked."`
+	Serial []string `help:"Admit just the credentials with these serial numbers, from the first line of their files."`
+	All    bool     `help:"Admit every credential. First repeat each revocation that the cluster has lost."`
+}
+
+func (c *credentialAdmitCmd) Run(ctx context.Context) error {
+	ids, err := identities(c.Role, c.Names)
+	if err != nil {
+		return err
+	}
+	step := &api.RecoveryStep{Admit: c.Serial}
+	for _, id := range ids {
+		step.Admit = append(step.Admit, id.String())
+	}
+	if c.All == (len(step.Admit) > 0) {
+		return errors.New("give a role and names or --serial, or else --all")
+	} else if c.All {
+		step.Admit = []string{topology.AdmitAll}
+	}
+	return c.with(func(admin *client.Client) error {
+		return c.recorded(ctx, admin, func() error {
+			top, err := admin.Topology(ctx)
+			if err != nil {
+				return err
+			}
+			if topology.SetBack(top) == nil {
+				fmt.Println("The cluster has lost no revocation, so no credential needs admitting.")
+				return nil
+			}
+			for newest := range topology.Recoveries(top) {
+				step.Name = newest.Name
+			}
+			if err = provision.TakeStep(ctx, admin, step); err == nil {
+				fmt.Println("admitted", strings.Join(step.Admit, ", "))
+			}
+			return err
+		})
+	})
+}
