@@ -12,6 +12,7 @@ The tester was a model that wrote none of the code. It used real nodes and Mosqu
 | [A first start failed in a new cluster](../bugs/first-start-needs-a-gateway.md) | Fixed. |
 | [A slow device held up joins](../bugs/slow-device-holds-up-joins.md) | Fixed. |
 | [A released reading waited for ever](../bugs/released-reading-waits-for-ever.md) | Fixed. |
+| [A fresh reading overtook a check](../bugs/fresh-reading-overtakes-a-check.md) | Fixed. |
 | [Too few connections escape the fence](../bugs/few-connections-escape-fence.md) | Listed. |
 | [A copy with a damaged address is not found](../bugs/ignored-gateway-strands-readings.md) | Listed. |
 

@@ -60,6 +60,13 @@ func TestAReadingThatIsErasedWhileItWaitsIsNotSent(t *testing.T) {
 func TestReadingsWaitInOrderWhileTheirShardCannotBeAskedAboutErasures(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
+	t.Run("beside another shard's", func(t *testing.T) { withholdBefore(t, 0) })
+	t.Run("in a datagram of their own", func(t *testing.T) { withholdBefore(t, resendAfter/3) })
+}
+
+// withholdBefore sends another shard's reading some time after those that must wait.
+func withholdBefore(t *testing.T, gap time.Duration) {
+	t.Parallel()
 	const downShard, erased = 1, 2
 	s, mock := start(t)
 	var back atomic.Bool
@@ -77,7 +84,9 @@ func TestReadingsWaitInOrderWhileTheirShardCannotBeAskedAboutErasures(t *testing
 		return p
 	}
 	mock.SetDeaf(true)
-	waiting, other := []*forward.Item{hear(downShard, 1), hear(downShard, erased), hear(downShard, 3)}, hear(0, 0)
+	waiting := []*forward.Item{hear(downShard, 1), hear(downShard, erased), hear(downShard, 3)}
+	time.Sleep(gap)
+	other := hear(0, 0)
 	time.Sleep(trustedFor + time.Second)
 	mock.SetDeaf(false)
 	awaitFate(t, forward.Delivered, other)

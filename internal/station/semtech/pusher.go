@@ -117,6 +117,7 @@ type gateway struct {
 	isReady  bool
 	inFlight int       // datagrams that have no strike
 	suspects int       // those that have
+	unready  int       // datagrams that are overdue, but may not go again yet
 	probe    *flight   // nil if none is unanswered
 	heardAt  time.Time // the server has answered something that was sent no sooner
 	sentAt   time.Time
@@ -141,6 +142,18 @@ type flight struct {
 	firstAt time.Time
 	strikes int
 	trialAt time.Time // of its first try since the last strike
+	unready bool
+}
+
+// setReady keeps a gateway's later frames from overtaking a datagram that must wait, since a server would then drop its frames.
+func (p *Pusher) setReady(d *flight, ready bool) {
+	if d.unready && ready {
+		d.gateway.unready--
+		p.consider(d.gateway)
+	} else if !d.unready && !ready {
+		d.gateway.unready++
+	}
+	d.unready = !ready
 }
 
 // NewPusher starts a pusher. Close it after use.
@@ -261,7 +274,7 @@ func tellIgnored(frames []queued) {
 }
 
 func (g *gateway) canSend() bool {
-	return len(g.queue) > 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
+	return len(g.queue) > 0 && g.unready == 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
 }
 
 // consider puts a gateway in line, if it has something to send and room for it.
@@ -377,6 +390,7 @@ func (p *Pusher) acked(token uint16) {
 
 func (p *Pusher) retire(d *flight) {
 	delete(p.unanswered, d.token)
+	p.setReady(d, true)
 	g := d.gateway
 	switch {
 	case d == g.probe:
@@ -409,7 +423,10 @@ func (p *Pusher) resendOverdue(now time.Time) {
 		}
 		g := d.gateway
 		p.passed = max(p.passed, d.number)
-		if now.Sub(g.sentAt) < gatewaySpacing || !allReady(d.frames, now) {
+		if now.Sub(g.sentAt) < gatewaySpacing {
+			continue
+		}
+		if p.setReady(d, allReady(d.frames, now)); d.unready {
 			continue
 		}
 		room--
