@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -94,6 +95,16 @@ func TestARestoreKnowsWhatEachConsumerMayHaveMissed(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: got %q, want %q", name, got, want)
+		}
+	}
+}
+
+func TestARestoreBeginsAtALevelThatTakesLaterHoldersBack(t *testing.T) {
+	nodes := []*api.Node{{Id: 1, Address: "a:1"}, {Id: 2, Address: "b:1"}, {Id: 3, Address: "c:1"}}
+	for level, want := range map[uint32]uint32{levels.Third: levels.Fourth, levels.Fourth: levels.Fourth, levels.Fifth: levels.Fifth} {
+		lost := &api.Topology{Level: level, Nodes: nodes, ReadingBytes: 40, Shards: []*api.Placement{{}}}
+		if restored, err := Restored(lost, nodes, 1); restored.GetLevel() != want {
+			t.Errorf("a backup of level %d gives level %d: %v", level, restored.GetLevel(), err)
 		}
 	}
 }
