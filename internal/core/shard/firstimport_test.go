@@ -1,15 +1,24 @@
 package shard
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -76,4 +85,52 @@ func TestACounterBelowAFirstImportIsDeliveredOnceThroughRemovalsAndRestores(t *t
 			t.Errorf("%d count as lost", lost)
 		}
 	})
+}
+
+// importFleet puts meters that have sent for up to two years, and returns how long that took.
+func importFleet(r *rig, meters int, handover bool) (took time.Duration) {
+	random, none := rand.New(rand.NewPCG(1, 2)), sessions.NewTombstones()
+	for from := 0; from < meters; from += 1000 {
+		var put control.Put
+		for eui := range uint64(1000) {
+			m := newMeter(uint64(from)+eui+1, frame.Lean, random.Uint32N(70_000))
+			m.Handover, put.Meters = handover, append(put.Meters, m.Meter)
+		}
+		start := time.Now()
+		r.state.lifecycle.put(&put, none)
+		took += time.Since(start)
+	}
+	return took
+}
+
+// BenchmarkFirstImport gives a meter's memory at once, and after 200 readings of which one in 50 is lost and one in 50 rebuilt. Give it -benchtime 1x.
+func BenchmarkFirstImport(b *testing.B) {
+	const meters = 300_000
+	for _, handover := range []bool{false, true} {
+		b.Run(fmt.Sprint("handover=", handover), func(b *testing.B) {
+			r, random := newRig(b), rand.New(rand.NewPCG(3, 4))
+			s, before := r.state, liveHeap()
+			weigh := func(unit string) {
+				s.ShrinkToFit()
+				s.ShrinkToFit()
+				s.Capture().Release()
+				b.ReportMetric((liveHeap()-before)/meters, unit)
+			}
+			b.ReportMetric(float64(importFleet(r, meters, handover))/meters, "ns/put")
+			weigh("B/meter")
+			heard, f, start := record.AppendReport(nil, &api.Report{}, 1, 20_000*api.DayMs), counters.Frame{PHY: make([]byte, 53)}, time.Now()
+			for i := range 200 * meters {
+				row, luck := table.Row(i%meters), random.IntN(50)
+				if f.FCnt = s.sessions.At(row).Next(); luck == 0 {
+					f.FCnt++
+				}
+				s.accounts.BeforeTake(row, f.FCnt, heard)
+				s.counters.Take(row, &f, 0)
+				s.accounts.CountReading(row, f.FCnt, heard, stats.Airtime{}, luck == 1, 0)
+			}
+			b.ReportMetric(float64(time.Since(start))/(200*meters), "ns/reading")
+			weigh("B/meter-in-use")
+			runtime.KeepAlive(r)
+		})
+	}
 }

@@ -29,7 +29,7 @@ func (s *Sets) Check() error {
 func (s *Sets) checkSet(r table.Row) error {
 	w, k, gaps := s.at(r), s.keptOnlyOf(r), s.gaps.inOrder(r)
 	switch {
-	case w.Tracked() > record.WindowBits || uint32(w.Tracked()) > w.Next() || w.accountedFrom() > w.bottom():
+	case w.Session[record.TrackedAt] > record.TrackedFromZero || uint32(w.Tracked()) > w.Next() || w.accountedFrom() > w.bottom():
 		return fmt.Errorf("the window reaches below counter 0, from %d", w.Next())
 	case len(gaps) > s.limits.GapsOfOneSession+s.limits.pacedGaps():
 		return fmt.Errorf("it has %d gaps", len(gaps))
@@ -41,7 +41,11 @@ func (s *Sets) checkSet(r table.Row) error {
 			return fmt.Errorf("the gap from %d to %d is empty, misplaced or overlaps another", g.first(), g.end())
 		}
 	}
-	if older, newer := s.gaps.runs(r), s.holes.runs(r, w); len(older) > 0 && len(newer) > 0 && older[len(older)-1].to > newer[0].from {
+	older, newer := s.gaps.runs(r), s.holes.runs(r, w)
+	if prelude := (runs{{0, w.preludeBelow()}}); len(older.and(prelude))+len(newer.and(prelude)) > 0 {
+		return fmt.Errorf("the gaps %v or the ring's %v reach into the prelude %v", older, newer, prelude)
+	}
+	if len(older) > 0 && len(newer) > 0 && older[len(older)-1].to > newer[0].from {
 		return fmt.Errorf("the gaps %v do not lie below the ring's %v", older, newer)
 	}
 	if open := s.belowWindow(r); len(open) > 0 && (open[0].from < k.to || open[len(open)-1].to > w.bottom()) {

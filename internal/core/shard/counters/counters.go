@@ -15,6 +15,7 @@
 //
 // The last 128 counters are bits in the session's row. Below those come a ring of
 // bits for each session, and then gaps, in a bounded table. Those that are open to kept frames are in a map.
+// Those below a session's first reading take no room: see prelude.go.
 package counters
 
 import (
@@ -96,7 +97,7 @@ func (v *View) State(r table.Row, fcnt uint32) State {
 	if state, known := w.state(fcnt); known {
 		return state
 	}
-	if v.holes.isOpen(r, w, fcnt) || v.gaps.isOpen(r, fcnt) {
+	if fcnt < w.preludeBelow() || v.holes.isOpen(r, w, fcnt) || v.gaps.isOpen(r, fcnt) {
 		return Open
 	}
 	if state, known := v.keptOnlyOf(r).state(fcnt); known {
@@ -160,7 +161,7 @@ func (s *Sets) takeOpen(r table.Row, f *Frame, clock time.Duration) {
 	s.keepOpen(r, f.FCnt+1, true, clock) // which does nothing for the highest counter
 	w := s.edit(r)
 	switch _, inWindow := w.state(f.FCnt); {
-	case inWindow:
+	case f.FCnt >= w.Next(), prelude{s, r}.cut(f.FCnt, clock), inWindow:
 	case s.holes.isOpen(r, w, f.FCnt):
 		s.holes.fill(r, f.FCnt)
 	default:

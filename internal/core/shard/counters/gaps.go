@@ -163,6 +163,17 @@ func (gs *gaps) open(of table.Row, counters run) gap {
 	return g
 }
 
+// add is open for counters that may instead lie below them all. They are wanted until some time.
+func (gs *gaps) add(of table.Row, counters run, until time.Duration) {
+	if at, g := gs.below(of, counters.to-1); g != nil && g.first() > counters.from {
+		g = gs.Edit(at)
+		g.open(run{g.first(), counters.to})
+		g.want(until)
+		counters.to = g.first()
+	}
+	gs.open(of, counters).want(until)
+}
+
 // fill closes an open counter.
 func (s *Sets) fill(of table.Row, fcnt uint32, now time.Duration) {
 	gs := &s.gaps
@@ -248,8 +259,10 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 	drop := func(r table.Row) {
 		g := gap(gs.At(r))
 		s.forgotten += uint64(g.size())
-		dropped(g.session(), g.end())
+		session, end, until := g.session(), g.end(), time.Duration(g.wantedUntil())*time.Minute
 		gs.Remove(r)
+		prelude{s, session}.spellOut(until)
+		dropped(session, end)
 	}
 	var space [gapsOfOneSession + 1]table.Row
 	own, paced := space[:0], make([]table.Row, 0, gapsOfOneSession)

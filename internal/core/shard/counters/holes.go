@@ -1,6 +1,7 @@
 package counters
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -128,15 +129,15 @@ func (s *Sets) keepOpen(r table.Row, next uint32, taken bool, clock time.Duratio
 	} else if next <= w.Next() {
 		return
 	}
-	slide := sliding{Sets: s, r: r, next: next, clock: clock, accountedFrom: w.accountedFrom()}
+	slide := newSliding(s, r, next, clock)
 	passesAny := next > w.Next()+1 || !taken
-	if next/blockCounters > w.Next()/blockCounters && (s.holes.has(r) || passesAny || w.hasOpen()) {
+	if next/blockCounters > w.Next()/blockCounters && (s.holes.has(r) || prelude{s, r}.mayNeedRing(slide.prelude, passesAny)) {
 		slide.turnRing()
 	}
 	if next > record.WindowBits {
 		bottom := next - record.WindowBits
 		w.openRuns(bottom, slide.open)
-		s.edit(r).account(slide.accountedFrom, max(bottom, w.bottom()))
+		slide.finish(max(bottom, w.bottom()))
 	}
 }
 
@@ -148,6 +149,31 @@ type sliding struct {
 	clock time.Duration
 	// accountedFrom stands for the session's, whose window may have yet to move.
 	accountedFrom uint32
+	// prelude is the end of the session's below the window. Until finish, nothing else has those counters.
+	prelude uint32
+}
+
+func newSliding(s *Sets, r table.Row, next uint32, clock time.Duration) sliding {
+	w := s.at(r)
+	if w.preludeBelow() > 0 {
+		w = s.edit(r)
+	}
+	prelude := w.takePrelude()
+	return sliding{Sets: s, r: r, next: next, clock: clock, accountedFrom: w.accountedFrom(), prelude: prelude}
+}
+
+// finish writes the row for a window that begins at some counter.
+func (s *sliding) finish(bottom uint32) {
+	if s.prelude > 0 && s.accountedFrom <= s.prelude && bottom-s.prelude <= math.MaxUint16 && s.next-bottom == record.WindowBits {
+		w := s.edit(s.r)
+		w.Session[record.TrackedAt] = record.TrackedFromZero
+		w.account(s.prelude, bottom)
+		return
+	}
+	if s.prelude > 0 {
+		s.store(run{0, s.prelude})
+	}
+	s.edit(s.r).account(s.accountedFrom, bottom)
 }
 
 // dropped is Sets.forgetBelow.
@@ -184,11 +210,19 @@ func (g ring) pass(block, next uint32, clock time.Duration) {
 	}
 }
 
-// open adds counters below the window, and above all the other open ones there, for OpenFor from now.
+// open adds counters below the window, for OpenFor from now. They lie above all those in the ring and the gaps, or below them all.
 func (s *sliding) open(counters run) {
+	if counters.from == s.prelude && s.Level.Has(levels.OpenFirstImports) {
+		s.prelude = counters.to
+	} else {
+		s.store(counters)
+	}
+}
+
+func (s *sliding) store(counters run) {
 	floor := ringFloor(s.next)
 	if counters.from < floor {
-		s.gaps.open(s.r, run{counters.from, min(counters.to, floor)}).want(s.clock + OpenFor)
+		s.gaps.add(s.r, run{counters.from, min(counters.to, floor)}, s.clock+OpenFor)
 		s.trimGaps(s.r, s.clock, s.dropped)
 	}
 	if counters.to > floor {
@@ -204,16 +238,19 @@ func (s *Sets) reopen(r table.Row, open runs, clock time.Duration) {
 	if len(open) > 0 || w.hasOpen() {
 		s.holes.edit(r).pass(ringFloor(w.Next())/blockCounters, w.Next(), clock)
 	}
-	slide := sliding{Sets: s, r: r, next: w.Next(), clock: clock}
+	slide := newSliding(s, r, w.Next(), clock)
 	for _, counters := range open {
 		slide.open(counters)
 	}
-	s.forgetBelow(r, slide.accountedFrom)
+	slide.finish(w.bottom())
 }
 
 // belowWindow returns a session's open counters there.
 func (v *View) belowWindow(r table.Row) runs {
 	open := v.gaps.runs(r)
+	if end := v.at(r).preludeBelow(); end > 0 {
+		open = open.with(run{0, end})
+	}
 	for _, counters := range v.holes.runs(r, v.at(r)) {
 		open = open.with(counters)
 	}
@@ -225,5 +262,5 @@ func (v *View) HasPassedUnused(r table.Row) bool {
 	for range v.gaps.Find(uint64(r)) {
 		return true
 	}
-	return v.at(r).hasOpen() || v.holes.has(r) && !table.IsFree(v.holes.At(r)[:8*ringBlocks])
+	return v.at(r).hasOpen() || v.at(r).preludeBelow() > 0 || v.holes.has(r) && !table.IsFree(v.holes.At(r)[:8*ringBlocks])
 }

@@ -22,7 +22,9 @@ type set struct {
 }
 
 func (v *View) copyOf(r table.Row) set {
-	return set{window{slices.Clone(v.rows.At(r))}, v.belowWindow(r), v.keptOnlyOf(r)}
+	w := window{slices.Clone(v.rows.At(r))}
+	w.takePrelude()
+	return set{w, v.belowWindow(r), v.keptOnlyOf(r)}
 }
 
 // closedBelow returns the set that a tombstone stands for.
@@ -72,6 +74,7 @@ func (s *Sets) join(r table.Row, b set, before uint64, clock time.Duration) {
 	}
 
 	w := s.edit(r)
+	w.takePrelude()
 	w.closeAs(b.window)
 	w.account(accountedFrom, w.bottom())
 	if below := open.and(runs{{0, w.bottom()}}); s.fourthLevel {

@@ -105,6 +105,9 @@ func (s *Sets) closeToKept(r table.Row) {
 func (v *View) Matching(r table.Row, low, wrap uint32, limit int, kept bool) []uint32 {
 	all := v.holes.matching(r, v.at(r), low, wrap, limit)
 	all = append(all, v.gaps.matching(r, low, wrap, limit-len(all))...)
+	for fcnt := highestMatching(v.at(r).preludeBelow(), low, wrap); fcnt >= 0 && len(all) < limit; fcnt -= int64(wrap) {
+		all = append(all, uint32(fcnt))
+	}
 	if !kept {
 		return all
 	}

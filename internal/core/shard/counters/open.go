@@ -9,6 +9,7 @@ import (
 // OpenFrom counts a session's open counters from one up to its next.
 func (v *View) OpenFrom(r table.Row, fcnt uint32) (open uint64) {
 	w := v.at(r)
+	open = uint64(max(w.preludeBelow(), fcnt) - fcnt)
 	count := func(word uint64, first uint32) { open += uint64(bits.OnesCount64(word >> (max(fcnt, first) - first))) }
 	for at := range v.gaps.Find(uint64(r)) {
 		g := gap(v.gaps.At(at))

@@ -67,7 +67,9 @@ func (w window) advance(next uint32) {
 	} else {
 		w.setBits(lo<<by, hi<<by|lo>>(64-by))
 	}
-	w.Session[record.TrackedAt] = byte(min(uint(w.Tracked())+by, record.WindowBits))
+	if w.Tracked() < record.WindowBits {
+		w.Session[record.TrackedAt] = byte(min(uint(w.Tracked())+by, record.WindowBits))
+	}
 	if next/record.WindowBits != w.Next()/record.WindowBits {
 		w.Session[record.RecoveriesAt] /= 2
 	}
@@ -110,13 +112,16 @@ func (w window) marksDiffer(f *Frame) bool {
 }
 
 // hasOpen reports whether it tracks any counter that is.
-func (w window) hasOpen() bool {
+func (w window) hasOpen() bool { return w.deliveredInARow() < w.Tracked() }
+
+// deliveredInARow counts from the highest down.
+func (w window) deliveredInARow() int {
 	lo, hi := w.Window()
-	delivered := bits.TrailingZeros64(^lo) // in a row, from the highest down
+	delivered := bits.TrailingZeros64(^lo)
 	if delivered == 64 {
 		delivered += bits.TrailingZeros64(^hi)
 	}
-	return delivered < w.Tracked()
+	return delivered
 }
 
 // endOfOpenRun returns the first counter, from one in the window on, that is not open. It stops at limit.

@@ -185,7 +185,20 @@ func (s Session) Window() (lo, hi uint64) { return le.Uint64(s[WindowAt:]), le.U
 
 // Tracked returns how many of the window's low bits count. The counters below
 // those left it, or were used before the meter was registered.
-func (s Session) Tracked() int { return int(s[TrackedAt]) }
+func (s Session) Tracked() int { return min(int(s[TrackedAt]), WindowBits) }
+
+// TrackedFromZero is stored for that, from the fifth level on, if all bits count and every counter below the accounted ones is open.
+const TrackedFromZero = WindowBits + 1
+
+// LowestDelivered looks only in the window. It returns Next if it finds none.
+func (s Session) LowestDelivered() (fcnt uint32, found bool) {
+	lo, hi := s.Window()
+	span := bits.Len64(lo)
+	if hi != 0 {
+		span = 64 + bits.Len64(hi)
+	}
+	return s.Next() - uint32(span), span > 0
+}
 
 // DeliveredInWindow counts the window's bits.
 func (s Session) DeliveredInWindow() int {

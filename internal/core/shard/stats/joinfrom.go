@@ -1,11 +1,14 @@
 package stats
 
-import "fernmoor.example/reweave/internal/core/shard/table"
+import (
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
 
 // JoinFrom is Join for counters that no row has, and of which FirstDelivered gave first and found.
 func JoinFrom(as *Accounts, r table.Row, first uint32, found bool, join func()) {
 	join()
-	if lowest, inWindow := lowestDelivered(as.sessions.Rows.At(r)); found && (!inWindow || first < lowest) {
+	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); found && (!inWindow || first < lowest) {
 		as.noteHeardEarlier(r, first)
 	}
 }

@@ -1,23 +1,11 @@
 package stats
 
 import (
-	"math/bits"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
-
-// lowestDelivered looks only in the window.
-func lowestDelivered(m record.Session) (fcnt uint32, found bool) {
-	lo, hi := m.Window()
-	span := bits.Len64(lo)
-	if hi != 0 {
-		span = 64 + bits.Len64(hi)
-	}
-	return m.Next() - uint32(span), span > 0
-}
 
 // FirstDelivered returns a counter from which on a session's open ones are lost, or false if it has had no reading.
 func (as *Accounts) FirstDelivered(r table.Row) (fcnt uint32, found bool) {
@@ -25,7 +13,7 @@ func (as *Accounts) FirstDelivered(r table.Row) (fcnt uint32, found bool) {
 	if m.Is(record.HeardEarlier) {
 		return as.Ledgers.of(r).first(), true
 	}
-	return lowestDelivered(m)
+	return m.LowestDelivered()
 }
 
 // Horizon returns the counter below which none of a session's is lost, since its meter used them before the cluster knew it.
@@ -46,7 +34,7 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 		copy(as.Ledgers.edit(r)[horizonAt:], theirs[horizonAt:])
 	}
 	join()
-	if lowest, inWindow := lowestDelivered(as.sessions.Rows.At(r)); as.fourthLevel && found && (!inWindow || first < lowest) {
+	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); as.fourthLevel && found && (!inWindow || first < lowest) {
 		as.noteHeardEarlier(r, first)
 	}
 }
@@ -92,7 +80,7 @@ func (ls Ledgers) isLongBefore(r table.Row, m record.Session, fcnt uint32) bool 
 }
 
 func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origin) {
-	lowest, inWindow := lowestDelivered(m)
+	lowest, inWindow := m.LowestDelivered()
 	switch earlier := m.Is(record.HeardEarlier); {
 	case fcnt == m.Next():
 	case !inWindow && !earlier:
@@ -122,7 +110,7 @@ func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origi
 // CountPassed must come before a session's next counter is raised with no reading, as by a put.
 func (as *Accounts) CountPassed(r table.Row, next uint32, nowMs int64) {
 	m := record.Session(as.sessions.Rows.At(r))
-	if _, inWindow := lowestDelivered(m); inWindow || m.Is(record.HeardEarlier) {
+	if _, inWindow := m.LowestDelivered(); inWindow || m.Is(record.HeardEarlier) {
 		o := origin{deviceType: as.typeOf(m)}
 		if days := as.types.days; len(days) > 0 {
 			o.day = days[len(days)-1]
@@ -140,7 +128,7 @@ func (as *Accounts) CountPassed(r table.Row, next uint32, nowMs int64) {
 // BeforeSlide must come before a session's next counter is raised for any reason.
 func (as *Accounts) BeforeSlide(r table.Row, next uint32) {
 	if m := record.Session(as.sessions.Rows.At(r)); !m.Is(record.HeardEarlier) && next > m.Next() {
-		if lowest, found := lowestDelivered(m); found && next-lowest > record.WindowBits {
+		if lowest, found := m.LowestDelivered(); found && next-lowest > record.WindowBits {
 			as.noteHeardEarlier(r, lowest)
 		}
 	}

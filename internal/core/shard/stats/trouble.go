@@ -9,7 +9,7 @@ import (
 // Trouble fills in how well a session is served, by the counters in its window, and by its predecessor's for as long as that has room.
 func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble {
 	m := record.Session(as.sessions.Rows.At(r))
-	lowest, _ := lowestDelivered(m)
+	lowest, _ := m.LowestDelivered()
 	lost := int(m.Next()-lowest) - m.DeliveredInWindow()
 	if m.Is(record.HeardEarlier) {
 		lost = max(0, m.Tracked()-m.DeliveredInWindow())

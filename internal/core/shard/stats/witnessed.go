@@ -19,7 +19,7 @@ func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
 	if as.Ledgers.isLongBefore(r, m, fcnt) {
 		return
 	}
-	if _, inWindow := lowestDelivered(m); fcnt >= m.Next() || !inWindow {
+	if _, inWindow := m.LowestDelivered(); fcnt >= m.Next() || !inWindow {
 		as.CountPassed(r, fcnt, 0)
 		return
 	}
