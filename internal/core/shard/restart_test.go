@@ -150,3 +150,16 @@ func TestBelowAHandoverNoTimeOfDayShowsARestart(t *testing.T) {
 		}
 	}
 }
+
+// What a session inherits lies in the bytes that will hold its first delivered counter.
+func TestALateReadingAfterARejoinTakesItsLossBack(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{
+		Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}, Troubles: []*api.MeterTrouble{{Counters: 128, Lost: 3, Recovered: 4}},
+	}}})
+	r.send(m, 0, 3, 1)
+	r.run(timing.HoldAtMost)
+	if got := tallyOf(r); got.Delivered != 3 || got.Lost != 1 {
+		t.Errorf("only 2 is lost: %v", got)
+	}
+}

@@ -99,7 +99,7 @@ func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origi
 		}
 	case !as.fourthLevel:
 		legacy{as}.countLate(r, m, fcnt, o)
-	case fcnt < as.Ledgers.of(r).first():
+	case earlier && fcnt < as.Ledgers.of(r).first():
 		as.lose(r, fcnt+1, as.Ledgers.of(r).first(), o)
 		as.Ledgers.edit(r).setFirst(fcnt)
 	case fcnt >= as.Horizon(r):
