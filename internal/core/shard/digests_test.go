@@ -184,3 +184,22 @@ func TestARestartIsNamedInALargeFleet(t *testing.T) {
 		t.Error("it is still named after it has passed its old counter")
 	}
 }
+
+// With no live report to go by, each frame of a backlog is the freshest so far.
+func TestABacklogOfCopiesNamesNoMeterInAQuietShard(t *testing.T) {
+	for name, quiet := range map[string]func(*rig){"an election": (*rig).elect, "two silent hours": func(r *rig) { r.wait(2 * time.Hour) }} {
+		r, m := (&rig{t: t, limits: Limits{Digests: 1, LatestDigests: 1}}).start(), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		for station := range uint64(2) {
+			for fcnt := range uint32(20) {
+				if r.offerAt(1+station, time.Duration(fcnt)*15*time.Minute, r.heard(m, fcnt, 0)); station == 0 {
+					r.wait(15 * time.Minute)
+				}
+			}
+			if named := r.leader.Troubled(); len(named) > 0 {
+				t.Errorf("after %s, the leader names %v", name, named)
+			}
+			quiet(r)
+		}
+	}
+}

@@ -87,6 +87,21 @@ func TestACounterBelowAFirstImportIsDeliveredOnceThroughRemovalsAndRestores(t *t
 	})
 }
 
+// Every stranger's frame at an overdue meter's address costs risk, which the meters that really are overdue then lack.
+func TestAPlainMeterIsNotSeldomHeardForItsCountersBeforeItsImport(t *testing.T) {
+	for _, c := range []struct{ heard, want []uint32 }{{[]uint32{5000, 5100}, []uint32{5000}}, {[]uint32{5000, 5020, 5040, 5100}, []uint32{5000, 5020, 5040, 5100}}} {
+		for _, handover := range []bool{true, false} {
+			r, m := newRig(t), newMeter(1, frame.Plain, 5000)
+			m.Handover = handover
+			r.put(m)
+			for _, fcnt := range c.heard {
+				r.offer(r.heard(m, fcnt, 0))
+			}
+			r.wantCounters(m, c.want...)
+		}
+	}
+}
+
 // importFleet puts meters that have sent for up to two years, and returns how long that took.
 func importFleet(r *rig, meters int, handover bool) (took time.Duration) {
 	random, none := rand.New(rand.NewPCG(1, 2)), sessions.NewTombstones()

@@ -19,7 +19,7 @@ type Leader struct {
 func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings) *Leader {
 	view := leader.View{
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View, Passes: &s.passes.View,
-		Cold: &s.cold.View, Range: s.Range, LastMark: s.marks.Last, Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue, Trouble: s.accounts.Trouble, Sealed: s.sealed,
+		Cold: &s.cold.View, Range: s.Range, LastMark: s.marks.Last, Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue, Trouble: s.accounts.Trouble, Horizon: s.accounts.Horizon, Sealed: s.sealed,
 		Level:          func() levels.Level { return s.level },
 		ErasedSince:    func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
 		Archived:       func() uint64 { return s.tombstones.Batches },

@@ -57,6 +57,8 @@ type View struct {
 	Sealed func() bool
 	// Trouble fills in how well a session is served.
 	Trouble func(table.Row, *api.MeterTrouble) *api.MeterTrouble
+	// Horizon returns the counter from which on a session's readings were expected.
+	Horizon func(table.Row) uint32
 	// RescueDue reports whether the accounts wait for an entry.
 	RescueDue func(clock time.Duration) bool
 	// ErasedSince reports whether a meter has been erased at or after some time.
@@ -321,9 +323,7 @@ func (l *Leader) hear(e *event) {
 	switch e.kind {
 	case eventVerified:
 		l.searches.verified(e.addr, e.finding, &e.seen, e.confirmed, e.delivered)
-		if l.restarts.suggestedBy(e.finding.Reason, e.seen.heardMs, l.shard.Clock()) {
-			l.troubled.note(e.addr, &e.finding, e.seen.heardMs)
-		}
+		l.restarts.hear(e, &l.troubled)
 	case eventRecovered:
 		l.answer(Answer{To: pop(&l.recoveries), Finding: e.finding.Append(nil)})
 	case eventHeld:

@@ -157,7 +157,8 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 	}
 	if layout.Profile() == frame.Plain && t.shard.Level() > entry.First { // which kept no time of hearing
 		for i := range meters {
-			meters[i].Overdue = retry.IsOverdue(t.shard.Sessions.At(table.Row(meters[i].ID)), now+t.skew)
+			row := table.Row(meters[i].ID)
+			meters[i].Overdue = retry.IsOverdue(t.shard.Sessions.At(row), now+t.skew, func() uint32 { return t.shard.Horizon(row) })
 		}
 	}
 	result := t.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)

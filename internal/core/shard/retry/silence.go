@@ -27,10 +27,11 @@ const (
 
 // IsOverdue reports whether a plain meter has been silent for 4 to 8 hours, in which it may have sent
 // verify.PlainStep frames, or has lately been heard at most one time in four.
-func IsOverdue(m record.Session, clock time.Duration) bool {
-	heard, sent := m.DeliveredInWindow(), m.Tracked()
-	seldom := heard > 0 && sent >= verify.PlainStep && 4*heard <= sent
-	return m.SendsOnlyPlain() && (seldom || m.UnitsSinceHeard(clock) >= overdueUnits)
+// Its counters from before its horizon do not count. That lies outside its row, so it is read last.
+func IsOverdue(m record.Session, clock time.Duration, horizon func() uint32) bool {
+	heard := uint32(m.DeliveredInWindow())
+	seldomIn := func(sent uint32) bool { return heard > 0 && sent >= verify.PlainStep && 4*heard <= sent }
+	return m.SendsOnlyPlain() && (seldomIn(uint32(m.Tracked())) && seldomIn(m.Next()-horizon()) || m.UnitsSinceHeard(clock) >= overdueUnits)
 }
 
 // seekSilent goes on round the sessions, to a place that the clock gives.
