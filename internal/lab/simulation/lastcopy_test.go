@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -213,7 +212,6 @@ const keepsItsLog = "so this node keeps its whole log"
 
 // The node that is away never brings anything back.
 func TestReadingsAfterAGapAreRemadeFromTheLog(t *testing.T) {
-	long.Skip(t)
 	scenario(t, 50, withGaps, func(c *cluster) {
 		c.withoutMajority(func() {
 			leader, gapped, away, mend := c.holdGapOpen()
@@ -238,7 +236,6 @@ func TestReadingsAfterAGapAreRemadeFromTheLog(t *testing.T) {
 }
 
 func TestReadingsThatCannotBeRemadeWaitForTheNodeThatIsAway(t *testing.T) {
-	long.Skip(t)
 	scenario(t, 100, withGaps, func(c *cluster) {
 		c.withoutMajority(func() {
 			leader, gapped, away, mend := c.holdGapOpen()
@@ -249,6 +246,24 @@ func TestReadingsThatCannotBeRemadeWaitForTheNodeThatIsAway(t *testing.T) {
 			}
 			away.start()
 			c.awaitSound(gapped, leader)
+		})
+	})
+}
+
+// The leader's one bad disk has lost both the readings and their entries, so only the log with the gap still has them.
+func TestTheNodeThatWasAwayFetchesWhatTheLeaderCannotRead(t *testing.T) {
+	scenario(t, 100, withGaps, func(c *cluster) {
+		c.withoutMajority(func() {
+			leader, gapped, away, mend := c.holdGapOpen()
+			leader.lose(c.commitBesideAGap(leader))
+			logs := leader.disk.Files(dataDir + "/replicas/log")
+			for _, path := range logs[:len(logs)/2] {
+				leader.disk.Halve(path)
+			}
+			mend()
+			c.wait(5 * time.Second)
+			away.start()
+			c.awaitSound(away, gapped, leader)
 		})
 	})
 }

@@ -369,6 +369,7 @@ func (c *Core) Tick(heartbeat bool) {
 		c.tickElection()
 		c.tickForce()
 		c.tickFormerMember()
+		c.tickBorrowing()
 	}
 	c.Flush()
 }

@@ -197,7 +197,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) || c.appliesFirst(from, m) {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) || c.appliesFirst(from, m) || c.borrows() {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})
@@ -213,7 +213,12 @@ func (c *Core) Wants(p Point) bool {
 }
 
 // Abandon ends the receipt of a snapshot with the machine as it was.
-func (c *Core) Abandon() { c.receiving, c.filling = false, false }
+func (c *Core) Abandon() {
+	if c.receiving {
+		c.beginBorrowing()
+	}
+	c.receiving, c.filling = false, false
+}
 
 // Installed ends the receipt of a snapshot. The machine is at p, and a checkpoint of it is durable.
 func (c *Core) Installed(p Point) {
@@ -222,7 +227,7 @@ func (c *Core) Installed(p Point) {
 	}
 	c.drain()
 	c.assert((c.receiving || c.filling) && p.Applied.Index > c.Point().Applied.Index, "a snapshot takes the machine back")
-	c.Abandon()
+	c.receiving, c.filling = false, false
 	if _, short := c.resumes(p); short { // the replica has skipped past it meanwhile
 		c.stopped = p
 		return

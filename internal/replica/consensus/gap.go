@@ -39,6 +39,8 @@ type skipping struct {
 	stopped Point
 	// filling is receiving, for a replica with a gap: it goes on taking entries.
 	filling bool
+	// borrowsUntil is when it stops fetching entries from another that has a gap. See gather.go.
+	borrowsUntil ticks
 }
 
 // Final says whether every member can read a Skip, and a record with a gap.

@@ -13,6 +13,8 @@ import (
 //   - The survivor with the best log may have damaged side files, and the others would be rebuilt with its holes. So a sound
 //     one fetches that log, and begins the lineage in its place.
 //   - A former member may have the last sound side files. It fetches up to its removal, so that damaged members can mend theirs.
+//   - A leader beside a gap may be unable to read both its log and its side files, and so can send neither entries nor a snapshot.
+//     A whole follower whose snapshot fails therefore borrows the entries from the one with the gap, and can then mend the leader.
 //
 // It may yet vote, so its log must stay one that Raft could have made. That only ever becomes a prefix
 // of the other's, no entry is overwritten but by a committed one, and nothing is acknowledged to anyone.
@@ -118,6 +120,24 @@ func (c *Core) tickFormerMember() {
 	}
 	if slices.ContainsFunc(c.known(), func(id NodeID) bool { return c.peer(id).lends && c.commit < c.peer(id).config.Index }) {
 		c.gather()
+	}
+}
+
+// beginBorrowing follows a snapshot that did not arrive.
+func (c *Core) beginBorrowing() {
+	if c.forceAt == 0 && slices.ContainsFunc(c.known(), c.offersEntries) {
+		c.borrowsUntil, c.source, c.exhausted = c.now+gatherFor, 0, nil
+	}
+}
+
+// borrows says whether the replica takes no snapshot meanwhile, since it could store nothing during one.
+func (c *Core) borrows() bool {
+	return c.now < c.borrowsUntil && c.forceAt == 0 && c.gap == nil && !c.standsAside()
+}
+
+func (c *Core) tickBorrowing() {
+	if c.borrows() && c.gather() != gatheredSome {
+		c.borrowsUntil = 0
 	}
 }
 
