@@ -16,7 +16,7 @@ Two expected failures showed the cost, each with only one bad disk: [readings we
 A follower hears of backing up to a heartbeat after it has applied an entry, so under load it is never backed at the moment of asking. It therefore captures its image first, and waits up to 0.5 s for the news.
 
 The price of asking for proof is a group with no leader, which cannot get it. Its few entries would hold the log of every group on the node, so one shard's outage would spread.
-It copies them forward instead, as a parent of a split did already. A child now saves the state of its birth, which needs no proof. Otherwise a restarted child with no leader could have held its parent for good.
+It copies them forward instead, as a parent of a split did already. At first it did so at once, which made a sound restart copy its log, or warn of it, before the first election. It now waits 5 s. A child now saves the state of its birth, which needs no proof. Otherwise a restarted child with no leader could have held its parent for good.
 
 ## How to make the readings again
 

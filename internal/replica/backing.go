@@ -18,6 +18,9 @@ import (
 // backedWithin is how long the news takes to reach a follower while there is no gap.
 const backedWithin = 5 * timing.Heartbeat
 
+// electedWithin is how long a group with no leader waits for one, before it spends the disk's time on copying its log forward.
+const electedWithin = timing.Deadline / 2
+
 // backing is what a group knows of that, for the tasks beside it. It is safe for concurrent use.
 type backing struct {
 	to      atomic.Uint64 // the last entry that is known to be backed
@@ -37,6 +40,9 @@ func (g *Group) mayPass(p consensus.Point, patience time.Duration) bool {
 	}
 	for since := g.process.Now(); g.backing.to.Load() < p.Applied.Index; {
 		if g.process.Now()-since >= patience || !loop.Sleep(g.ctx, g.process, consensus.TickInterval/5) {
+			if earlier := g.backing.lacking(); earlier != nil {
+				since = earlier.since
+			}
 			g.backing.awaited.Store(&awaitedEntry{p.Applied.Index, since})
 			return false
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -63,7 +62,7 @@ func (g *Group) erase() error {
 	g.unsaved.Store(false)
 	g.uncarried.Store(0)
 	g.checkpointBytes.Store(0)
-	g.sealedBy.Store(nil)
+	g.saved.Store(nil)
 	err := g.machine.Reset()
 	g.spoilt = err != nil
 	return err
@@ -156,6 +155,9 @@ func (g *Group) carryLog() (at consensus.Position, carried bool, err error) {
 	case g.withholds() && g.checkpointed.Index < g.bornAt.Load():
 		warning = "the children of a split have no leader; the log grows until they have"
 	case leader == 0 && !g.unsaved.Load() && !g.mayPass(g.core.Point(), 0):
+		if g.UnbackedFor() < electedWithin {
+			return 0, false, errPutOff
+		}
 		warning = "the group has no leader; the log grows until it has"
 	default:
 		return 0, false, nil
@@ -205,10 +207,10 @@ func (g *Group) save(p consensus.Point, image Image) error {
 	if g.Fosters() {
 		err = errPutOff
 	}
-	var size int64
+	var file stateFile
 	s := g.host.cfg.Keys.NewSeal() // before the machine asks, so its side files are never under an older key
 	if err == nil {
-		size, err = writeState(g.ctx, g.host.cfg.FS, g.host.checkpointPath(g.id), s, p, image.Save)
+		file, err = writeState(g.ctx, g.host.cfg.FS, g.host.checkpointPath(g.id), s, p, image.Save)
 	}
 	image.Release(err == nil)
 	if err == nil {
@@ -216,8 +218,8 @@ func (g *Group) save(p consensus.Point, image Image) error {
 		g.unsound.Store(false)
 		g.unsaved.Store(false)
 		g.uncarried.Store(0)
-		g.checkpointBytes.Store(size)
-		g.sealedBy.Store(new(s.KeyID()))
+		g.checkpointBytes.Store(file.size)
+		g.saved.Store(&savedCheckpoint{s.KeyID(), file.crc})
 		g.host.checkpoints.Add(1)
 	}
 	return err
@@ -255,9 +257,6 @@ func (g *Group) setAside() error {
 	}
 	defer image.Release(false)
 	path := g.host.path(asideDir, fmt.Sprintf("group-%d-term-%d-index-%d", g.id, p.Applied.Term, p.Applied.Index))
-	if err := vfs.MakeDir(g.host.cfg.FS, filepath.Dir(path)); err != nil {
-		return err
-	}
 	_, err = writeState(g.ctx, g.host.cfg.FS, path, g.host.cfg.Keys.NewSeal(), p, func(w io.Writer) error { return image.Send(w, nil) })
 	if err == nil {
 		g.logger.Warn("a forced recovery overruled this replica; its data is set aside", "file", path)

@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/store/seal"
 )
 
 // tailBytes of each group's applied log stay in memory, for a member that is only a little behind.
@@ -58,11 +57,11 @@ type Group struct {
 	urgency         atomic.Int32 // a consensus.Urgency
 	replayed        atomic.Bool  // a replayer is giving it a slice
 	checkpointBytes atomic.Int64
-	sealedBy        atomic.Pointer[seal.KeyID] // the checkpoint's, or nil if it has no usable one
-	shelves         atomic.Bool                // see consensus.Core.Shelves
-	unsound         atomic.Bool                // see SaveAgain
-	checkpointed    consensus.EntryID          // guarded by busy
-	noRoomUntil     time.Duration              // so is this
+	saved           atomic.Pointer[savedCheckpoint] // nil if it has no usable one
+	shelves         atomic.Bool                     // see consensus.Core.Shelves
+	unsound         atomic.Bool                     // see SaveAgain
+	checkpointed    consensus.EntryID               // guarded by busy
+	noRoomUntil     time.Duration                   // so is this
 
 	backing backing
 	lineal

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -93,12 +94,15 @@ func (g *Group) load(c *openedCheckpoint) {
 	if g.process.Wait(g.ctx, g.mayLoad, loop.Forever) {
 		err = g.machine.Load(c.frames)
 	}
+	if err == nil {
+		_, _ = io.Copy(io.Discard, c.frames) // for the last CRC. The scrub finds any damage there
+	}
 	_ = c.file.Close() // it was only read
 	g.mail.release(func() {
 		g.loading = false
 		switch {
 		case err == nil:
-			g.sealedBy.Store(&c.sealedBy)
+			g.saved.Store(&savedCheckpoint{c.sealedBy, c.frames.crc})
 			g.core.Loaded()
 			g.serve(c.point)
 		case g.ctx.Err() == nil && g.giveUp(err) == nil:

@@ -29,11 +29,14 @@ func (g *Group) Retrace(follow func(checkpoint io.Reader, entries iter.Seq2[[]by
 	if g.checkpointed.Index == 0 {
 		return follow(nil, entries)
 	}
-	return g.readCheckpoint(func(checkpoint io.Reader) error { return follow(checkpoint, entries) })
+	if err := g.checkCheckpoint(g.saved.Load()); err != nil { // first, since the entries would give other records after another one
+		return err
+	}
+	return g.readCheckpoint(func(checkpoint *frameReader) error { return follow(checkpoint, entries) })
 }
 
 // readCheckpoint gives read the machine's bytes.
-func (g *Group) readCheckpoint(read func(io.Reader) error) error {
+func (g *Group) readCheckpoint(read func(*frameReader) error) error {
 	f, err := g.host.cfg.FS.Open(g.host.checkpointPath(g.id), vfs.Direct|os.O_RDONLY)
 	if err != nil {
 		return err

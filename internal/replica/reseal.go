@@ -19,8 +19,8 @@ import (
 
 // outdated reports whether the group has a checkpoint that must be written again, even if its state is the same.
 func (g *Group) outdated() bool {
-	id := g.sealedBy.Load()
-	return id != nil && (g.host.cfg.Keys.Outdated(*id) || g.unsound.Load())
+	saved := g.saved.Load()
+	return saved != nil && (g.host.cfg.Keys.Outdated(saved.sealedBy) || g.unsound.Load())
 }
 
 // Pruner is a Machine whose checkpoints replace encrypted side files. It is safe for concurrent use.

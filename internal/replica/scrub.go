@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"io"
 	"time"
 
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -24,17 +26,33 @@ func newScrubber(h *Host) func() {
 }
 
 func (g *Group) scrub() {
-	saved := g.sealedBy.Load()
+	saved := g.saved.Load()
 	if saved == nil {
 		return
 	}
-	err := g.readCheckpoint(func(r io.Reader) error {
-		_, err := io.Copy(io.Discard, r)
-		return err
-	})
-	if vfs.Damaged(err) && g.sealedBy.Load() == saved {
+	// A checkpoint's file is replaced a moment before saved is, and busy is held meanwhile.
+	if err := g.checkCheckpoint(saved); vfs.Damaged(err) && !g.Busy() && g.saved.Load() == saved {
 		g.SaveAgain(err)
 	}
+}
+
+// savedCheckpoint is the one that a group last wrote or loaded.
+type savedCheckpoint struct {
+	sealedBy seal.KeyID
+	crc      uint32
+}
+
+var errReplaced = errors.New("the checkpoint is not the one that was last saved")
+
+// checkCheckpoint also refuses a sound one that someone has put back, whose log and side files may be gone.
+func (g *Group) checkCheckpoint(saved *savedCheckpoint) error {
+	return g.readCheckpoint(func(r *frameReader) error {
+		_, err := io.Copy(io.Discard, r)
+		if err == nil && (saved == nil || r.crc != saved.crc) {
+			return errReplaced
+		}
+		return err
+	})
 }
 
 // SaveAgain says why a restart could not bring the machine back. The next checkpoint then comes at once, even if nothing has changed.

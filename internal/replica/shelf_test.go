@@ -1,8 +1,11 @@
 package replica_test
 
 import (
+	"bytes"
 	"os"
 	"testing"
+
+	"fernmoor.example/reweave/internal/lab/long"
 )
 
 func TestALogWhoseCheckpointsAreMislaidOutlastsTheOtherGroupsWrites(t *testing.T) {
@@ -23,4 +26,39 @@ func TestALogWhoseCheckpointsAreMislaidOutlastsTheOtherGroupsWrites(t *testing.T
 	}
 	rename("mislaid", "checkpoints/0")
 	c.check(1, 2, 3)
+}
+
+// The earlier one passes every checksum, but the log no longer reaches back to it.
+func TestAnEarlierCheckpointThatIsPutBackUnderRunningNodesIsReplaced(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	c := newCluster(t, 1, smallDisk, 1, 2, 3)
+	c.outgrowLog()
+	earlier := map[string][]byte{}
+	for _, id := range c.members {
+		path := c.path(id, "checkpoints", "0")
+		content, err := os.ReadFile(path)
+		c.must(err)
+		earlier[path] = content
+	}
+	c.outgrowLog()
+	c.check(1, 2, 3)
+	for path, content := range earlier {
+		c.must(os.WriteFile(path, content, 0o600))
+	}
+	for path, content := range earlier {
+		c.await("a new checkpoint", func() bool { now, _ := os.ReadFile(path); return !bytes.Equal(now, content) })
+	}
+	c.stop(1, 2, 3)
+	c.start(1, 2, 3)
+	c.check(1, 2, 3)
+}
+
+func TestARunningNodeMakesItsFolderOfCheckpointsAgain(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	c := newCluster(t, 1, smallDisk, 1, 2, 3)
+	c.outgrowLog()
+	c.must(os.Rename(c.path(1, "checkpoints"), c.path(1, "mislaid")))
+	c.await("a new checkpoint", func() bool { _, err := os.Stat(c.path(1, "checkpoints", "0")); return err == nil })
 }

@@ -128,7 +128,8 @@ func (t *trimmer) spares(g *Group, head uint64) bool {
 	if g.Fosters() || g.shelves.Load() || g.withholds() && stays(uint64(t.cfg.DiskBytes/4), 0) {
 		return true
 	}
-	return g.backing.lacking() != nil && (g.Status().Leader != 0 || g.unsaved.Load() || stays(t.target(head)+2*t.restated(), t.log.OutdatedBefore()))
+	expectsNews := g.Status().Leader != 0 || g.UnbackedFor() < electedWithin
+	return g.backing.lacking() != nil && (expectsNews || g.unsaved.Load() || stays(t.target(head)+2*t.restated(), t.log.OutdatedBefore()))
 }
 
 // checkpointOldest says whether it made a checkpoint.
