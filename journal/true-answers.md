@@ -27,4 +27,6 @@ Storing each meter's silences would also cover one whose first reading has expir
 | Hand over the whole window | It takes 32 more bytes for each session. |
 | Hand over three counts with the put | Chosen. They lie in bytes of the ledger that are free until the window has filled. As they leave the window, the losses are taken to be evenly spread. |
 
+One reader of those bytes had relied on their being zero, so a late reading after a rejoin counted tens of thousands as lost. The simulation's check of the accounts found that on eight seeds.
+
 **Exit codes.** Devices that have not joined, are disabled or are multicast groups send nothing, so leaving them out is no undone work. Nor is a bad row that the user asked to skip, or a removal that is repeated.

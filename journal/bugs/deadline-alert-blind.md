@@ -17,3 +17,4 @@ The time of the log's file would not be misled by a backlog, but any start or vo
 
 **How it ended.** The two measures now have a metric and an alert each. `ReweaveDeadlineMissed` goes by the shard's clock alone, and `ReweaveStoodStill` says that it goes by the time of day.
 The expected failure is an ordinary test. The test of a true outage reads the new histogram, with the same limits.
+The tester's script read only the first histogram, so a copy of it reads both.

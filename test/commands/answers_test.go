@@ -147,7 +147,10 @@ func TestTheWorstServedMeterStaysListedThroughItsRejoins(t *testing.T) {
 	for _, n := range s.Nodes() {
 		s.check(n.Restart(s.ctx))
 	}
-	send(2, 85, 40) // which makes 128 counters
+	send(3, 4, 41)
+	send(2, 3, 40)
+	s.run("report", " 40 lost")
+	send(4, 85, 40) // which makes 128 counters
 	send(85, 128, 0)
 }
 

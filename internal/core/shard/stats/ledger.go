@@ -15,7 +15,7 @@ import (
 //
 // first is the lowest delivered counter, once that has left the window, or 0 if none below it is open. early
 // counts the unheard readings that were counted at the first reading, and that lower counters may yet turn out to be.
-// Until a delivered counter has left the window, the bytes of first are free for the session's heritage.
+// Until a delivered counter has left the window, the bytes of first hold the session's heritage. So read first only if HeardEarlier is set.
 // rescued has a bit for each of the counters in a window below top, at the counter's place in a ring.
 //
 // A session that was old when it was added, with all its counters open, has a horizon. The counters
