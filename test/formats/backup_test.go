@@ -116,7 +116,7 @@ func TestAnImportIntoAShutClusterClosesNoCounterThatAStationHolds(t *testing.T) 
 		joined.Profile = frame.Strong
 		row := joined.meter()
 		row.NextFcnt = 5
-		if added := must(s.admin.PutMeters(s.ctx, row)); added.Added+added.Known != 1 {
+		if added := must(s.admin.PutMeters(s.ctx, row)); added.Added+added.Known+added.PerhapsNew != 1 {
 			s.Errorf("the put gave %v", added)
 		}
 		s.reweave("cluster", "recovered", "--yes", "--force", "--credential", s.Dir.Admin())

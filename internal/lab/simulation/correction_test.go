@@ -22,6 +22,7 @@ func TestKeptFramesOutlastTheCorrectionOfAnEUI(t *testing.T) {
 		c.wait(8 * time.Second)
 		wrong, right := m.listing(), m.listing()
 		wrong.DevEui, wrong.Fport, wrong.NextFcnt, right.NextFcnt = m.eui+1, wrong.Fport%100+1, sent, sent
+		wrong.Handover, right.Handover = true, true // or any frame could have those counters, and the kept ones would need no claim
 		c.do("the wrong row", func() { c.putMeters(&api.PutMetersRequest{Meters: []*api.Meter{wrong}}) })
 		c.wait(2 * time.Second)
 		c.do("its correction", func() {
