@@ -260,7 +260,7 @@ func TestAnImportAndItsSilentMetersOutlastSplits(t *testing.T) {
 		}
 	}, nil)
 	// On a busy machine an answer may be lost, and its meters then count as known. The simulation requires the exact count.
-	if s.check(cmp.Or(err, splitting.Wait())); done.Added+done.Known != meters {
+	if s.check(cmp.Or(err, splitting.Wait())); done.Added+done.Known+done.PerhapsNew != meters {
 		t.Errorf("the import says %v", done)
 	}
 
