@@ -21,6 +21,9 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [plain-risk](plain-risk.md) | A `plain` frame's far counter is tried only for a meter that is overdue, which brings it under the cap. |
 | [budget-surplus](budget-surplus.md) | The risk budget's surplus is spent under the same cap. |
 | [repairs-that-were-missed](repairs-that-were-missed.md) | What mending the missed repairs cost. |
+| [frame-version-2](frame-version-2.md) | Version 2's tag proves the AppSKey. |
+| [crowded-addresses](crowded-addresses.md) | How many meters may share an address. |
+| [second-pass](second-pass.md) | Unexplained reports are read back from the verdict feed when keys or siblings come. |
 
 ## Repair from history
 
@@ -51,6 +54,12 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [accounts](accounts.md) | Rescued and lost readings are counted in the replicated state. |
 | [a-new-leaders-clock](a-new-leaders-clock.md) | A new leader runs the shard's clock on from the moment at which its log last grew. |
 | [fourth-level](fourth-level.md) | What the fourth level of formats changed, and why its fixes share one level. |
+| [one-retry-queue](one-retry-queue.md) | Kept frames are retried from one queue, with a job for each address. |
+| [cold-sessions](cold-sessions.md) | Sessions go cold on disk, and no timer ends them. |
+| [proved-verdicts](proved-verdicts.md) | A verdict claims only what is proved, and no time of day closes a counter. |
+| [open-first-imports](open-first-imports.md) | A first import closes counters only for a handover. |
+| [gaps-that-follow-the-traffic](gaps-that-follow-the-traffic.md) | The table of open counters grows with a fleet that sends often. |
+| [arrears](arrears.md) | `missing` stays exact across a change of interval, and `rescued` gets a bound. |
 
 ## Replication and failures
 
@@ -73,6 +82,9 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [offsets-after-loss](offsets-after-loss.md) | After an accepted loss, offsets jump past the lost ones. |
 | [splitting-a-group](splitting-a-group.md) | A split is one entry of the parent's log. The children run from memory at once, and the parent keeps what could build them again. |
 | [placement](placement.md) | Replicas are placed by a pure function that spans zones and moves little. |
+| [checkpoints-wait-for-backing](checkpoints-wait-for-backing.md) | No checkpoint passes an entry that too few replicas can apply. |
+| [named-histories](named-histories.md) | An accepted loss gives up nodes, and a cursor carries the name of its history. |
+| [shut-until-told](shut-until-told.md) | After a restore or an accepted loss, the cluster waits for its operator. |
 
 ## Storage and formats
 
@@ -92,6 +104,9 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [frozen-formats](frozen-formats.md) | Golden files hold each release to what earlier ones stored. |
 | [upgrade-levels](upgrade-levels.md) | New rules begin at one entry of the log, once the operator has made the upgrade final. |
 | [deletions](deletions.md) | What makes each deletion safe. |
+| [table-of-levels](table-of-levels.md) | One table has the levels, and code asks for a rule by its name. |
+| [leaving-old-levels](leaving-old-levels.md) | A cluster goes to the last release's level by itself, and keeps its way back. |
+| [shelved-logs](shelved-logs.md) | A replica keeps the log whose checkpoint is missing, and scrubs its saved state. |
 
 ## Overload
 
@@ -139,6 +154,13 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [kafka-and-partitions](kafka-and-partitions.md) | Kafka's cursors are a compacted topic, and PostgreSQL's rows go to any partition that covers them. |
 | [mixed-keys](mixed-keys.md) | The cluster refuses a pair of keys of which only one has changed. |
 | [meter-lists](meter-lists.md) | A doubtful row of a meter list is refused, and not guessed at. |
+| [uncertain-times](uncertain-times.md) | A report says when its time is a guess. |
+| [link-to-a-network-server](link-to-a-network-server.md) | The link to a network server acts on answers, and not on silence. |
+| [partial-failures-in-sync](partial-failures-in-sync.md) | `sync` misses no device, and one part's failure stops no other. |
+| [tail-reads-back](tail-reads-back.md) | `tail` leaves out the lines that a killed run printed. |
+| [mqtt-proof-and-fencing](mqtt-proof-and-fencing.md) | The forwarder tests a broker's queues, and its client ids fence a predecessor. |
+| [kafka-partial-losses](kafka-partial-losses.md) | Marks and anchors mend a transaction that Kafka has lost in part. |
+| [postgres-owners-and-jobs](postgres-owners-and-jobs.md) | The forwarder works with an owner's settings, and loading jobs go by offsets. |
 
 ## Operators
 
@@ -152,6 +174,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [shadow-pilot](shadow-pilot.md) | The pilot estimates the gain from the damage that `plain` copies show. |
 | [credentials](credentials.md) | Each holder has one file, and no holder needs a right clock. |
 | [barred-nodes](barred-nodes.md) | Clients weigh the nodes' word on which nodes are barred. |
+| [overdue-by-intervals](overdue-by-intervals.md) | Overdue readings come from the meters' intervals alone. |
+| [true-answers](true-answers.md) | What `status`, histories and reports claimed without knowing it. |
 
 ## Testing and measuring
 
@@ -173,6 +197,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [reusing-a-registered-fleet](reusing-a-registered-fleet.md) | Many runs can use one registered fleet. |
 | [ci-time](ci-time.md) | Steps without a clock run side by side. |
 | [final-review](final-review.md) | What a fresh reading of the first server found. |
+| [chance-failures](chance-failures.md) | Two fault tests did not provide the conditions that they stated. |
 
 ## Records of runs
 
