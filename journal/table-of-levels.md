@@ -11,7 +11,7 @@ without its tombstones, and with no error. The frozen logs had only entries of l
 
 Level 5's head ends in tagged sections, since before it the split's part was known only by there being bytes left. An empty section is left out, so a feature that is not in use costs no bytes.
 
-**The logs.** The unchanged release wrote 2,970 logs in the shard's tests, and 1,700 more in the registry's. The shard's alone never regained a listing or woke a disabled twin, which showed only in their coverage. All of them take over 100 MB, so each was kept only
+**The logs.** The unchanged release wrote 1,959 logs in the shard's tests, and 1,243 more in the registry's. The shard's alone never regained a listing or woke a disabled twin, which showed only in their coverage. All of them take over 100 MB, so each was kept only
 if it reached a statement that those before it had not. That left 94, of 2.2 MB, which replay in a second. The replay had never hashed a split's children, and now does. `experiments/shardlogs` still compares the two releases on all of the shard's logs.
 
 **A mistake.** Renaming the tests of a level unplanted one of the simulation's bugs, which only the slow hunts would have said. `TestEveryBugCanBePlanted` is now an ordinary test.

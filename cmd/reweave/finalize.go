@@ -22,12 +22,12 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if level := topology.LevelOf(cluster.Topology); level >= topology.Level {
+		if level := topology.LevelOf(cluster.Topology); level >= levels.Newest {
 			fmt.Printf("The cluster has already taken up the formats of level %d.\n", level)
 			return nil
 		}
 		// The node that takes the call checks this too, but there is no call without --yes.
-		if err := topology.CheckRaise(cluster, topology.Level); err != nil {
+		if err := topology.CheckRaise(cluster, levels.Newest); err != nil {
 			return err
 		}
 		if !c.Yes {
@@ -37,9 +37,9 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 			}
 			return errors.New("nothing was done. No node can go back to the earlier release afterwards, and this cannot be undone. To go ahead, add --yes")
 		}
-		_, err = admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: topology.Level}})
+		_, err = admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: levels.Newest}})
 		if err == nil {
-			fmt.Printf("The upgrade is final: the cluster has taken up the formats of level %d.\n", topology.Level)
+			fmt.Printf("The upgrade is final: the cluster has taken up the formats of level %d.\n", levels.Newest)
 		}
 		return err
 	})

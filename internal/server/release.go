@@ -10,7 +10,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
@@ -28,7 +27,7 @@ func offered(protocol string) []string {
 // checkRelease refuses a peer of the last release once the upgrade is final,
 // since the first entry in the new formats would crash it.
 func checkRelease(top *api.Topology, peer uint32, negotiated string) error {
-	if negotiated == lastMesh && top.Level > topology.LastLevel {
+	if negotiated == lastMesh && top.Level > levels.Previous {
 		return fmt.Errorf("node %d runs a release that is too old for this cluster's formats, and is refused until it is upgraded", peer)
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -112,7 +112,7 @@ func TestRunningCluster(t *testing.T) {
 				stalled = false
 				r.catchUpArchive()
 			}
-			if upgrading && r.status().GetTopology().GetLevel() == topology.Level {
+			if upgrading && r.status().GetTopology().GetLevel() == levels.Newest {
 				upgrading = false
 				r.note("the upgrade has been made final")
 				r.addLoad(r.startLives(*runningLives))

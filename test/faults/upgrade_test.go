@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -56,7 +56,7 @@ func (r *rig) finalize() {
 	r.wantRefusal("does not answer", "cluster", "finalize", "--yes")
 	absent.start()
 	r.awaitReady(r.nodes...)
-	if level := r.status().GetTopology().GetLevel(); level != topology.LastLevel {
+	if level := r.status().GetTopology().GetLevel(); level != levels.Previous {
 		r.Fatalf("the cluster went to level %d unasked", level)
 	}
 	if said, ok := r.reweave("cluster", "finalize", "--yes"); !ok {

@@ -187,7 +187,7 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 // finalize makes the stored cluster's upgrade final, once all its nodes answer.
 func (s *site) finalize() {
 	await.Until(s, "the upgrade is final", func() bool {
-		_, err := s.admin.ChangeTopology(s.ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: topology.Level}})
+		_, err := s.admin.ChangeTopology(s.ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: levels.Newest}})
 		return err == nil
 	})
 	s.final = true

@@ -34,8 +34,6 @@ const (
 type Formats struct {
 	// Entry, Snapshot and Checkpoint are a shard's.
 	Entry, Snapshot, Checkpoint byte
-	// Topology is that of a node's own copy.
-	Topology byte
 	// Mesh is the protocol that a release names in its handshake if this is the newest level that it knows.
 	// So each node knows the other's release before it has sent any entry.
 	Mesh string
@@ -43,11 +41,11 @@ type Formats struct {
 
 // table never changes but by a new row, whose migration is in package shard.
 var table = [Newest + 1]Formats{
-	First:  {Entry: 1, Snapshot: 1, Checkpoint: 2, Topology: 1},
-	Second: {Entry: 3, Snapshot: 5, Checkpoint: 6, Topology: 1},
-	Third:  {Entry: 4, Snapshot: 7, Checkpoint: 8, Topology: 3, Mesh: "reweave-peer/3"},
-	Fourth: {Entry: 5, Snapshot: 9, Checkpoint: 10, Topology: 4, Mesh: "reweave-peer/4"},
-	Fifth:  {Entry: 6, Snapshot: 11, Checkpoint: 12, Topology: 5, Mesh: "reweave-peer/5"},
+	First:  {Entry: 1, Snapshot: 1, Checkpoint: 2},
+	Second: {Entry: 3, Snapshot: 5, Checkpoint: 6},
+	Third:  {Entry: 4, Snapshot: 7, Checkpoint: 8, Mesh: "reweave-peer/3"},
+	Fourth: {Entry: 5, Snapshot: 9, Checkpoint: 10, Mesh: "reweave-peer/4"},
+	Fifth:  {Entry: 6, Snapshot: 11, Checkpoint: 12, Mesh: "reweave-peer/5"},
 }
 
 // Formats panics for a level that has no row, since any version that it chose would be misread.

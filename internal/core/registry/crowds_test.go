@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 func TestAnAddressIsNotCrowdedOverManyCalls(t *testing.T) {
@@ -17,7 +17,7 @@ func TestAnAddressIsNotCrowdedOverManyCalls(t *testing.T) {
 	there := func(eui uint64, join int) *api.Meter {
 		return with(joined(eui, 0), &api.Meter{DevAddr: 7, NwkSKey: fmt.Appendf(nil, "%8d%8d", eui, join)})
 	}
-	full := func(level entry.Level) Registry {
+	full := func(level levels.Level) Registry {
 		_, g := newClusterAt(level, 3)
 		var crowd []*api.Meter
 		for eui := range uint64(mostAtOneAddress) {
@@ -26,9 +26,9 @@ func TestAnAddressIsNotCrowdedOverManyCalls(t *testing.T) {
 		mustPut(t, g, append(crowd, joined(late, 1))...)
 		return g
 	}
-	mustPut(t, full(entry.Third), there(late, 0)) // as its logs replay
+	mustPut(t, full(levels.Third), there(late, 0)) // as its logs replay
 
-	g := full(entry.Fourth)
+	g := full(levels.Fourth)
 	if _, err := put(t, g, there(late, 0), joined(elsewhere, 1)); status.Code(err) != codes.ResourceExhausted {
 		t.Fatalf("one too many gave %v", err)
 	}

@@ -11,7 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 func fullMeter(join uint32) *api.Meter {
@@ -117,7 +117,7 @@ func TestTwinsThatAreBothInUseAreNeverStoredSingly(t *testing.T) {
 	twins := func() []*api.Meter {
 		return []*api.Meter{with(joined(1, 1), &api.Meter{InUse: true}), with(joined(1, 1), &api.Meter{DevEui: 2, InUse: true})}
 	}
-	for level, want := range map[uint32]uint64{topology.Third: 0, topology.Fourth: 2} {
+	for level, want := range map[uint32]uint64{levels.Third: 0, levels.Fourth: 2} {
 		c, g := newCluster(1)
 		g.Reached = func(_ context.Context, asked uint32) (bool, error) { return level >= asked, nil }
 		_, err := put(t, g, twins()...)

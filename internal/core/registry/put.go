@@ -11,9 +11,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // name is a control.SessionRef that can be compared.
@@ -61,9 +61,9 @@ func (g Registry) checkLevel(ctx context.Context, meters []*api.Meter) error {
 	const reason = "meter %s: %s needs the upgrade to be final: run 'reweave cluster finalize' first"
 	for _, m := range meters {
 		if m.Profile == api.Profile_PROFILE_FULL {
-			return g.requireLevel(ctx, topology.Third, reason, frame.EUI64(m.DevEui), "the profile full")
+			return g.requireLevel(ctx, levels.Third, reason, frame.EUI64(m.DevEui), "the profile full")
 		} else if m.GetIntervalS() > 0 {
-			return g.requireLevel(ctx, topology.Third, reason, frame.EUI64(m.DevEui), "an interval")
+			return g.requireLevel(ctx, levels.Third, reason, frame.EUI64(m.DevEui), "an interval")
 		}
 	}
 	return nil

@@ -16,7 +16,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -41,7 +40,7 @@ type cluster struct {
 
 func newCluster(shards int) (*cluster, Registry) { return newClusterAt(levels.Newest, shards) }
 
-func newClusterAt(level entry.Level, shards int) (*cluster, Registry) {
+func newClusterAt(level levels.Level, shards int) (*cluster, Registry) {
 	c := &cluster{left: -1, failure: errors.New("no leader")}
 	for range shards {
 		state := shard.New(frame.Default(), &c.newest, noFeed{})

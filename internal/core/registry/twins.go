@@ -9,7 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // sender is all that a frame shows of its meter.
@@ -39,7 +39,7 @@ func (g Registry) leaveOutTwins(ctx context.Context, meters []*api.Meter) (rest 
 	if len(shared) == 0 || g.Reached == nil {
 		return meters, nil, nil
 	}
-	if reached, err := g.Reached(ctx, topology.Fourth); reached || err != nil {
+	if reached, err := g.Reached(ctx, levels.Fourth); reached || err != nil {
 		return meters, nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(meters), func(m *api.Meter) bool { return shared[senderOf(m)] }), leftOut, nil

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -23,7 +24,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -93,7 +93,7 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 			r.leaders[number] = shard.NewLeader(state, 0, 0, leader.Settings{
 				Budget: verify.NewBudget(0, 2500), MaxHeld: 1 << 16, RecentBytes: 1 << 16, Noise: r.pools[leaderOf(number)].NoiseTest(),
 			})
-			r.leaders[number].Raise(topology.Level)
+			r.leaders[number].Raise(levels.Newest)
 		}
 		test(t, r)
 		stop()

@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 )
 
 func TestOnlyAFinalUpgradeChangesTheVersionsThatAreStored(t *testing.T) {
@@ -19,17 +18,17 @@ func TestOnlyAFinalUpgradeChangesTheVersionsThatAreStored(t *testing.T) {
 		}
 	}
 	want(3, 5)
-	r.leader.Raise(entry.Third)
+	r.leader.Raise(levels.Third)
 	r.commit() // of a shard that has nothing else to write
 	want(4, 7)
 	r.elect() // a leader that has yet to hear of it
 	r.put(newMeter(2, frame.Lean, 0))
 	want(4, 7)
-	r.leader.Raise(entry.Fourth)
+	r.leader.Raise(levels.Fourth)
 	r.commit()
 	want(5, 9)
 	r.elect()
-	r.leader.Raise(entry.Third)
+	r.leader.Raise(levels.Third)
 	r.put(newMeter(3, frame.Lean, 0))
 	want(5, 9)
 	r.leader.Raise(levels.Fifth)

@@ -14,7 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -217,7 +217,7 @@ func (w *medley) apply(count int) {
 		next := pop(&w.unapplied)
 		w.log, w.appliedAt = append(w.log, next), w.now
 		w.applyEntry(next)
-		if w.state.level == entry.First {
+		if w.state.level == levels.First {
 			w.oldOnes = len(w.readings)
 		}
 	}

@@ -69,9 +69,9 @@ func newSecondLevelRig(t rapid.TB) *rig { return (&rig{t: t, secondLevel: true})
 func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).start() }
 
 // newest is the level to which a leader raises the shard.
-func (r *rig) newest() entry.Level {
+func (r *rig) newest() levels.Level {
 	if r.thirdLevel {
-		return entry.Third
+		return levels.Third
 	}
 	return cmp.Or(r.upTo, levels.Newest)
 }

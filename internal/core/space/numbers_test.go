@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -28,7 +29,7 @@ func TestAfterALossNoSplitTakesNumbersThatMayBeInUse(t *testing.T) {
 }
 
 func TestAfterALossASplitWaitsForTheFourthLevel(t *testing.T) {
-	for level, want := range map[uint32]error{topology.Third: topology.ErrSplitNotFinal, topology.Fourth: nil} {
+	for level, want := range map[uint32]error{levels.Third: topology.ErrSplitNotFinal, levels.Fourth: nil} {
 		cluster := &api.ClusterStatus{
 			Topology: &api.Topology{Version: 1 << 40, Level: level, Shards: []*api.Placement{{}}},
 			Nodes:    []*api.NodeStatus{{Id: 1, Replicas: []*api.ReplicaStatus{{Ready: true}}}},

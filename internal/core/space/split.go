@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -53,7 +54,7 @@ func checkNumbersFree(cluster *api.ClusterStatus) error {
 	if !topology.FollowsLoss(cluster.Topology) {
 		return nil
 	}
-	if cluster.Topology.Level == topology.Third { // see EraOfChildren
+	if cluster.Topology.Level == levels.Third { // see EraOfChildren
 		return fmt.Errorf("after a restore or an accepted loss, %w", topology.ErrSplitNotFinal)
 	}
 	groups, held := topology.Groups(cluster.Topology), map[uint32]bool{}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
@@ -36,7 +37,7 @@ var ErrSplitNotFinal = errors.New("shards can be split only once the upgrade is 
 
 // split gives each of some shards two pending children, on its own nodes.
 func split(t *api.Topology, numbers []uint32) error {
-	if t.Level < Third {
+	if !Has(t, levels.Splits) {
 		return ErrSplitNotFinal
 	}
 	if len(numbers) == 0 {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -54,7 +55,7 @@ func Genesis(nodes []*api.Node, shards, readingBytes int) (*api.Topology, error)
 	if readingBytes < 1 || readingBytes > api.MaxFrameBytes {
 		return nil, fmt.Errorf("a reading of %d bytes fits no frame", readingBytes)
 	}
-	t := &api.Topology{Version: 1, Level: Level, ReadingBytes: uint32(readingBytes), Metadata: &api.Placement{}}
+	t := &api.Topology{Version: 1, Level: levels.Newest, ReadingBytes: uint32(readingBytes), Metadata: &api.Placement{}}
 	for _, n := range nodes {
 		if err := add(t, n); err != nil {
 			return nil, err

@@ -358,7 +358,7 @@ func (c *cluster) begin() {
 	for i := range uint64(c.fleetSize) {
 		c.meters = append(c.meters, &meter{eui: i + 1, session: c.newSession()})
 	}
-	if c.level != topology.Second { // so that the nodes know the size of such frames, and keep those of other meters
+	if c.level != levels.Second { // so that the nodes know the size of such frames, and keep those of other meters
 		c.meters[0].session.Profile = frame.Full
 	}
 	c.do("the fleet and its consumers", func() {

@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 func (c *cluster) chance(p float64) bool { return c.Float64() < p }
@@ -90,9 +89,9 @@ func (c *cluster) vary() (warmUp time.Duration) {
 
 	// A cluster may start at any level that the last release leaves it at.
 	if odds := c.Float64(); odds < 0.2 {
-		c.level = topology.Second
+		c.level = levels.Second
 	} else if odds < 0.35 {
-		c.level = topology.Third
+		c.level = levels.Third
 	} else if odds < 0.5 {
 		c.level = levels.Fourth
 	}

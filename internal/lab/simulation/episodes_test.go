@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -185,7 +185,7 @@ func (c *cluster) stir(within time.Duration) {
 		c.note("new storage keys")
 		c.rotations++
 	}
-	if c.topology().Level < topology.Level && !c.finalizing && c.chance(0.5) {
+	if c.topology().Level < levels.Newest && !c.finalizing && c.chance(0.5) {
 		c.finalizing = true
 		c.chores.Go(c.finalize)
 	}
@@ -218,7 +218,7 @@ func (c *cluster) leap(d time.Duration) {
 // finalize makes the upgrade final, as soon as every node answers.
 func (c *cluster) finalize() {
 	c.insist("finalize", func(ctx context.Context, ch channel) error {
-		_, err := api.NewAdminClient(ch).ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: topology.Level}})
+		_, err := api.NewAdminClient(ch).ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: levels.Newest}})
 		if status.Code(err) == codes.FailedPrecondition {
 			return status.Error(codes.Unavailable, err.Error())
 		}

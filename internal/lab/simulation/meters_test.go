@@ -8,8 +8,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/loop"
@@ -78,7 +78,7 @@ var profiles = []struct {
 
 // anyProfile leaves out the first so many. A cluster that starts at level 2 has no full frames.
 func (c *cluster) anyProfile(skip int) frame.Profile {
-	if c.level == topology.Second {
+	if c.level == levels.Second {
 		return pick(c, profiles[skip:len(profiles)-1]...).frame
 	}
 	return pick(c, profiles[skip:]...).frame

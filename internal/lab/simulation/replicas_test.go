@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -120,7 +120,7 @@ func (c *cluster) checkState(in hosted.Inspection) {
 	if err := in.State.Check(); err != nil {
 		c.fail("broken: at index %d of shard %d: %v", in.Index, in.Shard, err)
 	}
-	if k := in.State.Kept(); c.level != topology.Second && k.Added != k.Waiting+k.Delivered+k.Duplicates+k.Expired {
+	if k := in.State.Kept(); c.level != levels.Second && k.Added != k.Waiting+k.Delivered+k.Duplicates+k.Expired {
 		c.fail("lost: at index %d of shard %d, the kept frames do not add up: %+v", in.Index, in.Shard, k)
 	} else if k.Oldest > keptFor+max(keptOvertime, k.Behind)+time.Hour {
 		c.fail("at index %d of shard %d, a frame has been kept for %v", in.Index, in.Shard, k.Oldest)

@@ -13,8 +13,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // This file is docs/meters.md and promise 3 as a model. The reading of every frame that has an
@@ -431,7 +431,7 @@ func (c *cluster) reviewReason(v *api.Verdict) {
 	// Below level 5 the shard takes it for a restart, and says so of that meter's old frames until its next reading. At level 2 it guesses more often.
 	const firstCounters = 16
 	if n := c.names[v.Session]; n != nil && c.level != 0 && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
-		if c.level == topology.Second || n.first < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
+		if c.level == levels.Second || n.first < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
 			c.history.Restarted(n.eui)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -49,8 +50,8 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 	if err := r.read(&head); err != nil {
 		return nil, err
 	}
-	if level := head.Topology.GetLevel(); level > topology.Level {
-		return nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, topology.Level)
+	if level := head.Topology.GetLevel(); level > levels.Newest {
+		return nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, levels.Newest)
 	}
 	authority, err := pki.ParseAuthority(head.Authority)
 	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r, head.HasDays, head.Roster}, err

@@ -23,6 +23,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
@@ -53,7 +54,7 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	if err != nil {
 		return err
 	}
-	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top, HasDays: top.Level >= topology.Third}
+	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top, HasDays: topology.Has(top, levels.BackedUpDays)}
 	head.Authority, err = authority.MarshalText()
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -35,7 +36,7 @@ func TestAShardThatDoesNotCommitIsUnavailable(t *testing.T) {
 
 func TestChildrenThatWaitAreNamedBeforeTheTopologyCallsThemLive(t *testing.T) {
 	s := proto.CloneOf(sound())
-	s.Topology.Level = topology.Level
+	s.Topology.Level = levels.Newest
 	var err error
 	if s.Topology, err = topology.Apply(s.Topology, &api.TopologyChange{Change: &api.TopologyChange_Split{Split: &api.Split{Shards: []uint32{1}}}}); err != nil {
 		t.Fatal(err)

@@ -7,12 +7,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
 func TestStatusAdvisesAndFollowsASplit(t *testing.T) {
 	s := proto.CloneOf(sound())
-	s.Topology.Level = topology.Level
+	s.Topology.Level = levels.Newest
 	want := func(says ...string) {
 		t.Helper()
 		r := Assess(s, now)
@@ -46,7 +47,7 @@ func TestStatusAdvisesAndFollowsASplit(t *testing.T) {
 
 func TestStatusTellsOfASplitThatTheTopologyLacks(t *testing.T) {
 	s := proto.CloneOf(sound())
-	s.Topology.Level = topology.Level
+	s.Topology.Level = levels.Newest
 	split, err := topology.Apply(s.Topology, &api.TopologyChange{Change: &api.TopologyChange_Split{Split: &api.Split{Shards: []uint32{1}}}})
 	if err != nil {
 		t.Fatal(err)

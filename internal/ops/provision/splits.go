@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -35,7 +36,7 @@ func (o Operator) Split(ctx context.Context, numbers []uint32) ([]uint32, error)
 		numbers = shardmap.Numbers(shardmap.Of(t).Live())
 	}
 	// An earlier release would take the change for an empty one.
-	if t.Level < topology.Third {
+	if !topology.Has(t, levels.Splits) {
 		return nil, topology.ErrSplitNotFinal
 	}
 	_, err = o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Split{Split: &api.Split{Shards: numbers}}})

@@ -21,7 +21,7 @@ func (s Service) checkSplit(ctx context.Context, change *api.TopologyChange) err
 	if change.GetSplit() == nil {
 		return nil
 	}
-	if final, err := s.reached(ctx, topology.Third); !final { // the metadata group refuses that
+	if final, err := s.reached(ctx, levels.Third); !final { // the metadata group refuses that
 		return err
 	}
 	if err := space.CheckSplit(s.clusterStatus(ctx, &api.StatusRequest{}), change.GetSplit().Shards); err != nil {

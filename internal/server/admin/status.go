@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -118,7 +119,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s := &api.NodeStatus{
 		Id: n.ID, Ready: n.Assessment().Ready, Version: version(), UptimeS: n.Process.Now().Seconds(),
 		DiskFreeBytes: d.Free, DiskTotalBytes: d.Total, DiskFull: d.Full, Alerts: slices.Concat(hosted.Alerts(n.Replicas), n.notices()),
-		StationConnections: uint32(n.Intake.Streams()), Level: topology.Level, ClusterLevel: topology.LevelOf(n.Layout.Get()),
+		StationConnections: uint32(n.Intake.Streams()), Level: levels.Newest, ClusterLevel: topology.LevelOf(n.Layout.Get()),
 	}
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.Replicas.Risk()

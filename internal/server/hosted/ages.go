@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -122,14 +122,14 @@ func (s *Shard) halfDay(clock time.Duration) time.Duration {
 
 // endsSegments takes a state after an entry, and its clock before.
 func (s *Shard) endsSegments(state *shard.State, before time.Duration) bool {
-	return s.halfDay(before) != s.halfDay(state.Clock()) && state.Level() >= topology.Third
+	return s.halfDay(before) != s.halfDay(state.Clock()) && state.Level().Has(levels.Erasures)
 }
 
 func (s *Shard) endSegments(before time.Duration) {
 	if s.endsSegments(s.state, before) {
 		s.Readings.EndSegment()
 		s.Verdicts.EndSegment()
-		s.packsKept.Store(s.state.Level() >= topology.Fourth)
+		s.packsKept.Store(s.state.Level().Has(levels.RebuiltKept))
 		s.kept.EndSegment()
 	}
 }

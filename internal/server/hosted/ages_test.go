@@ -12,10 +12,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -212,7 +212,7 @@ func TestAnEndedSegmentOfKeptFramesTakesLittleRoomOnceTheUpgradeIsFinal(t *testi
 		clock := &steppedClock{Process: loop.System}
 		top, cfg := loneCluster(t)
 		if cfg.Process = clock; !final {
-			top.Level = topology.Third
+			top.Level = levels.Third
 		}
 		cfg.Layout = must(bootstrap(cfg, top, true))
 		l := startLone(t, cfg)

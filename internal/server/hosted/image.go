@@ -8,10 +8,10 @@ import (
 	"math"
 	"slices"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -203,7 +203,7 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
 		func() error { return state.Read(r) },
 		onlyIf(state.HasKept, func() (err error) {
-			s.packsKept.Store(state.Level() >= topology.Fourth)
+			s.packsKept.Store(state.Level().Has(levels.RebuiltKept))
 			installKept, err = s.kept.Receive(r)
 			return err
 		}),

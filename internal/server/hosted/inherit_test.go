@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -42,7 +43,7 @@ func TestChildrenRestartFromFilesOfTheirOwnOnceTheirParentsHaveGone(t *testing.T
 	parent, log, whole := open(5), entry.NewReader().NewWriter(1<<30), codec.Range{Of: 1}
 	commit := func(clock time.Duration, command *control.Command) {
 		log.Command(control.Encode(command))
-		l.check(parent.state.Follow(log.Flush(entry.Third, clock)))
+		l.check(parent.state.Follow(log.Flush(levels.Third, clock)))
 		parent.kept.Publish()
 	}
 

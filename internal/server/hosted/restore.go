@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -28,7 +29,7 @@ func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api
 }
 
 func keyringFor(top *api.Topology, keys []seal.Key, p loop.Process) *seal.Keyring {
-	return seal.NewKeyring(keys, func() bool { return top.Level >= topology.Third }, p.Uint64)
+	return seal.NewKeyring(keys, func() bool { return topology.Has(top, levels.Encryption) }, p.Uint64)
 }
 
 // bootstrap begins the metadata group, and the shards if asked to.

@@ -8,10 +8,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
@@ -70,7 +70,7 @@ func (t *term) end() {
 }
 
 // followLevel tells the leader the cluster's level.
-func (t *term) followLevel() { t.leader.Raise(entry.Level(min(t.env.Layout.Level(), topology.Level))) }
+func (t *term) followLevel() { t.leader.Raise(levels.Level(min(t.env.Layout.Level(), levels.Newest))) }
 
 // commitWait returns the age of the oldest entry that is not applied.
 func (t *term) commitWait(now time.Duration) time.Duration {

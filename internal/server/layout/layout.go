@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -43,7 +44,7 @@ type Layout struct {
 }
 
 func versionOf(top *api.Topology) byte {
-	if top.Level < topology.Third {
+	if top.Level < levels.Third {
 		return 1
 	}
 	return byte(top.Level)

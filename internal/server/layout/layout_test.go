@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -57,7 +57,7 @@ func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 
 func TestTheLastReleaseCanOpenADirectoryOnlyUntilTheUpgradeIsFinal(t *testing.T) {
 	cfg := Config{FS: vfs.System, Dir: t.TempDir(), Node: 1}
-	for level, want := range map[uint32]byte{0: 1, topology.Second: 1, topology.Third: 3, topology.Fourth: 4} {
+	for level, want := range map[uint32]byte{0: 1, levels.Second: 1, levels.Third: 3, levels.Fourth: 4} {
 		l, err := Create(cfg, &api.Topology{Level: level})
 		if err != nil {
 			t.Fatal(err)
@@ -69,7 +69,7 @@ func TestTheLastReleaseCanOpenADirectoryOnlyUntilTheUpgradeIsFinal(t *testing.T)
 }
 
 func TestANodeThatIsTooOldForItsClusterSaysSo(t *testing.T) {
-	later := &api.Topology{Version: 9, Level: topology.Level + 1, Nodes: []*api.Node{{Id: 1}}}
+	later := &api.Topology{Version: 9, Level: levels.Newest + 1, Nodes: []*api.Node{{Id: 1}}}
 	cfg := Config{
 		FS: vfs.System, Dir: t.TempDir(), Node: 1, Process: loop.System, Logger: slog.New(slog.DiscardHandler),
 		Ask: func(context.Context) *api.Topology { return later },
@@ -127,7 +127,7 @@ func TestATopologyIsStoredOnceTheDiskHasRoom(t *testing.T) {
 }
 
 func TestANodeThatFindsNoStateSaysHowToRecover(t *testing.T) {
-	for advice, answer := range map[string]*api.Topology{"cluster init": {}, "cluster add": {Version: 3, Level: topology.Level}} {
+	for advice, answer := range map[string]*api.Topology{"cluster init": {}, "cluster add": {Version: 3, Level: levels.Newest}} {
 		var log strings.Builder
 		world := virtual.NewWorld(1)
 		process := world.NewProcess()

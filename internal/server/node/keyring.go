@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/seal"
 )
@@ -17,7 +17,7 @@ func (n *Node) openKeyring() (_ *seal.Keyring, follow func(context.Context)) {
 	if n.StorageKeys == nil {
 		return nil, func(context.Context) {}
 	}
-	keys := seal.NewKeyring(n.StorageKeys(), n.layout.Reached(topology.Third), n.Process.Uint64)
+	keys := seal.NewKeyring(n.StorageKeys(), n.layout.Reached(levels.Third), n.Process.Uint64)
 	return keys, func(ctx context.Context) {
 		loop.Every(ctx, n.Process, time.Second, func() { keys.Use(n.StorageKeys()) })
 	}

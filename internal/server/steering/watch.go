@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -62,7 +63,7 @@ type Watcher struct {
 
 // NewWatcher returns one that holds the node unfit until it runs.
 func NewWatcher(n Node) *Watcher {
-	w := &Watcher{Node: n, beacon: control.Beacon{Level: topology.Level}, mustered: make(chan struct{})}
+	w := &Watcher{Node: n, beacon: control.Beacon{Level: levels.Newest}, mustered: make(chan struct{})}
 	w.assessment.Store(&fitness.Assessment{Unfit: "starting", Mustering: true})
 	return w
 }

@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/core/earshot"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/cold"
@@ -50,7 +51,7 @@ type View struct {
 	Traces   *stats.TraceView
 	Arrivals *arrivals.Table // may be nil
 
-	Level func() entry.Level
+	Level func() levels.Level
 	Clock func() time.Duration
 	Range func() codec.Range
 	// Sealed reports whether the shard has been split. The rest is then empty.
@@ -146,7 +147,7 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 
 // Raise says that the cluster has taken up a level. All entries that Flush returns
 // from now on are at least of that level, and there is one even if the shard is idle.
-func (l *Leader) Raise(level entry.Level) {
+func (l *Leader) Raise(level levels.Level) {
 	if level > l.level() {
 		l.raisedTo = level
 		l.nudge()
@@ -206,7 +207,7 @@ const groupsLast = 10 * time.Minute
 // A finding of a meter that was lately erased may be from before that, so it counts only if it is vouched for. Resolve then
 // returns the copy's report, once, and the caller should refer it to the meter's leader.
 func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) (refer record.Report) {
-	final := l.shard.Level() >= entry.Fourth // below it, a leader may vouch for an erased meter
+	final := l.shard.Level().Has(levels.WholeErasures) // below it, a leader may vouch for an erased meter
 	if final && len(vouched) > 0 || !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
 		l.searches.found(number, f, vouched)
 	} else if h := l.shard.Held.Get(number); final && h != nil && l.referred.Add(h.Report.Frame(), number, 0) {

@@ -5,7 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -33,7 +33,7 @@ func (c *checks) whyUnverified(u *unknown) api.Reason {
 		switch {
 		case !hasLength && signed(m, m.Usual().In(m.Sending(), 0), u):
 			return api.Reason_REASON_WRONG_LENGTH
-		case hasLength && signedOtherwise(m, header, u), c.shard.Level() < entry.Third && c.signedAsFull(m, u):
+		case hasLength && signedOtherwise(m, header, u), !c.shard.Level().Has(levels.FullProfile) && c.signedAsFull(m, u):
 			return api.Reason_REASON_WRONG_PROFILE
 		}
 		sends := c.shard.Sessions.Ways().Sends(m, u.layout)
@@ -115,7 +115,7 @@ func (c *checks) isUnsure(r record.Report) bool {
 		return true
 	}
 	layout := c.layoutOf(r)
-	return c.shard.Level() >= entry.Third && r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT &&
+	return c.shard.Level().Has(levels.FullProfile) && r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT &&
 		(layout == nil || layout.Profile() == frame.Strong && !layout.Intact(r.Frame()))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -43,7 +44,7 @@ func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
 // its keys will bring a second pass. Nothing would for a sure one whose meter is registered.
 func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request *control.Candidates) {
 	sources := request.Reports
-	if k.KeptRoom == 0 || k.level() < entry.Fourth || k.wasKept(now, c.Frame, 0) {
+	if k.KeptRoom == 0 || !k.level().Has(levels.RebuiltKept) || k.wasKept(now, c.Frame, 0) {
 		return
 	}
 	layout := record.RebuiltLayout(k.shard.Format, c.Frame, sources)

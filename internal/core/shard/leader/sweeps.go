@@ -7,7 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -45,7 +45,7 @@ func (s *sweeps) freeRows(clock time.Duration) {
 	all, sweeping := s.shard.Sessions, s.Sweeping.OrUsual()
 	spare := cmp.Or(sweeping.Spare, max(4096, all.Rows()/16))
 	sparse := all.Rows()-all.Used() >= spare
-	if s.shard.Level() == entry.First || uint64(all.Used()) == all.Live() && !sparse {
+	if s.shard.Level() == levels.First || uint64(all.Used()) == all.Live() && !sparse {
 		s.at = clock
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/earshot"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -27,7 +28,7 @@ type term struct {
 	limits Limits
 	skew   time.Duration // the shard's clock less the node's
 	// raisedTo is the cluster's level, which the log may have yet to say.
-	raisedTo entry.Level
+	raisedTo levels.Level
 
 	log      *entry.Writer
 	out      Output
@@ -56,7 +57,7 @@ type term struct {
 }
 
 // level is the one at which what is written now is applied.
-func (t *term) level() entry.Level { return max(entry.Second, t.raisedTo, t.shard.Level()) }
+func (t *term) level() levels.Level { return max(levels.Second, t.raisedTo, t.shard.Level()) }
 
 // nudge writes an operation that does nothing, so that an idle shard gets an entry, and its clock moves.
 func (t *term) nudge() { t.log.GiveUp(0) }
@@ -155,7 +156,7 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 	if len(meters) == 0 {
 		return verify.Result{}
 	}
-	if layout.Profile() == frame.Plain && t.shard.Level() > entry.First { // which kept no time of hearing
+	if layout.Profile() == frame.Plain && t.shard.Level() > levels.First { // which kept no time of hearing
 		for i := range meters {
 			row := table.Row(meters[i].ID)
 			meters[i].Overdue = retry.IsOverdue(t.shard.Sessions.At(row), now+t.skew, func() uint32 { return t.shard.Horizon(row) })

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -16,7 +17,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -81,7 +81,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		leader := shard.NewLeader(state, 0, 0, leader.Settings{
 			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Earshot: n.pool.Earshot(), Models: n.history.models,
 		})
-		leader.Raise(topology.Level)
+		leader.Raise(levels.Newest)
 		n.shards = append(n.shards, &replica{number, state, leader})
 	}
 	n.register(ms.listed)
