@@ -15,11 +15,15 @@ type Counters struct {
 	meters uint8
 	next   [12]uint8 // with more meters than this, nearly every counter is near one
 	// far has a bit for each of those meters that the copy's station is not known to hear, and farCost is what that costs.
+	// Its top bit is anyEarlier.
 	far     uint16
 	farCost float32
 	// crowdCost is that of a frame being from a given one of the other meters.
 	crowdCost float32
 }
+
+// anyEarlier says that a frame may have any counter, which then has the gain earlierGain.
+const anyEarlier, earlierGain = 1 << 15, 1
 
 // NoMeters returns the Counters of an address at which no meter is registered.
 func NoMeters() Counters { return Counters{known: true} }
@@ -31,7 +35,7 @@ func (c *Counters) Add(next uint32) {
 	}
 	c.meters = min(c.meters, 254) + 1
 	c.crowdCost = crowdCosts[c.meters]
-	if far := bits.OnesCount16(c.far); far > 0 {
+	if far := bits.OnesCount16(c.far &^ anyEarlier); far > 0 {
 		c.crowdCost = log2(max(1, float64(int(c.meters)-far)+float64(far)*math.Exp2(float64(-c.farCost))))
 	}
 }
@@ -44,12 +48,23 @@ func (c *Counters) AddFar(next uint32, cost float32) {
 	c.Add(next)
 }
 
+// AllowEarlier notes that the meters have left too many counters open to list. Their next ones stay as likely as they were.
+func (c *Counters) AllowEarlier() { c.far |= anyEarlier }
+
+// otherGain returns that of a counter which is near none of those listed.
+func (c *Counters) otherGain() float32 {
+	if c.far&anyEarlier != 0 {
+		return earlierGain
+	}
+	return noGain
+}
+
 // cost returns that of the ith meter.
 func (c *Counters) cost(i int) float32 { return float32(c.far>>i&1) * c.farCost }
 
 // least returns the cost of the likeliest meter.
 func (c *Counters) least() float32 {
-	if bits.OnesCount16(c.far) == int(c.meters) {
+	if bits.OnesCount16(c.far &^ anyEarlier) == int(c.meters) {
 		return c.farCost
 	}
 	return 0
@@ -75,7 +90,7 @@ func (c *Counters) listed() bool { return c.meters > 0 && int(c.meters) <= len(c
 
 // gain returns the odds that a counter adds. c must be listed.
 func (c *Counters) gain(p *priors, counter uint8) float32 {
-	best := float32(noGain)
+	best := c.otherGain()
 	for i, next := range c.next[:c.meters] {
 		best = max(best, p.gains[counter-next]-c.cost(i))
 	}
@@ -84,8 +99,9 @@ func (c *Counters) gain(p *priors, counter uint8) float32 {
 
 // tabulate sets the gain of every counter.
 func (c *Counters) tabulate(gains *[256]float32, p *priors) {
+	other := max(noGain, c.otherGain()-c.crowdCost)
 	for i := range gains {
-		gains[i] = noGain
+		gains[i] = other
 	}
 	for _, next := range c.next[:c.meters] {
 		for gap := leastGap; gap < gapLimit; gap++ {

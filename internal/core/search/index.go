@@ -65,11 +65,11 @@ type index struct {
 	warmed  uint32 // keeps reads that only fill the cache
 	warmer  warmer
 	found   []*Copy
-	dropped func() // a search, with the copy that stood for it
+	dropped func(...*Copy) // a search, with the copy that stood for it
 }
 
 // newIndex returns one with places for about twice so many copies, since most leave early.
-func newIndex(copies int, dropped func()) index {
+func newIndex(copies int, dropped func(...*Copy)) index {
 	size := 1 << min(bits.Len(uint(copies))+1, ringBits)
 	return index{ring: make([]*Copy, size), cells: hugepage.Make[uint32](min(cellsEach*size, mostCells)), dropped: dropped}
 }
@@ -119,7 +119,7 @@ func (x *index) forget(now time.Duration) {
 			}
 			if s.drops(c) {
 				if c.queued != 0 && c.group.news && c.group.worthSearching() {
-					x.dropped()
+					x.dropped(c.group.copies...)
 				}
 				x.remove(c)
 			}

@@ -119,6 +119,7 @@ type Pool struct {
 	fixedBytes   int
 	wait         atomic.Int64 // a time.Duration
 	searching    atomic.Bool
+	droppedAgain atomic.Uint64
 	earshot      earshot.Map
 	unusual      unusualTables
 
@@ -148,7 +149,7 @@ func New(cfg Config) *Pool {
 		cfg.Lengths = func() frame.Lengths { return own }
 	}
 	p := &Pool{cfg: cfg, unusual: unusualTables{usedAt: map[*frame.Layout]time.Duration{}}}
-	p.index = newIndex(cfg.MaxBytes/copyBytes(cfg.Format), cfg.Dropped)
+	p.index = newIndex(cfg.MaxBytes/copyBytes(cfg.Format), p.drop)
 	places := len(p.index.ring) / 4
 	p.schedule.init(cfg, &p.index, places)
 	p.strays, p.mixed, p.lessons.queue = newQueue(places), newQueue(places), newQueue(lessonPlaces)
@@ -237,11 +238,11 @@ func (p *Pool) Add(c *Copy) {
 	// A pool that is overdue in spite of its share of CPU will miss deadlines. So it leaves
 	// out the copies that show no meter, which are mostly noise, before it has spent anything on them.
 	shedding := p.Wait() > timing.SearchOverdue
-	if (crowded || shedding) && c.foreign() {
+	if (crowded || shedding) && c.foreign() && !c.again() {
 		return
 	}
 	if int(p.copies.Load()) >= p.room() || shedding && !c.showsMeter() {
-		p.cfg.Dropped()
+		p.drop(c)
 		return
 	}
 	p.copies.Add(1)

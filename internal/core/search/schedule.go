@@ -101,7 +101,7 @@ func (s *schedule) add(g *group, l lane, now time.Duration) {
 	if newest := g.copies[len(g.copies)-1]; s.queues[l].push(now+lanes[l].wait, newest) {
 		newest.queued |= 1 << l
 	} else if l != newRangeLane {
-		s.cfg.Dropped()
+		s.index.dropped(g.copies...)
 	}
 }
 
@@ -159,7 +159,7 @@ func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool)
 			s.queues[l].drop(s.index)
 			c.queued &^= 1 << l
 			if wanted && late > lanes[l].maxLate {
-				s.cfg.Dropped()
+				s.index.dropped(g.copies...)
 			} else if wanted {
 				g.regrouped = false
 				if effort == repair.Full {

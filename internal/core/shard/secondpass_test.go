@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -17,9 +18,11 @@ import (
 
 // passAgain does a node's part of the second passes, for the intact frames.
 func (r *rig) passAgain() {
-	r.leader.SecondPass().Ready()
-	r.run(timing.HoldAtMost)
-	ready, dropped := r.leader.SecondPass().Ready()
+	for _, wait := range []time.Duration{time.Second, timing.HoldAtMost} {
+		r.leader.SecondPass().Ready(r.now)
+		r.run(wait)
+	}
+	ready, dropped := r.leader.SecondPass().Ready(r.now)
 	for _, pass := range ready {
 		for position, verdict := range r.verdicts {
 			report, finding, _ := record.ParseVerdict(verdict)
@@ -135,4 +138,19 @@ func TestCopiesThatMeetInASecondPassThawTheirSession(t *testing.T) {
 	r.tryInVain(request)
 	r.run(5 * time.Second)
 	r.wantRebuilt(0)
+}
+
+// All the counters below a new meter's are open, and to list those would leave the search no counter to go by.
+func TestASecondPassStillExpectsANewMetersNextCounter(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 5000)
+	m.Handover = false
+	r.put(m)
+	r.wait(time.Second)
+	r.leader.SecondPass().Offer(r.now, record.AppendReport(nil, damaged(r.heard(m, 5000, 0)), 1, 0), r.state.clock)
+	want := repair.NoMeters()
+	want.Add(5000)
+	want.AllowEarlier()
+	if got := r.leader.Output().Searches[0].Counters; got != want {
+		t.Errorf("the search expects %+v", got)
+	}
 }

@@ -1,7 +1,6 @@
 package unexplained
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -158,11 +157,6 @@ func (j *Join) Groups() []Group {
 
 // Group is reports that seem to be of one transmission.
 type Group []*control.Unexplained
-
-// Differs reports whether its copies together know more than any one.
-func (g Group) Differs() bool {
-	return slices.ContainsFunc(g, func(u *control.Unexplained) bool { return !bytes.Equal(reportOf(u).Frame(), reportOf(g[0]).Frame()) })
-}
 
 // SiblingsOf returns a query, which lacks its shard and its positions, for the reports that may be of the same transmissions as some.
 // The nodes' clocks differ by up to skew.

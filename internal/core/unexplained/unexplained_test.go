@@ -143,7 +143,7 @@ func TestSiblingsAreFoundAnywhereAndOtherTimesAreReadOnlyOnce(t *testing.T) {
 				join.Add(&control.Unexplained{Report: report})
 				join.Add(&control.Unexplained{Report: report})
 			}
-			if groups := join.Groups(); len(groups) != 1 || len(groups[0]) != 1+len(siblings) || !groups[0].Differs() || r.read > mostRead {
+			if groups := join.Groups(); len(groups) != 1 || len(groups[0]) != 1+len(siblings) || r.read > mostRead {
 				t.Fatalf("seed %d: %d verdicts were read for the groups %v", seed, r.read, groups)
 			}
 		}

@@ -74,23 +74,36 @@ func (k *secondChance) hear(station int, tx *transmission, data []byte, wait tim
 	s.waiting[len(s.waiting)-1].notBefore = s.Now() + wait
 }
 
-// hearHalves gives each frame two copies, of which neither is enough. Every third pair lacks an address in its first copy, and every third in its second.
+// These say which of two halves has its address damaged.
+const (
+	lacksEarlyAddress = iota
+	lacksLateAddress
+	lacksNoAddress
+)
+
+// halves returns two copies, of which neither is enough.
+func (k *secondChance) halves(tx *transmission, lacks int) (early, late []byte) {
+	early, late = k.garbled(tx, 15, 27), k.garbled(tx, 29, 41)
+	for tx.layout.Marks(early).Count() != 1 || tx.layout.Marks(late).Count() != 1 || lacks != lacksNoAddress && bytes.Equal(early[:3], late[:3]) {
+		early, late = k.garbled(tx, 15, 27), k.garbled(tx, 29, 41)
+		if lacks != lacksNoAddress {
+			copy([][]byte{lacksEarlyAddress: early, lacksLateAddress: late}[lacks], k.garbled(tx, 0, 12))
+		}
+	}
+	return early, late
+}
+
+// hearHalves gives the frames each kind of those in turn.
 func (k *secondChance) hearHalves(firstWaits, secondWaits time.Duration) {
 	for i, tx := range k.sent {
-		early, late := k.garbled(tx, 15, 27), k.garbled(tx, 29, 41)
-		for tx.layout.Marks(early).Count() != 1 || tx.layout.Marks(late).Count() != 1 || i%3 < 2 && bytes.Equal(early[:3], late[:3]) {
-			early, late = k.garbled(tx, 15, 27), k.garbled(tx, 29, 41)
-			if i%3 < 2 {
-				copy([][]byte{early, late}[i%3], k.garbled(tx, 0, 12))
-			}
-		}
+		early, late := k.halves(tx, i%(lacksNoAddress+1))
 		k.hear(0, tx, early, firstWaits)
 		k.hear(1, tx, late, secondWaits)
 	}
 }
 
 // hearUnsure gives each frame one copy, which repair picks out by its meter's counter and would not keep without.
-func (k *secondChance) hearUnsure() {
+func (k *secondChance) hearUnsure(wait time.Duration) {
 	for _, tx := range k.sent {
 		for {
 			at := 4 + k.IntN(30)
@@ -99,7 +112,7 @@ func (k *secondChance) hearUnsure() {
 			blind, informed := k.candidates(tx, data, repair.NoMeters()), k.candidates(tx, data, known)
 			kept := slices.ContainsFunc(blind, func(c repair.Candidate) bool { return c.Likely && bytes.Equal(c.Frame, tx.frame) })
 			if !kept && len(informed) > 0 && bytes.Equal(informed[0].Frame, tx.frame) {
-				k.hear(0, tx, data, 0)
+				k.hear(0, tx, data, wait)
 				break
 			}
 		}
@@ -181,7 +194,7 @@ func TestSpooledCopiesOfOneTransmissionMeet(t *testing.T) {
 
 func TestAFrameThatRepairIsUnsureOfWaitsForItsKeys(t *testing.T) {
 	throughUpsets(t, sim.AddrPrefix, func(k *secondChance) {
-		k.hearUnsure()
+		k.hearUnsure(0)
 		k.wait(pick(k.cluster, 2*time.Second, 8*time.Second, 35*time.Second)) // while it is held, while the search has it, and later
 		k.importKeys()
 	})
@@ -191,7 +204,7 @@ func TestADamagedFrameWaitsForItsKeysThoughItsMeterSendsOn(t *testing.T) {
 	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
 		k := c.newSecondChance(sim.AddrPrefix)
 		k.meters, k.sent = k.meters[:4], k.sent[:4]
-		k.hearUnsure()
+		k.hearUnsure(0)
 		for i, m := range k.meters {
 			for later := range []uint32{1, 10, 96, 300}[i] {
 				tx := c.encode(m.eui, &m.session, m.fcnt+1+later, c.randomReading(), true)
@@ -239,7 +252,7 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 					k.importKeys()
 					k.hearHalves(0, 45*time.Second)
 				} else {
-					k.hearUnsure()
+					k.hearUnsure(0)
 				}
 				k.awaitVerdicts()
 				request := &api.RemoveMetersRequest{}
@@ -291,7 +304,7 @@ func TestKeysFindOldReportsInAShardThatHasBeenSplit(t *testing.T) {
 	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.fleetSize = 3, 1, 500 }, func(c *cluster) {
 		k, usual := c.newSecondChance(sim.AddrPrefix), c.rate
 		k.awaitReadings(0)
-		k.hearUnsure()
+		k.hearUnsure(0)
 		k.awaitVerdicts()
 		c.rate = 1500
 		c.wait(4 * time.Second)
@@ -351,12 +364,87 @@ func TestKeysFindALoneCopyWithADamagedAddress(t *testing.T) {
 func TestADamagedFrameWaitsForKeysThatComeWithALaterCounter(t *testing.T) {
 	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
 		k := c.newSecondChance(sim.AddrPrefix)
-		k.hearUnsure()
+		k.hearUnsure(0)
 		k.awaitVerdicts()
 		for _, m := range k.meters {
 			m.fcnt += 1 + c.Uint32N(96)
 		}
 		k.importKeys()
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+// A station sends its backlog after its live reports, so the meters' counters have moved on.
+func TestALoneCopyInABacklogIsRepairedBehindItsMetersCounter(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.importKeys()
+		for i, m := range k.meters {
+			next := c.encode(m.eui, &m.session, m.fcnt+[]uint32{3, 8, 96}[i%3], c.randomReading(), true)
+			c.stations[1].hear(newReport(k.sent[i].frame), k.sent[i])
+			c.stations[1].hear(newReport(next.frame), next)
+			k.sent[i] = c.encode(m.eui, &m.session, m.fcnt+1, c.randomReading(), true)
+		}
+		k.awaitReadings(0)
+		k.hearUnsure(6 * time.Second)
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+func TestKeysFindACopyThatAnotherShardStillHolds(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		m := k.meters[0]
+		k.meters, k.sent = k.meters[:1], nil
+		for later := range uint32(12) {
+			k.sent = append(k.sent, c.encode(m.eui, &m.session, m.fcnt+later, c.randomReading(), true))
+		}
+		k.awaitReadings(0)
+		k.hearWithoutAddress()
+		k.wait(700 * ms)
+		k.importKeys()
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+// Copies that show different addresses meet only after some tenths of a second.
+func TestASecondPassOutlastsANodeThatDiesInItsSearch(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards = 3, 3 }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.importKeys()
+		k.awaitReadings(0)
+		owner := c.leader()
+		k.sent = slices.DeleteFunc(k.sent, func(tx *transmission) bool { return c.shardMap().OfAddr(tx.addr.NwkAddr()) != 0 })
+		for _, tx := range k.sent {
+			early, late := k.halves(tx, lacksEarlyAddress)
+			k.hear(0, tx, early, 0)
+			k.hear(1, tx, late, 40*time.Second)
+		}
+		k.wait(44 * time.Second)
+		victim := c.other(owner)
+		searched := func() uint64 { return c.statusOf(victim).GetSecondPass().GetReports() }
+		for before, until := searched(), c.Now()+patience; searched() == before && c.Now() < until; {
+			c.wait(2 * ms)
+		}
+		c.wait(c.spell(20 * ms))
+		victim.kill()
+		c.wait(2 * timing.Hold) // its return would end the owner's term, and so the round
+		c.heal()
+		c.settle()
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+func TestALateCopyFindsItsSiblingBeyondTheRecentVerdicts(t *testing.T) {
+	scenario(t, 1000, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.fleetSize = 3, 1, 1500 }, func(c *cluster) {
+		k, usual := c.newSecondChance(sim.AddrPrefix), c.rate
+		k.importKeys()
+		k.awaitReadings(0)
+		k.hearHalves(0, time.Minute)
+		k.awaitVerdicts()
+		c.rate = 1500
+		c.wait(45 * time.Second)
+		c.rate = usual
 		k.awaitReadings(len(k.sent))
 	})
 }

@@ -35,7 +35,7 @@ type Searcher struct {
 	due, late    chan struct{} // wake a usual worker, and a further one
 	share        share
 	searched     atomic.Int64 // a time.Duration, summed over the usual workers
-	dropped      atomic.Uint64
+	untriedAgain atomic.Uint64
 	straysQueued atomic.Bool
 	wanted       wanted
 }
@@ -48,18 +48,13 @@ func New(node Node, cfg search.Config) *Searcher {
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, arrivals.Within(cfg.MaxBytes/8)
 	cfg.Partial, cfg.Advertise = s.wanted.partial.Load, s.advertise
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
-	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.drop
+	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)
 	return s
 }
 
-func (s *Searcher) drop() {
-	s.dropped.Add(1)
-	s.node.Metrics.SearchDropped()
-}
-
-// Dropped counts the searches that have been left out, or whose candidates found no leader.
-func (s *Searcher) Dropped() uint64 { return s.dropped.Load() }
+// Dropped counts the searches of second passes that have been left out, or whose candidates found no leader.
+func (s *Searcher) Dropped() uint64 { return s.pool.DroppedAgain() + s.untriedAgain.Load() }
 
 // Pool returns the copies that wait.
 func (s *Searcher) Pool() *search.Pool { return s.pool }
@@ -68,9 +63,12 @@ func (s *Searcher) Pool() *search.Pool { return s.pool }
 func (s *Searcher) Arrivals() *arrivals.Table { return s.cfg.Arrivals }
 
 func (s *Searcher) try(number int, candidates *control.Candidates, found func(finding []byte)) {
+	again := candidates.Again
 	s.node.Router.Try(number, candidates, func(finding []byte, ok bool) {
 		if !ok {
-			s.drop()
+			if s.node.Metrics.SearchDropped(); again {
+				s.untriedAgain.Add(1)
+			}
 		} else if len(finding) > 0 {
 			found(finding)
 		}

@@ -24,38 +24,41 @@ const (
 	offeredEach, offerEvery = 32, 50 * time.Millisecond
 	// A round gives up on reports that have been refused for insistFor.
 	insistFor = time.Minute
-	// mostTries bounds the searches of one round's reports, since a node that sheds live searches all day would get them without end.
-	mostTries = 3
 )
 
-var (
-	errRefused   = errors.New("a leader has had no time or risk budget for a minute")
-	errRestarted = errors.New("a node has come or gone during the search")
-)
+var errRefused = errors.New("a leader has had no time or risk budget for a minute")
 
-// search has some groups searched, and again if any node may have lost that work.
-func (r *round) search(ctx context.Context, groups []unexplained.Group) error {
-	for try := 0; try < mostTries && len(groups) > 0; try++ {
-		before, err := r.survey(ctx)
-		if err != nil {
+// search has some groups searched, and reports false if any node may have lost a part of that work.
+func (r *round) search(ctx context.Context, groups []unexplained.Group) (whole bool, err error) {
+	before, err := r.survey(ctx)
+	if err == nil {
+		err = r.offer(ctx, groups)
+	}
+	if err != nil {
+		return false, err
+	}
+	loop.Sleep(ctx, r.Process, timing.Hold)
+	after, err := r.survey(ctx)
+	return maps.Equal(before.epochs, after.epochs), err
+}
+
+// searchAll goes on until each group has been in a search that was whole. After one that was
+// not it takes half as many, so that a cluster which sheds a search now and then still gets through them.
+func searchAll(ctx context.Context, groups []unexplained.Group, search func(context.Context, []unexplained.Group) (bool, error)) error {
+	for count := len(groups); len(groups) > 0; {
+		switch whole, err := search(ctx, groups[:count]); {
+		case err != nil:
 			return err
-		}
-		if err := r.offer(ctx, groups); err != nil {
-			return err
-		}
-		loop.Sleep(ctx, r.Process, timing.Hold)
-		after, err := r.survey(ctx)
-		if err != nil || maps.Equal(before.epochs, after.epochs) {
-			return err
-		}
-		if !maps.EqualFunc(before.epochs, after.epochs, func(a, b epoch) bool { return a.start == b.start }) {
-			return errRestarted
+		case whole:
+			groups, count = groups[count:], min(2*count, len(groups)-count)
+		default:
+			count = (count + 1) / 2
 		}
 	}
 	return nil
 }
 
-// epoch changes whenever a node's search may have lost work.
+// epoch changes whenever a node's search may have lost a second pass's work.
 type epoch struct{ start, dropped uint64 }
 
 // survey is what the living nodes say of themselves.

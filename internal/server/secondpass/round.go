@@ -35,7 +35,7 @@ type round struct {
 	worked time.Duration // all its time but the waits
 
 	isNoise func(record.Report, *frame.Layout) bool
-	// late has the reports that came late, which are worth a search only with a sibling. keyed has those that new keys may explain alone.
+	// late has the reports that came late, which may lack a sibling, or lie behind their meters' counters. keyed has those that new keys may explain.
 	late, keyed []*control.Unexplained
 	intact      map[*owed][]*control.Unexplained
 	seeds       int
@@ -47,7 +47,7 @@ func (r *round) run(ctx context.Context) error {
 	}
 	groups, err := r.join(ctx)
 	if err == nil {
-		err = r.search(ctx, groups)
+		err = searchAll(ctx, groups, r.search)
 	}
 	if err != nil {
 		return err
@@ -59,6 +59,8 @@ func (r *round) run(ctx context.Context) error {
 	}
 	return err
 }
+
+func (r *round) workedSince(began time.Duration) { r.worked += r.Process.Now() - began }
 
 // read takes a page of each pass in turn.
 func (r *round) read(ctx context.Context) error {
@@ -143,6 +145,7 @@ func (r *round) looksForeign(u *control.Unexplained) bool {
 	if r.isNoise == nil {
 		r.isNoise = r.Pool.NoiseTest()
 	}
+	defer r.workedSince(r.Process.Now())
 	layout, _ := r.shownBy(u)
 	return r.isNoise(u.Report, layout)
 }
@@ -171,8 +174,7 @@ func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
 		alone[u] = true
 	}
 	return slices.DeleteFunc(join.Groups(), func(g unexplained.Group) bool {
-		differs := g.Differs()
-		return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return alone[u] || differs && !r.looksForeign(u) })
+		return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return alone[u] || !r.looksForeign(u) })
 	}), nil
 }
 
@@ -202,8 +204,7 @@ func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (best *co
 			return nil, ctx.Err()
 		}
 	}
-	began := r.Process.Now()
-	defer func() { r.worked += r.Process.Now() - began }()
+	defer r.workedSince(r.Process.Now())
 	var others []uint32
 	if placements := r.Layout.Get().Shards; int(q.Shard) < len(placements) { // an accepted loss may have taken its split back
 		others = slices.DeleteFunc(slices.Clone(placements[q.Shard].GetNodes()), func(id uint32) bool { return id == r.ID })

@@ -45,7 +45,7 @@ type Node struct {
 	Searchers int
 	// Decision says how hard the node is driven.
 	Decision func() admit.Decision
-	// Dropped counts the searches that have been left out.
+	// Dropped counts the searches of second passes that have been left out.
 	Dropped func() uint64
 }
 
@@ -120,7 +120,7 @@ func (w *Worker) ready(ctx context.Context) (all []*owed) {
 		}
 		var ready []passes.Pass
 		var dropped []byte
-		term, err := s.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) { ready, dropped = l.Ready() })
+		term, err := s.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) { ready, dropped = l.Ready(w.Process.Now()) })
 		if err != nil {
 			continue
 		}

@@ -14,14 +14,20 @@ import (
 // lookBehind counters are three days of readings at one in ten minutes.
 const lookBehind = 432
 
-// expectOpen adds a session's open counters to those that the search expects, each standing for the few after it.
+// expectOpen has the search expect a session's open counters too. It lists only where the last few runs of them begin,
+// since more would drown the next counter. A new meter has all of its earlier counters open.
 func (t *term) expectOpen(all *repair.Counters, r table.Row) {
-	const standsFor, nearBehind = 16, 4
-	next, from := t.shard.Sessions.At(r).Next(), uint32(0)
-	for fcnt := next - min(next, lookBehind); fcnt+nearBehind < next; fcnt++ {
-		if fcnt >= from && t.shard.Counters.State(r, fcnt) == counters.Open {
+	const mostListed = 2
+	isOpen := func(fcnt uint32) bool { return t.shard.Counters.State(r, fcnt) == counters.Open }
+	next, listed := t.shard.Sessions.At(r).Next(), 0
+	for back := range min(next, lookBehind) {
+		switch fcnt := next - 1 - back; {
+		case !isOpen(fcnt):
+		case listed < mostListed && (fcnt == 0 || !isOpen(fcnt-1)):
 			all.Add(fcnt)
-			from = fcnt + standsFor
+			listed++
+		default:
+			all.AllowEarlier()
 		}
 	}
 }

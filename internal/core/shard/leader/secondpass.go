@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // SecondPass is a leader's part in searching reports that have had their verdicts. Package passes says which.
@@ -25,13 +27,13 @@ func (l *Leader) SecondPass() SecondPass { return SecondPass{l} }
 func (s SecondPass) Owed() int { return s.l.shard.Passes.Owed() }
 
 // Ready returns the passes that can be read now, and the prefixes whose intact frames they must look for. It has the next ones begin.
-func (s SecondPass) Ready() (ready []passes.Pass, dropped []byte) {
+func (s SecondPass) Ready(now time.Duration) (ready []passes.Pass, dropped []byte) {
 	shard := &s.l.shard
 	s.l.searches.passes.bound(s.l.term)
 	if shard.Passes.MayBegin() {
 		s.l.step(entry.Step{Code: entry.BeginPasses})
 	}
-	return shard.Passes.Ready(shard.Held.First()), shard.Passes.DroppedPrefixes(shard.Clock())
+	return s.l.searches.passes.ready(shard.Passes, shard.Held.First(), now), shard.Passes.DroppedPrefixes(shard.Clock())
 }
 
 // Advance says that a pass has had all its reports searched, back to a cursor.
@@ -109,7 +111,21 @@ type passUpkeep struct {
 	boundAt  time.Duration
 	written  uint64 // stepsWritten, as of the last bound
 	lookedAt time.Duration
-	begun    uint64 // the passes up to this ID had by then
+	begun    uint64                   // the passes up to this ID had by then
+	seenAt   map[uint64]time.Duration // by ID, on the node's clock: when each pass was first seen to have begun
+}
+
+// ready leaves out the passes for keys that came so lately that another shard may still hold
+// a copy which was searched without them. Its address would be damaged, and no feed would have it yet.
+func (s *passUpkeep) ready(all *passes.View, oldestHeld uint64, now time.Duration) []passes.Pass {
+	before := s.seenAt
+	s.seenAt = map[uint64]time.Duration{}
+	for _, p := range all.Ready(math.MaxUint64) {
+		s.seenAt[p.ID] = cmp.Or(before[p.ID], now)
+	}
+	return slices.DeleteFunc(all.Ready(oldestHeld), func(p passes.Pass) bool {
+		return p.Cause == passes.NewKeys && now < s.seenAt[p.ID]+timing.HoldAtMost
+	})
 }
 
 func (s *passUpkeep) tick(t *term, led time.Duration) {

@@ -205,6 +205,7 @@ func (q *Queue) begin(cause Cause) {
 func (q *Queue) Advance(id uint64, to Cursor) {
 	if at := slices.IndexFunc(q.begun, func(p Pass) bool { return p.ID == id }); at >= 0 {
 		q.begun[at].Cursor = to
+		q.begun[at].Advances++
 	}
 }
 

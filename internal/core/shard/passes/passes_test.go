@@ -107,3 +107,13 @@ func TestAPassForKeysIsForTheCopiesThatWereHeldAndNoLaterOnes(t *testing.T) {
 		t.Errorf("%+v", q.begun)
 	}
 }
+
+// Only a pass's first round searches the newest verdicts of every shard.
+func TestAPassRemembersThatItHasHadARound(t *testing.T) {
+	q := new(Queue)
+	q.NoteKeys(1)
+	q.Begin(0)
+	if q.Advance(q.LastID(), Cursor{To: 7}); q.begun[0].Advances != 1 {
+		t.Errorf("%+v", q.begun)
+	}
+}
