@@ -154,3 +154,29 @@ func TestASecondPassStillExpectsANewMetersNextCounter(t *testing.T) {
 		t.Errorf("the search expects %+v", got)
 	}
 }
+
+func TestASecondPassDropsNoFrameThatWaitsForItsCounterAndFindsNoRoom(t *testing.T) {
+	const first, frames = 500_000, 400
+	r, m := crowdedOut(t, frame.Lean)
+	r.put(m)
+	r.wait(time.Minute)
+	var left []record.Report
+	for fcnt := range uint32(frames) {
+		left = append(left, record.AppendReport(nil, r.heard(m, first+fcnt, 0), 1, 0))
+	}
+	offer := func() (trials uint64) {
+		before := r.leader.Budget.Totals().FailedTrials
+		left = slices.DeleteFunc(left, func(report record.Report) bool { return r.leader.SecondPass().Offer(r.now, report, r.state.clock) })
+		return r.leader.Budget.Totals().FailedTrials - before
+	}
+	if offer(); offer() > 0 {
+		t.Error("the frames that wait were charged for the same trials again")
+	}
+	for range 5 {
+		r.run(10 * time.Second)
+		offer()
+	}
+	if got := len(r.countersOf(m)); got != frames {
+		t.Errorf("%d of %d frames were delivered, and %d still wait", got, frames, len(left))
+	}
+}

@@ -26,7 +26,7 @@ const (
 	insistFor = time.Minute
 )
 
-var errRefused = errors.New("a leader has had no time or risk budget for a minute")
+var errRefused = errors.New("a leader has had no time, room or risk budget for a minute")
 
 // search has some groups searched, and reports false if any node may have lost a part of that work.
 func (r *round) search(ctx context.Context, groups []unexplained.Group) (whole bool, err error) {
@@ -171,14 +171,12 @@ func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRe
 
 // offerTo returns the reports that a shard's leader has not taken, which after an error are all.
 func (w *Worker) offerTo(ctx context.Context, s *hosted.Shard, in hosted.Term, reports []*control.Unexplained) ([]*control.Unexplained, error) {
-	taken := 0
+	var refused []*control.Unexplained
 	if _, err := s.SecondPass.Lead(ctx, in, func(l leader.SecondPass) {
-		for taken < len(reports) && l.Offer(w.Process.Now(), reports[taken].Report, time.Duration(reports[taken].ClearUntil)) {
-			taken++
-		}
+		refused = slices.DeleteFunc(slices.Clone(reports), func(u *control.Unexplained) bool { return l.Offer(w.Process.Now(), u.Report, time.Duration(u.ClearUntil)) })
 	}); err != nil {
 		return reports, err
 	}
-	w.searched.Add(uint64(taken))
-	return reports[taken:], nil
+	w.searched.Add(uint64(len(reports) - len(refused)))
+	return refused, nil
 }

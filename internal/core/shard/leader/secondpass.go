@@ -44,7 +44,7 @@ func (s SecondPass) Advance(id uint64, to passes.Cursor) {
 // Finish says that it has none left.
 func (s SecondPass) Finish(id uint64) { s.l.step(entry.Step{Code: entry.FinishPass, Number: id}) }
 
-// Offer takes a report again, unless the risk budget has nothing to spare for it. No meter
+// Offer takes a report again, unless the risk budget has nothing to spare for it, or it needs room that is not there. No meter
 // was erased between its coming and clearUntil, on the shard's clock.
 func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Duration) (taken bool) {
 	l, layout := s.l, s.l.layoutOf(r)
@@ -58,7 +58,7 @@ func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Du
 	switch {
 	case layout == nil:
 	case r.CRC() != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame()):
-		s.offerIntact(now, h, layout)
+		return s.offerIntact(now, h, layout)
 	case layout.Profile() != frame.Plain:
 		addr := layout.NwkAddr(r.Frame())
 		h.Reason = l.checks.whyUnexplained(shown{report: r, layout: layout, addr: addr})
@@ -67,29 +67,50 @@ func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Du
 	return true
 }
 
-// offerIntact is for a frame that found no room to be kept in.
-func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.Layout) {
+// offerIntact is for a frame that found no room to be kept in. If it must be kept now and still finds none, it will be offered
+// again. It is then tried only if the meters at its address have moved on, or its wait would drain the risk budget.
+func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.Layout) (taken bool) {
+	const noMinute = math.MaxInt64 - 2
 	l, addr, afterErasure := s.l, layout.Addr(h.Report.Frame()), h.Number == held.AgainAfterErasure
 	if !l.shard.Sessions.AnyAt(addr) {
-		return
+		return true
 	}
-	if result := l.tryIntact(now, h.Report, layout, addr); !result.OK {
-		l.keeper.keepAgain(h.Report, nil, afterErasure)
-	} else if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) && (!afterErasure || !l.wasErased(p.Session)) {
-		l.step(entry.Step{Code: entry.DeliverAgain, Proof: p, Report: h.Report})
+	meters := uint64(l.shard.Kept.ChangesAt(addr)) << 40
+	for r := range l.shard.Sessions.Find(addr) {
+		meters += uint64(l.shard.Sessions.At(r).Next())
 	}
+	if !l.keeper.copies.Has(h.Report.Frame(), meters, noMinute) {
+		if result := l.tryIntact(now, h.Report, layout, addr); result.OK {
+			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) && (!afterErasure || !l.wasErased(p.Session)) {
+				l.step(entry.Step{Code: entry.DeliverAgain, Proof: p, Report: h.Report})
+			}
+			return true
+		}
+	}
+	if taken = l.keeper.keepAgain(h.Report, nil, afterErasure); !taken {
+		l.keeper.copies.Add(h.Report.Frame(), meters, noMinute)
+	}
+	return taken
 }
 
-// keepAgain keeps a frame of a second pass that no session verifies, once for each change of the sessions at its address.
-func (k *keeper) keepAgain(r record.Report, sources []byte, afterErasure bool) {
+// keepAgain keeps a frame of a second pass that no session verifies, once for each change
+// of the sessions at its address. It reports false if that must wait for room.
+func (k *keeper) keepAgain(r record.Report, sources []byte, afterErasure bool) bool {
 	const noMinute = math.MaxInt64 - 1
 	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Report: r, Data: sources}
 	if afterErasure {
 		step.Number = 1
 	}
-	if changes := uint64(k.shard.Kept.ChangesAt(addr)); k.mayHaveSender(addr, sources) && k.copies.Add(r.Frame(), k.copyKey(r)^changes, noMinute) && k.reserve(k.KeptRoom, r, sources) {
-		k.step(step)
+	key := k.copyKey(r) ^ uint64(k.shard.Kept.ChangesAt(addr))
+	if k.KeptRoom == 0 || !k.mayHaveSender(addr, sources) || k.copies.Has(r.Frame(), key, noMinute) {
+		return true
 	}
+	if !k.reserve(k.KeptRoom, r, sources) {
+		return false
+	}
+	k.copies.Add(r.Frame(), key, noMinute)
+	k.step(step)
+	return true
 }
 
 // mayHaveSender is false for a frame that can wait for the pass which its keys will bring. None comes
