@@ -92,6 +92,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 		f, p := a.frames[proven.Frame], a.meters[proven.Frame].proofs[proven.Meter]
 		p.FCnt = proven.FCnt
 		if !k.shard.Sessions.At(p.Session).Usable() || k.shard.Sessions.Lapses().WhyNot(p.Session, f.reports(), f.offset) != api.Reason_REASON_UNSPECIFIED {
+			k.savings.noteSpent(nameOf(f.report))
 			continue
 		}
 		if len(f.sources) > 0 {
@@ -101,6 +102,8 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 		// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
 		if !k.third() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
 			progress, plain = true, plain || k.layoutOf(f.report).Profile() == frame.Plain
+		} else {
+			k.savings.noteSpent(nameOf(f.report))
 		}
 	}
 	if plain {

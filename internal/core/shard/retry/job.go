@@ -58,6 +58,7 @@ type pause struct {
 	position     uint64 // its address is not due before it
 	written      uint64 // the bytes of steps, as of the last time that it was postponed
 	lasts, until time.Duration
+	cause        kept.Due // for the Round after it
 }
 
 const (
@@ -121,7 +122,8 @@ func (s *jobs) markDue(addr frame.DevAddr, why kept.Due) uint64 {
 	return s.dueEnd()
 }
 
-// postpone has a job's frames tried again after a pause, or sooner if they were to be already.
+// postpone has a job's frames tried again after a pause, or sooner if they were to be already. With
+// no pause it only turns the page, which is no change, or no page but the first would get a search from savings.
 func (s *jobs) postpone(j *job, lasts time.Duration) {
 	written, _ := s.leader.Steps()
 	until := s.now
@@ -133,6 +135,9 @@ func (s *jobs) postpone(j *job, lasts time.Duration) {
 		j.pause = pause{position: s.markDue(j.addr, kept.InHand), lasts: lasts, until: until}
 	} else if until < j.pause.until {
 		j.pause.lasts, j.pause.until = lasts, until
+	}
+	if lasts > 0 {
+		j.pause.cause = kept.Changed
 	}
 	j.pause.written, s.pauseEnds = written, min(s.pauseEnds, j.pause.until)
 }
@@ -173,7 +178,7 @@ func (s *jobs) takeRested() (rested []*job, position uint64) {
 	slices.SortFunc(rested, byAddr)
 	_, applied := s.leader.Steps()
 	for _, j := range rested {
-		j.waits, j.cause, j.waited = j.waits&^forPause|forRound, kept.Changed, j.pause.lasts
+		j.waits, j.cause, j.waited = j.waits&^forPause|forRound, j.pause.cause, j.pause.lasts
 		if position = min(position, j.pause.position); j.pause.written > applied {
 			s.postpone(j, briefPause)
 		}

@@ -37,7 +37,7 @@ type savings struct {
 	review review
 	// clearAt is when the pressing queue was last empty.
 	clearAt time.Duration
-	// spent names the frames whose last search was from savings, and went all the way.
+	// spent names the frames whose last search was from savings, and went all the way, and those that are proven and may not be delivered.
 	spent map[uint64]bool
 	// stops has the address of each stoppedSearch.
 	stops []frame.DevAddr
@@ -163,7 +163,7 @@ func (s *savings) spend() {
 				return
 			}
 			j := pop(waiting)
-			if j.searching() || len(j.hints) > 0 { // a Round would pass over the frames in hand
+			if j.searching() || len(j.hints) > 0 || j.pages != nil { // a Round would pass over the frames in hand
 				*waiting = append(*waiting, j)
 				continue
 			}
