@@ -6,7 +6,7 @@
 
 **The cause.** The leader listed every sixteenth open counter as if it were another meter. A new meter has 27 of those, and with over 12 repair goes by none. It also missed a lone open counter just after another, or just behind the next.
 
-**The fix.** The leader lists where the last two runs of open counters begin, and gives any others one flat gain. Late keys then recovered 1,237, for 1.15M failed trials where there had been 0.88M.
-A gain of −1 bit recovered 1,241, but at −1 and at 0 `TestADamagedFrameWaitsForKeysThatComeWithALaterCounter` lost up to 3 of 24 frames on other seeds. At 1 it passed on 20.
+**The fix.** The leader lists where the last two runs of open counters begin, and gives any others one flat gain. Late keys then recovered 1,231, for 1.27M failed trials where there had been 0.88M.
+A gain of −1 bit recovered 1,241, but at −1 and at 0 `TestADamagedFrameWaitsForKeysThatComeWithALaterCounter` lost up to 3 of 24 frames on other seeds. So did a gain of 1 less the cost of the listed ones. With 1 whatever is listed, it passed on 20.
 
 **The tests** are `shard.TestASecondPassStillExpectsANewMetersNextCounter` and `repair.TestEarlierCountersTakeNothingFromTheNextOne`.

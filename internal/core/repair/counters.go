@@ -90,16 +90,16 @@ func (c *Counters) listed() bool { return c.meters > 0 && int(c.meters) <= len(c
 
 // gain returns the odds that a counter adds. c must be listed.
 func (c *Counters) gain(p *priors, counter uint8) float32 {
-	best := c.otherGain()
+	best := float32(noGain)
 	for i, next := range c.next[:c.meters] {
 		best = max(best, p.gains[counter-next]-c.cost(i))
 	}
-	return best - c.crowdCost
+	return max(best-c.crowdCost, c.otherGain())
 }
 
 // tabulate sets the gain of every counter.
 func (c *Counters) tabulate(gains *[256]float32, p *priors) {
-	other := max(noGain, c.otherGain()-c.crowdCost)
+	other := c.otherGain()
 	for i := range gains {
 		gains[i] = other
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -62,4 +64,34 @@ func TestARebuiltFrameAfterAJumpHasAsMuchRoomAsAnIntactOne(t *testing.T) {
 	r.tryInVain(r.searched(m, 5000, true))
 	r.run(5 * time.Second)
 	r.wantRebuilt(5000)
+}
+
+func TestTheRetriesRestBesideFramesThatCanOnlyWait(t *testing.T) {
+	for name, keep := range map[string]func(*rig, meter){
+		"several pages of a stranger's": func(r *rig, m meter) {
+			for fcnt := range uint32(40) {
+				r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
+			}
+		},
+		"some of twins": func(r *rig, m meter) {
+			twin := meter{proto.CloneOf(m.Meter), m.session}
+			twin.DevEui, twin.InUse = 2, true
+			r.put(twin)
+			r.offer(r.heard(m, 1000, 0))
+			r.offer(r.heard(m, 1001, 0))
+		},
+	} {
+		r, m := (&rig{t: t, limits: Limits{MostGathered: 8, MostResolved: 3, FarWraps: 8}}).start(), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.offer(r.heard(m, 0, 0))
+		keep(r, m)
+		r.elect() // which queues their address for savings
+		r.leader.Budget.SetRate(r.now, verify.LeastTraffic)
+		r.run(15 * time.Minute)
+		_, before := r.state.kept.DuePositions()
+		r.run(time.Minute)
+		if _, after := r.state.kept.DuePositions(); after > before {
+			t.Errorf("with %s, their address was due %d times in a minute", name, after-before)
+		}
+	}
 }
