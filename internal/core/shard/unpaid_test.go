@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -73,12 +73,15 @@ func TestTheRetriesRestBesideFramesThatCanOnlyWait(t *testing.T) {
 				r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
 			}
 		},
-		"some of twins": func(r *rig, m meter) {
-			twin := meter{proto.CloneOf(m.Meter), m.session}
-			twin.DevEui, twin.InUse = 2, true
-			r.put(twin)
-			r.offer(r.heard(m, 1000, 0))
-			r.offer(r.heard(m, 1001, 0))
+		"some whose session has lapsed": func(r *rig, m meter) {
+			r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
+			r.age()
+			for _, fcnt := range []uint32{1, 2, 1000, 1001} { // the first two thaw it
+				report := record.Report(record.AppendReport(nil, r.heard(m, fcnt, 0), 1, 0))
+				report.DoubtTime()
+				r.leader.Admit(r.now, mustTake, report)
+				r.run(5 * time.Second)
+			}
 		},
 	} {
 		r, m := (&rig{t: t, limits: Limits{MostGathered: 8, MostResolved: 3, FarWraps: 8}}).start(), newMeter(1, frame.Lean, 0)
