@@ -64,7 +64,7 @@ func (c *Counters) cost(i int) float32 { return float32(c.far>>i&1) * c.farCost 
 
 // least returns the cost of the likeliest meter.
 func (c *Counters) least() float32 {
-	if bits.OnesCount16(c.far &^ anyEarlier) == int(c.meters) {
+	if bits.OnesCount16(c.far&^anyEarlier) == int(c.meters) {
 		return c.farCost
 	}
 	return 0

@@ -173,7 +173,9 @@ func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRe
 func (w *Worker) offerTo(ctx context.Context, s *hosted.Shard, in hosted.Term, reports []*control.Unexplained) ([]*control.Unexplained, error) {
 	var refused []*control.Unexplained
 	if _, err := s.SecondPass.Lead(ctx, in, func(l leader.SecondPass) {
-		refused = slices.DeleteFunc(slices.Clone(reports), func(u *control.Unexplained) bool { return l.Offer(w.Process.Now(), u.Report, time.Duration(u.ClearUntil)) })
+		refused = slices.DeleteFunc(slices.Clone(reports), func(u *control.Unexplained) bool {
+			return l.Offer(w.Process.Now(), u.Report, time.Duration(u.ClearUntil))
+		})
 	}); err != nil {
 		return reports, err
 	}
