@@ -38,10 +38,11 @@ type Group struct {
 	// Furthest is the replica whose totals are newest, or nil if none answered.
 	Furthest *api.ReplicaStatus `json:"-"`
 
-	splitting bool     // the topology has yet to say that its children serve
-	elected   bool     // some node is the leader, though it may not be able to serve yet
-	vouchable []uint32 // the nodes whose replicas would go on at an operator's word
-	voters    []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
+	splitting   bool     // the topology has yet to say that its children serve
+	awaitsLevel bool     // its leader takes no reports at the cluster's
+	elected     bool     // some node is the leader, though it may not be able to serve yet
+	vouchable   []uint32 // the nodes whose replicas would go on at an operator's word
+	voters      []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
 }
 
 // longestCommit is well past the wait at which a leader begins to refuse reports, so that a hiccup is no problem.
@@ -69,8 +70,9 @@ func groupsOf(status *api.ClusterStatus) []Group {
 	}
 	leaderTerm := make([]uint64, len(groups))
 	views := make([]map[uint32]*api.ReplicaStatus, len(groups)) // by node
-	roomy := map[uint32]bool{}
+	roomy, awaitsLevel := map[uint32]bool{}, map[uint32]bool{}
 	for _, node := range status.Nodes {
+		awaitsLevel[node.Id] = awaitsRaise(node.Level, topology.LevelOf(status.Topology))
 		roomy[node.Id] = node.Error == "" && !node.DiskFull
 		for _, r := range node.Replicas {
 			if int(r.Group) >= len(groups) {
@@ -113,10 +115,11 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
 			roomyFollower := slices.ContainsFunc(g.Placed, func(node uint32) bool { return node != g.Leader && roomy[node] })
 			g.Full = !roomy[g.Leader] || fullFollower && !roomyFollower
+			g.awaitsLevel = awaitsLevel[g.Leader]
 		}
 		g.Shut = g.takesReports() && topology.Shut(status.Topology, i)
 		switch {
-		case g.Leader == 0 || g.Shut || g.Full || g.Stalled || g.SplitLost:
+		case g.Leader == 0 || g.Shut || g.Full || g.Stalled || g.SplitLost || g.awaitsLevel:
 			g.State = Unavailable
 		case len(g.Ready) < len(g.Placed):
 			g.State = Degraded

@@ -114,7 +114,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	r.TroubledMeters = troubledMeters(status)
 	traffic := trafficProblems(status, r.Totals, r.TroubledMeters, now)
-	r.Problems = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic)
+	r.Problems = slices.Concat(levelProblems(r, status), problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic)
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}
@@ -146,8 +146,10 @@ func (r Report) OfNodes() Report {
 
 func (r *Report) judge() {
 	r.State = Healthy
-	if len(r.Problems) > 0 {
-		r.State = r.Problems[0].State
+	if slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.State == Unavailable }) {
+		r.State = Unavailable
+	} else if len(r.Problems) > 0 {
+		r.State = Degraded
 	}
 }
 

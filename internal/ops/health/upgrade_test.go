@@ -18,7 +18,8 @@ func TestStatusFollowsAnUpgrade(t *testing.T) {
 	}{
 		{topology.LastLevel, [3]uint32{last, last, last}, Healthy, Healthy, "healthy"},
 		{topology.LastLevel, [3]uint32{last, this, last}, Degraded, Healthy, "still runs on nodes 1, 3"},
-		{topology.Second, [3]uint32{last, this, last}, Unavailable, Unavailable, "take no reports"},
+		{topology.Second, [3]uint32{this, last, last}, Unavailable, Unavailable, "0 of 4 shards take reports"},
+		{topology.Second, [3]uint32{last, this, last}, Degraded, Degraded, "take no reports"},
 		{topology.Second, [3]uint32{last, last, last}, Degraded, Healthy, levels.Level(topology.Second).Lacks()[0]},
 		{topology.LastLevel, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
 		{this, [3]uint32{this, this, this}, Healthy, Healthy, "healthy"},
@@ -32,5 +33,17 @@ func TestStatusFollowsAnUpgrade(t *testing.T) {
 		if r.State != c.state || r.OfNodes().State != c.nodesOnly || !strings.Contains(r.String(), c.says) {
 			t.Errorf("a cluster of level %d with nodes of %v is %s for its nodes only, and in all:\n%s", c.cluster, c.nodes, r.OfNodes().State, r)
 		}
+	}
+}
+
+func TestANodeThatHoldsTheLevelBackIsNamedBeforeTheLinksThatItLacks(t *testing.T) {
+	s := sound()
+	s.Topology.Level = levels.Third
+	for i, level := range []uint32{levels.Newest, levels.Previous, levels.Third} {
+		s.Nodes[i].Level = level
+	}
+	s.Nodes[0].Unheard = []uint32{3}
+	if r := Assess(s, now); r.State != Unavailable || !strings.Contains(r.Problems[0].Do, "stop node 3") {
+		t.Errorf("it says\n%s", r)
 	}
 }
