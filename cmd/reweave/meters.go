@@ -10,6 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -192,15 +193,23 @@ func (c *metersRemoveCmd) Run(ctx context.Context) error {
 
 // checkKnown fails for a meter that the cluster does not know, as with a mistyped EUI. It knows one that has lately been removed, so a removal may be repeated.
 func checkKnown(ctx context.Context, admin *client.Client, euis []frame.EUI64) error {
-	var unknown []string
-	for _, eui := range euis {
-		if _, err := admin.GetMeter(ctx, uint64(eui)); status.Code(err) == codes.NotFound {
-			unknown = append(unknown, eui.String())
-		} else if err != nil {
-			return err
-		}
+	const atOnce = 64 // each call waits for two commits
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(atOnce)
+	unknown := make([]string, len(euis))
+	for i, eui := range euis {
+		calls.Go(func() error {
+			if _, err := admin.GetMeter(ctx, uint64(eui)); status.Code(err) != codes.NotFound {
+				return err
+			}
+			unknown[i] = eui.String()
+			return nil
+		})
 	}
-	if len(unknown) > 0 {
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	if unknown = slices.DeleteFunc(unknown, func(eui string) bool { return eui == "" }); len(unknown) > 0 {
 		return undone("the cluster does not know " + strings.Join(unknown, ", "))
 	}
 	return nil
