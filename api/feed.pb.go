@@ -713,6 +713,8 @@ type Reading struct {
 	// time_unix_ms is only a guess, which may be early or late by any amount, since the
 	// station could not measure the report's wait. Never set before format level 5.
 	TimeUncertain bool `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
+	// Set if readings were due before this one, and its counter does not show them. Never set before format level 5.
+	Pause         *Pause `protobuf:"bytes,31,opt,name=pause,proto3" json:"pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +910,66 @@ func (x *Reading) GetTimeUncertain() bool {
 	return false
 }
 
+func (x *Reading) GetPause() *Pause {
+	if x != nil {
+		return x.Pause
+	}
+	return nil
+}
+
+// Pause is a time in which a meter was to send a reading at each interval, and used too few counters for that.
+type Pause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceUnix     uint32                 `protobuf:"varint,1,opt,name=since_unix,json=sinceUnix,proto3" json:"since_unix,omitempty"`
+	IntervalS     uint32                 `protobuf:"varint,2,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pause) Reset() {
+	*x = Pause{}
+	mi := &file_feed_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pause) ProtoMessage() {}
+
+func (x *Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pause.ProtoReflect.Descriptor instead.
+func (*Pause) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Pause) GetSinceUnix() uint32 {
+	if x != nil {
+		return x.SinceUnix
+	}
+	return 0
+}
+
+func (x *Pause) GetIntervalS() uint32 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
+}
+
 type Reception struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's EUI.
@@ -919,7 +981,7 @@ type Reception struct {
 
 func (x *Reception) Reset() {
 	*x = Reception{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +993,7 @@ func (x *Reception) String() string {
 func (*Reception) ProtoMessage() {}
 
 func (x *Reception) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1006,7 @@ func (x *Reception) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reception.ProtoReflect.Descriptor instead.
 func (*Reception) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reception) GetStation() uint64 {
@@ -979,7 +1041,7 @@ type VerdictBatch struct {
 
 func (x *VerdictBatch) Reset() {
 	*x = VerdictBatch{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1053,7 @@ func (x *VerdictBatch) String() string {
 func (*VerdictBatch) ProtoMessage() {}
 
 func (x *VerdictBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1066,7 @@ func (x *VerdictBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictBatch.ProtoReflect.Descriptor instead.
 func (*VerdictBatch) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VerdictBatch) GetShard() uint32 {
@@ -1104,7 +1166,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1178,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1191,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetOffset() uint64 {
@@ -1243,7 +1305,7 @@ type FindCopiesRequest struct {
 
 func (x *FindCopiesRequest) Reset() {
 	*x = FindCopiesRequest{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1317,7 @@ func (x *FindCopiesRequest) String() string {
 func (*FindCopiesRequest) ProtoMessage() {}
 
 func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1330,7 @@ func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopiesRequest.ProtoReflect.Descriptor instead.
 func (*FindCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindCopiesRequest) GetShard() uint32 {
@@ -1303,7 +1365,7 @@ type FindCopiesResponse struct {
 
 func (x *FindCopiesResponse) Reset() {
 	*x = FindCopiesResponse{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1377,7 @@ func (x *FindCopiesResponse) String() string {
 func (*FindCopiesResponse) ProtoMessage() {}
 
 func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1390,7 @@ func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopiesResponse.ProtoReflect.Descriptor instead.
 func (*FindCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindCopiesResponse) GetVerdicts() []*Verdict {
@@ -1348,7 +1410,7 @@ type ReadingName struct {
 
 func (x *ReadingName) Reset() {
 	*x = ReadingName{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1422,7 @@ func (x *ReadingName) String() string {
 func (*ReadingName) ProtoMessage() {}
 
 func (x *ReadingName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1435,7 @@ func (x *ReadingName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadingName.ProtoReflect.Descriptor instead.
 func (*ReadingName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadingName) GetSession() uint64 {
@@ -1398,7 +1460,7 @@ type GetConsumerTicketRequest struct {
 
 func (x *GetConsumerTicketRequest) Reset() {
 	*x = GetConsumerTicketRequest{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1472,7 @@ func (x *GetConsumerTicketRequest) String() string {
 func (*GetConsumerTicketRequest) ProtoMessage() {}
 
 func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1485,7 @@ func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsumerTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetConsumerTicketRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 type ConsumerTicket struct {
@@ -1436,7 +1498,7 @@ type ConsumerTicket struct {
 
 func (x *ConsumerTicket) Reset() {
 	*x = ConsumerTicket{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1510,7 @@ func (x *ConsumerTicket) String() string {
 func (*ConsumerTicket) ProtoMessage() {}
 
 func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1523,7 @@ func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerTicket.ProtoReflect.Descriptor instead.
 func (*ConsumerTicket) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConsumerTicket) GetTicket() []byte {
@@ -1487,7 +1549,7 @@ type ConsumerRequest struct {
 
 func (x *ConsumerRequest) Reset() {
 	*x = ConsumerRequest{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1561,7 @@ func (x *ConsumerRequest) String() string {
 func (*ConsumerRequest) ProtoMessage() {}
 
 func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1574,7 @@ func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConsumerRequest) GetName() string {
@@ -1571,7 +1633,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1645,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1658,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Consumer) GetName() string {
@@ -1676,7 +1738,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1750,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1763,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmRequest) GetName() string {
@@ -1740,7 +1802,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1814,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1827,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 type SubscribeRequest struct {
@@ -1794,7 +1856,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1868,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1881,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -1883,7 +1945,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1957,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1970,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplayRequest) GetSpan() *Span {
@@ -1939,7 +2001,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2013,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2026,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettleRequest) GetName() string {
@@ -2003,7 +2065,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2077,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2090,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 type ReleaseRequest struct {
@@ -2042,7 +2104,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2116,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2129,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{22}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseRequest) GetName() string {
@@ -2099,7 +2161,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2173,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2186,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{23}
+	return file_feed_proto_rawDescGZIP(), []int{24}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -2172,7 +2234,7 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
 	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
-	"\x0f_earlier_cursor\"\x83\x06\n" +
+	"\x0f_earlier_cursor\"\xac\x06\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2203,9 +2265,15 @@ const file_feed_proto_rawDesc = "" +
 	"correction\x12\x16\n" +
 	"\x06erased\x18\x18 \x01(\bR\x06erased\x12\x19\n" +
 	"\x05shard\x18\x19 \x01(\rH\x01R\x05shard\x88\x01\x01\x12%\n" +
-	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertainB\b\n" +
+	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\x12'\n" +
+	"\x05pause\x18\x1f \x01(\v2\x11.reweave.v1.PauseR\x05pauseB\b\n" +
 	"\x06_fportB\b\n" +
-	"\x06_shard\"Q\n" +
+	"\x06_shard\"E\n" +
+	"\x05Pause\x12\x1d\n" +
+	"\n" +
+	"since_unix\x18\x01 \x01(\rR\tsinceUnix\x12\x1d\n" +
+	"\n" +
+	"interval_s\x18\x02 \x01(\rR\tintervalS\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +
 	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\xcb\x02\n" +
@@ -2355,7 +2423,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),                     // 0: reweave.v1.Profile
 	(Outcome)(0),                     // 1: reweave.v1.Outcome
@@ -2366,82 +2434,84 @@ var file_feed_proto_goTypes = []any{
 	(*ReadRequest)(nil),              // 6: reweave.v1.ReadRequest
 	(*ReadingBatch)(nil),             // 7: reweave.v1.ReadingBatch
 	(*Reading)(nil),                  // 8: reweave.v1.Reading
-	(*Reception)(nil),                // 9: reweave.v1.Reception
-	(*VerdictBatch)(nil),             // 10: reweave.v1.VerdictBatch
-	(*Verdict)(nil),                  // 11: reweave.v1.Verdict
-	(*FindCopiesRequest)(nil),        // 12: reweave.v1.FindCopiesRequest
-	(*FindCopiesResponse)(nil),       // 13: reweave.v1.FindCopiesResponse
-	(*ReadingName)(nil),              // 14: reweave.v1.ReadingName
-	(*GetConsumerTicketRequest)(nil), // 15: reweave.v1.GetConsumerTicketRequest
-	(*ConsumerTicket)(nil),           // 16: reweave.v1.ConsumerTicket
-	(*ConsumerRequest)(nil),          // 17: reweave.v1.ConsumerRequest
-	(*Consumer)(nil),                 // 18: reweave.v1.Consumer
-	(*ConfirmRequest)(nil),           // 19: reweave.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),          // 20: reweave.v1.ConfirmResponse
-	(*SubscribeRequest)(nil),         // 21: reweave.v1.SubscribeRequest
-	(*ReplayRequest)(nil),            // 22: reweave.v1.ReplayRequest
-	(*SettleRequest)(nil),            // 23: reweave.v1.SettleRequest
-	(*SettleResponse)(nil),           // 24: reweave.v1.SettleResponse
-	(*ReleaseRequest)(nil),           // 25: reweave.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 26: reweave.v1.ReleaseResponse
-	(*Report)(nil),                   // 27: reweave.v1.Report
-	(*Forgotten)(nil),                // 28: reweave.v1.Forgotten
-	(*Topology)(nil),                 // 29: reweave.v1.Topology
+	(*Pause)(nil),                    // 9: reweave.v1.Pause
+	(*Reception)(nil),                // 10: reweave.v1.Reception
+	(*VerdictBatch)(nil),             // 11: reweave.v1.VerdictBatch
+	(*Verdict)(nil),                  // 12: reweave.v1.Verdict
+	(*FindCopiesRequest)(nil),        // 13: reweave.v1.FindCopiesRequest
+	(*FindCopiesResponse)(nil),       // 14: reweave.v1.FindCopiesResponse
+	(*ReadingName)(nil),              // 15: reweave.v1.ReadingName
+	(*GetConsumerTicketRequest)(nil), // 16: reweave.v1.GetConsumerTicketRequest
+	(*ConsumerTicket)(nil),           // 17: reweave.v1.ConsumerTicket
+	(*ConsumerRequest)(nil),          // 18: reweave.v1.ConsumerRequest
+	(*Consumer)(nil),                 // 19: reweave.v1.Consumer
+	(*ConfirmRequest)(nil),           // 20: reweave.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),          // 21: reweave.v1.ConfirmResponse
+	(*SubscribeRequest)(nil),         // 22: reweave.v1.SubscribeRequest
+	(*ReplayRequest)(nil),            // 23: reweave.v1.ReplayRequest
+	(*SettleRequest)(nil),            // 24: reweave.v1.SettleRequest
+	(*SettleResponse)(nil),           // 25: reweave.v1.SettleResponse
+	(*ReleaseRequest)(nil),           // 26: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 27: reweave.v1.ReleaseResponse
+	(*Report)(nil),                   // 28: reweave.v1.Report
+	(*Forgotten)(nil),                // 29: reweave.v1.Forgotten
+	(*Topology)(nil),                 // 30: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
 	8,  // 1: reweave.v1.ReadingBatch.readings:type_name -> reweave.v1.Reading
 	5,  // 2: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
 	0,  // 3: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
-	9,  // 4: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
-	27, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
-	11, // 6: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	27, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
-	1,  // 8: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
-	2,  // 9: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
-	14, // 10: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
-	11, // 11: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
-	5,  // 12: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
-	5,  // 13: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
-	5,  // 14: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	28, // 15: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
-	4,  // 16: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 17: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 18: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 19: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 20: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 21: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	3,  // 22: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 23: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 24: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 25: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	15, // 26: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	17, // 27: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	17, // 28: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	17, // 29: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	19, // 30: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	21, // 31: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	22, // 32: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	23, // 33: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	25, // 34: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	29, // 35: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 36: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 37: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 38: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	16, // 39: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	18, // 40: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	18, // 41: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	18, // 42: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	20, // 43: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 44: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 45: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	24, // 46: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	26, // 47: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 4: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
+	9,  // 5: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
+	28, // 6: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	12, // 7: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
+	28, // 8: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	1,  // 9: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
+	2,  // 10: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
+	15, // 11: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
+	12, // 12: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
+	5,  // 13: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
+	5,  // 14: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
+	5,  // 15: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
+	29, // 16: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	4,  // 17: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 18: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 19: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 20: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 21: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 22: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	3,  // 23: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 24: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 25: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	13, // 26: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	16, // 27: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	18, // 28: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	18, // 29: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	18, // 30: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	20, // 31: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	22, // 32: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	23, // 33: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	24, // 34: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	26, // 35: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	30, // 36: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 37: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	11, // 38: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	14, // 39: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	17, // 40: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	19, // 41: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	19, // 42: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	19, // 43: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	21, // 44: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 45: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 46: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	25, // 47: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	27, // 48: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2453,14 +2523,14 @@ func file_feed_proto_init() {
 	file_topology_proto_init()
 	file_feed_proto_msgTypes[4].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[5].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[7].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

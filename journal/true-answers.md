@@ -17,6 +17,7 @@ A backlog or a slow consumer leaves older readings, so the note says "may have b
 
 **A meter that returns** with too few counters used, or in a new session, left no gap in its history. Those readings are now worked out from the two readings around the silence, as the accounts do.
 Storing each meter's silences would also cover one whose first reading has expired, but would cost memory for every meter. The history says "at least" there.
+Going by the present interval [proved wrong](bugs/history-invents-overdue.md), so the reading that ends a silence now carries it.
 
 **The worst-served meter left the list when it joined again.** Its two sessions are usually in different shards.
 

@@ -47,6 +47,11 @@ func TestExplainAndHistorySayWhatHasExpired(t *testing.T) {
 		t.Errorf("of a reading that was never heard, it says %+v", told)
 	}
 	s.run(fmt.Sprintf("meters history %016x --since 1h", m.eui), "at least 4 delivered")
+
+	must(s.admin.PutMeters(s.ctx, newMeter(0, 1).joined()))
+	if told := explain(0); told.Complete || !strings.Contains(told.Summary[0], "has expired") {
+		t.Errorf("once its meter has joined again, it says %+v", told)
+	}
 }
 
 func TestAConsumerHasOneLag(t *testing.T) {
@@ -112,6 +117,54 @@ func TestAHistoryMissesWhatTheReportDoesOfAMeterThatReturns(t *testing.T) {
 	s.run("report"+middle, " 7 lost", " 72 missing")
 	for i, want := range []string{" 0 lost, 24 overdue", " 7 lost, 17 overdue", " 0 lost, 24 overdue"} {
 		s.run(fmt.Sprintf("meters history %016x", fleet[i].eui)+middle, want, " 24 missing")
+	}
+}
+
+func TestAHistoryMissesNoReadingThatWasNotExpected(t *testing.T) {
+	s := newSite(t)
+	fleet, station := s.register(4), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	put := func(m meter, interval time.Duration) {
+		row := m.joined()
+		row.Profile, row.Fport, row.Confirmed, row.IntervalS = api.Profile_PROFILE_STRONG, 2, true, new(uint32(interval.Seconds()))
+		must(s.admin.PutMeters(s.ctx, row))
+	}
+	const day = 24 * time.Hour
+	sent := 0
+	send := func(m meter, fcnt uint32, ago time.Duration) {
+		s.offerAt(station, m.report(fcnt), time.Now().Add(-ago))
+		sent++
+		s.delivered(sent)
+	}
+	// Two are daily and then become hourly. One of those has left out a day.
+	for i, m := range fleet[:2] {
+		put(m, day)
+		send(m, 0, time.Duration(1+i)*day)
+		send(m, 1, 0)
+		put(m, time.Hour)
+	}
+	// Two are out of service for a while, and one of those returns with other keys.
+	for _, m := range fleet[2:] {
+		put(m, 2*time.Second)
+		s.transmit(station, 0, m)
+	}
+	sent += 2
+	s.delivered(sent)
+	must(s.admin.RemoveMeters(s.ctx, fleet[2].eui, fleet[3].eui))
+	time.Sleep(8 * time.Second)
+	for i, m := range []meter{newMeter(3, 1), fleet[2]} {
+		back := time.Now()
+		put(m, 2*time.Second)
+		send(m, uint32(i), time.Since(back))
+	}
+	for i, want := range []int{0, 1, 0, 0} {
+		line := fmt.Sprintf("meters history %016x", fleet[i].eui)
+		got := 0
+		for _, e := range decoded[struct{ Events []struct{ Missing int } }](s, line+" --json").Events {
+			got += e.Missing
+		}
+		if got != want {
+			t.Errorf("want %d missing between the readings in\n%s", want, s.run(line))
+		}
 	}
 }
 

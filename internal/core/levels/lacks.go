@@ -31,5 +31,8 @@ var lackedBelow = [Newest + 1][]string{
 		"A station's backlog loses readings if it is from before its meter's first import, if its time is wrong, or if the fleet sends very often.",
 		"A reading that was spooled across a gateway's reboot does not say that its time is only a guess.",
 		"A replaced session loses its keys after seven silent days, so a later backlog is lost, and a disabled device's old keys are accepted again when it returns.",
+		"A frame of version 2 can give garbage if its meter gets another AppSKey just as it arrives.",
+		"A node that an accepted loss gave up can return with its old data, and a cursor from a lost history may pass for one of this cluster's.",
+		"A meter's history misses a silence in which no counter was used, and a badly served meter leaves the list of the worst when it joins again.",
 	},
 }

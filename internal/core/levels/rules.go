@@ -50,6 +50,7 @@ const (
 	PacedGaps        Rule = Fifth // the table of open counters grows with a fleet that sends often
 	Arrears          Rule = Fifth // unheard readings are taken back across a change of interval, and from a pending session's
 	UncheckedCopies  Rule = Fifth // a clean copy that is too late to take a rescue back is counted
+	Pauses           Rule = Fifth // a reading says which silence it has ended
 	InheritedTrouble Rule = Fifth // a meter stays among the worst served when it joins again
 	NamedHistories   Rule = Fifth // an accepted loss gives up nodes, and begins a history with a name
 	ShutRecoveries   Rule = Fifth // a name that a loss may have taken misses no reading in silence

@@ -42,6 +42,7 @@ type offer struct {
 	layout *frame.Layout
 	// data is the frame as it was sent, and expected the reading that history foresaw, if that helped.
 	data, reports, expected []byte
+	pause                   record.Pause // that it has ended
 }
 
 // newOffer returns an error if a proof names no row, or the frame has no layout.
@@ -170,7 +171,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 		if o.Frame.FCnt > m.Next() { // a kept frame may have a counter that this one passes
 			d.kept.TryAgain(kept.Due(m.Addr()))
 		}
-		d.accounts.BeforeTake(o.Session, o.Frame.FCnt, o.reports)
+		o.pause = d.accounts.BeforeTake(o.Session, o.Frame.FCnt, o.reports)
 	}
 	receipt := d.counters.Take(o.Session, &o.Frame, d.clock)
 	switch {
@@ -206,7 +207,7 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		d.remember(o.Session, m, &uplink)
 		d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
 	}
-	reading := record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: fingerprint, Reports: o.reports}
+	reading := record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: fingerprint, Pause: o.pause, Reports: o.reports}
 	if o.Rebuilt {
 		reading.Rebuilt = o.data
 	}

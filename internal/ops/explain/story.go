@@ -98,7 +98,9 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	case len(chosen.verdicts) > 0:
 		s.addWithoutReading(lengths, asked, chosen.verdicts)
 	}
-	if chosen.mayHaveExpired(asked.Fcnt, e) {
+	expired := func(r records) bool { return r.mayHaveExpired(asked.Fcnt, e) }
+	// With nothing to show, there is no telling which session was meant.
+	if expired(chosen) || len(s.Packets) == 0 && slices.ContainsFunc(bySession(lengths, asked, e), expired) {
 		s.Complete, s.ExpiredBefore = false, time.UnixMilli(e.KeptFromUnixMs).UTC()
 		s.Summary = append(s.Summary, "The evidence from before "+s.ExpiredBefore.Format(time.DateTime)+" UTC has expired, and this transmission may be that old. "+
 			"Its reading may have been delivered, and deleted since.")

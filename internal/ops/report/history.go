@@ -153,11 +153,12 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 	for _, r := range found.Later {
 		unlisted[r] = true
 	}
+	returned := returnsAmong(readings)
 	for i, r := range readings {
 		// Between two unlisted readings there may be more.
 		if i > 0 && readings[i-1].Session == r.Session && (!unlisted[r] || !unlisted[readings[i-1]]) {
 			h.addGap(sessions[r.Session], readings[i-1], r.Fcnt, r.TimeUnixMs, r.TimeUnixMs)
-			h.addSilence(sessions[r.Session].GetIntervalS(), readings[i-1], r.Fcnt, r.TimeUnixMs)
+			h.addSilence(returned.pauseAt(r), readings[i-1], r.Fcnt, r)
 		}
 		if unlisted[r] {
 			continue
@@ -168,7 +169,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 			h.addGap(sessions[r.Session], r, sessions[r.Session].GetNextFcnt(), r.TimeUnixMs, found.AsOfUnixMs)
 			// A session that has been replaced leaves its silence to the next.
 			if s, next := sessions[r.Session], firstAfter(readings, r); next != nil && s.GetSilence() == nil {
-				h.addSilence(cmp.Or(s, sessions[next.Session]).GetIntervalS(), r, s.GetNextFcnt(), next.TimeUnixMs)
+				h.addSilence(returned.pauseOnJoining(s, next), r, s.GetNextFcnt(), next)
 			}
 		}
 	}
@@ -238,33 +239,6 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 		h.Lost += missing
 	}
 	h.Events = append(h.Events, gap)
-}
-
-// addSilence adds the readings that were due between one and the meter's return, beyond those that the counters up to end show.
-func (h *History) addSilence(intervalS uint32, after *api.Reading, end uint32, returnedMs int64) {
-	stepMs, skipped := 1000*int64(intervalS), max(int64(end)-int64(after.Fcnt)-1, 0)
-	if stepMs == 0 {
-		return
-	}
-	unsent := int64(stats.DueIn(returnedMs-after.TimeUnixMs, stepMs)) - skipped
-	if unsent <= 0 {
-		return
-	}
-	afterMs := after.TimeUnixMs + skipped*stepMs
-	if before, overdue := h.dueInPeriod(afterMs, stepMs, uint64(unsent)); overdue > 0 {
-		h.Events = append(h.Events, Event{Time: timeOf(afterMs + int64(before+1)*stepMs), Kind: KindOverdue, Missing: uint32(overdue)})
-		h.Overdue += overdue
-	}
-}
-
-// firstAfter returns the earliest reading of another session that came after one, or nil.
-func firstAfter(readings []*api.Reading, last *api.Reading) (first *api.Reading) {
-	for _, r := range readings {
-		if r.Session != last.Session && r.TimeUnixMs > last.TimeUnixMs && (first == nil || r.TimeUnixMs < first.TimeUnixMs) {
-			first = r
-		}
-	}
-	return first
 }
 
 func (h *History) addReading(r *api.Reading) {

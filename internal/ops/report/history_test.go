@@ -49,3 +49,16 @@ func TestAHistoryThatWasCutShortSaysAtLeast(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogLeavesTheRestOfAPauseOverdue(t *testing.T) {
+	const hourMs = 3_600_000
+	found := &api.MeterHistory{Complete: true, Readings: []*api.Reading{
+		{Fcnt: 0, TimeUnixMs: 1 * hourMs}, // it had no interval yet
+		{Fcnt: 1, TimeUnixMs: 100 * hourMs},
+		{Fcnt: 2, TimeUnixMs: 109 * hourMs},
+		{Fcnt: 3, TimeUnixMs: 110 * hourMs, Pause: &api.Pause{SinceUnix: 100 * 3600, IntervalS: 3600}},
+	}}
+	if h := NewHistory(&api.MeterHistoryRequest{}, found); h.Overdue != 8 {
+		t.Errorf("want 8 overdue in\n%s", h)
+	}
+}

@@ -137,7 +137,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 				session, fcnt := record.ReadingCounter(stored)
 				mu.Lock()
 				defer mu.Unlock()
-				unlisted = append(unlisted, usedCounter{session: session, fcnt: fcnt, unixMs: unixMs})
+				unlisted = append(unlisted, usedCounter{session: session, fcnt: fcnt, unixMs: unixMs, pause: record.ReadingPause(stored)})
 				return false
 			},
 		})

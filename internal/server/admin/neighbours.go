@@ -13,12 +13,13 @@ type usedCounter struct {
 	fcnt    uint32
 	listed  bool
 	unixMs  int64
+	pause   *api.Pause
 }
 
 func usedBy(readings []*api.Reading, listed bool) []usedCounter {
 	used := make([]usedCounter, len(readings))
 	for i, r := range readings {
-		used[i] = usedCounter{r.Session, r.Fcnt, listed, r.TimeUnixMs}
+		used[i] = usedCounter{r.Session, r.Fcnt, listed, r.TimeUnixMs, r.Pause}
 	}
 	return used
 }
@@ -47,7 +48,7 @@ func unlistedWhere(listed []*api.Reading, unlisted []usedCounter, wanted func(be
 			above = all[i+1]
 		}
 		if !u.listed && (i == 0 || all[i-1].session != u.session || wanted(all[i-1], u, above)) {
-			some = append(some, &api.Reading{Session: u.session, Fcnt: u.fcnt, TimeUnixMs: u.unixMs})
+			some = append(some, &api.Reading{Session: u.session, Fcnt: u.fcnt, TimeUnixMs: u.unixMs, Pause: u.pause})
 		}
 	}
 	return some

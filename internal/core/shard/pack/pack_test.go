@@ -141,9 +141,10 @@ func TestAnyRecordsComeBackFromAPack(t *testing.T) {
 				reports = append(reports, report()...)
 			}
 			fingerprint := rapid.SampledFrom([][]byte{nil, {0, 0, 0}, {1, 2, 3}}).Draw(t, "fingerprint")
+			pause := rapid.SampledFrom([]record.Pause{nil, record.NewPause(1.8e12, 900_000)}).Draw(t, "pause")
 			phy = phy[:min(len(phy), 255)]
 			profile := frame.Profile(rapid.IntRange(0, 4).Draw(t, "profile"))
-			readings = append(readings, (&record.Reading{Session: make(record.Session, record.SessionBytes), Profile: profile, Uplink: &uplink, PHY: phy, Rebuilt: f.Frame, Expected: some("expected"), Fingerprint: fingerprint, Reports: reports}).Append(nil))
+			readings = append(readings, (&record.Reading{Session: make(record.Session, record.SessionBytes), Profile: profile, Uplink: &uplink, PHY: phy, Rebuilt: f.Frame, Expected: some("expected"), Fingerprint: fingerprint, Pause: pause, Reports: reports}).Append(nil))
 		}
 		packedSize(t, ReadingPacking, readings)
 		packedSize(t, VerdictPacking, verdicts)

@@ -40,7 +40,7 @@ func (p *readingColumns) add(stored []byte) bool {
 	c := codec.Cursor{Data: stored}
 	identity, addr, profile, flags, port := c.Take(record.IdentityBytes), c.U32(), c.U8(), c.U8(), c.U8()
 	payload, phy, rebuilt := c.Small(), c.Small(), c.Small()
-	expected, fingerprint := record.FlaggedFields(&c, flags)
+	expected, fingerprint, pause := record.FlaggedFields(&c, flags)
 	if len(phy) <= phyStart {
 		return false
 	}
@@ -57,6 +57,7 @@ func (p *readingColumns) add(stored []byte) bool {
 	}
 	p.frames.add(expected, payload)
 	p.frames.raw.Add(fingerprint)
+	p.frames.raw.Add(pause)
 	var count uint64
 	for ; len(c.Data) > 0; count++ {
 		p.reports.add(record.NextReport(&c), rebuilt, true)
@@ -88,6 +89,9 @@ func (p *readingColumns) appendNext(dst []byte) []byte {
 	dst = p.frames.appendNext(dst, int(expectedLen), payload)
 	if flags&record.ReadingFingerprint != 0 {
 		dst = append(dst, p.frames.raw.Next(record.FingerprintBytes)...)
+	}
+	if flags&record.ReadingAfterPause != 0 {
+		dst = append(dst, p.frames.raw.Next(record.PauseBytes)...)
 	}
 	for range min(p.counts.Next(), maxReports) {
 		dst = p.reports.appendNext(dst, rebuilt, true)

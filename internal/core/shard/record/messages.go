@@ -114,7 +114,7 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 		return m.varint(1, offset).varint(24, 1).close(start), nil
 	}
 	payload, phy, rebuilt := c.Small(), c.Small(), c.Small()
-	expected, fingerprint := FlaggedFields(&c, flags)
+	expected, fingerprint, pause := FlaggedFields(&c, flags)
 	relayed, relayedPayload := port == frame.RelayPort, []byte(nil)
 	if relayed {
 		if fingerprint != nil { // or else it was decrypted with the wrong key
@@ -146,7 +146,12 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	}
 	m = m.varint(14, uint64(unixMs)).bytes(15, rebuilt).bytes(16, expected)
 	m = m.bytes(20, fingerprint).varint(21, protowire.EncodeBool(relayed)).bytes(22, relayedPayload)
-	return m.varint(30, protowire.EncodeBool(uncertain)).close(start), c.Err()
+	m = m.varint(30, protowire.EncodeBool(uncertain))
+	if p := pause.Message(); p != nil {
+		inner, start := m.open(31)
+		m = inner.varint(1, uint64(p.SinceUnix)).varint(2, uint64(p.IntervalS)).close(start)
+	}
+	return m.close(start), c.Err()
 }
 
 // Decoder collects records as clients see them.

@@ -98,7 +98,12 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			Header: frame.Header{Confirmed: r.Confirmed, ADR: r.Adr, Port: uint8(r.GetFport())},
 		}
 		fingerprint := rapid.SampledFrom([][]byte{nil, {0, 0, 0}, {1, 2, 3}}).Draw(t, "fingerprint")
-		got, err := AppendReading(nil, r.Offset, (&Reading{m, profile, &uplink, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil))
+		var pause Pause
+		if rapid.Bool().Draw(t, "after a pause") {
+			r.Pause = &api.Pause{SinceUnix: rapid.Uint32().Draw(t, "since"), IntervalS: rapid.Uint32().Draw(t, "interval")}
+			pause = NewPause(1000*int64(r.Pause.SinceUnix), 1000*int64(r.Pause.IntervalS))
+		}
+		got, err := AppendReading(nil, r.Offset, (&Reading{m, profile, &uplink, pause, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil))
 		switch {
 		case r.GetFport() == frame.RelayPort && fingerprint != nil:
 			r.Relayed, r.RelayedPayload, r.Payload, r.ExpectedPayload = true, r.Payload, nil, nil

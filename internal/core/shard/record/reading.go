@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
@@ -9,7 +10,7 @@ import (
 //
 //	| EUI (8) | session (8) | counter (4) | address (4) | profile (1) | flags (1) | port (1) |
 //	| payload | standard frame | rebuilt frame | expected payload, if flagged |
-//	| the AppSKey's fingerprint (3), if flagged | reports, to the end |
+//	| the AppSKey's fingerprint (3), if flagged | a Pause, if flagged | reports, to the end |
 //
 // The fields of bytes each follow their length (1). A clean reading has
 // no rebuilt frame, and one report, whose own frame is left out.
@@ -18,6 +19,7 @@ type Reading struct {
 	Session Session
 	Profile frame.Profile
 	Uplink  *frame.Uplink // decrypted
+	Pause   Pause
 
 	PHY, Rebuilt, Expected, Fingerprint, Reports []byte
 }
@@ -28,6 +30,7 @@ const (
 	ReadingExpected    = 8
 	ReadingFingerprint = 16
 	readingErased      = 32
+	ReadingAfterPause  = 64
 )
 
 // ErasedReading stands in for the record of a reading that is withheld. It must not be changed.
@@ -51,12 +54,15 @@ func (r *Reading) Append(dst []byte) []byte {
 	if len(r.Fingerprint) > 0 {
 		flags |= ReadingFingerprint
 	}
+	if len(r.Pause) > 0 {
+		flags |= ReadingAfterPause
+	}
 	dst = append(dst, byte(r.Profile), flags, u.Header.Port)
 	dst = codec.AppendSmall(codec.AppendSmall(codec.AppendSmall(dst, u.Payload), r.PHY), r.Rebuilt)
 	if len(r.Expected) > 0 {
 		dst = codec.AppendSmall(dst, r.Expected)
 	}
-	dst = append(dst, r.Fingerprint...)
+	dst = append(append(dst, r.Fingerprint...), r.Pause...)
 	if r.Rebuilt == nil {
 		return Report(r.Reports).appendWithoutFrame(dst)
 	}
@@ -64,14 +70,17 @@ func (r *Reading) Append(dst []byte) []byte {
 }
 
 // FlaggedFields reads those fields of a reading that only some have.
-func FlaggedFields(c *codec.Cursor, flags byte) (expected, fingerprint []byte) {
+func FlaggedFields(c *codec.Cursor, flags byte) (expected, fingerprint []byte, pause Pause) {
 	if flags&ReadingExpected != 0 {
 		expected = c.Small()
 	}
 	if flags&ReadingFingerprint != 0 {
 		fingerprint = c.Take(FingerprintBytes)
 	}
-	return expected, fingerprint
+	if flags&ReadingAfterPause != 0 {
+		pause = c.Take(PauseBytes)
+	}
+	return expected, fingerprint, pause
 }
 
 // OriginOf returns that of a record of the reading feed.
@@ -105,12 +114,23 @@ func ReadingCounter(record []byte) (session uint64, fcnt uint32) {
 
 // ReadingReports returns the reports in a record of the reading feed, for Reports.
 func ReadingReports(record []byte) []byte {
+	_, reports := readingEnd(record)
+	return reports
+}
+
+// ReadingPause returns the pause in a record of the reading feed, or nil.
+func ReadingPause(record []byte) *api.Pause {
+	pause, _ := readingEnd(record)
+	return pause.Message()
+}
+
+func readingEnd(record []byte) (_ Pause, reports []byte) {
 	const flagsAt, fixed = 25, 27
 	c := codec.Cursor{Data: record}
 	flags := c.Take(fixed)[flagsAt]
 	c.Small()
 	c.Small()
 	c.Small()
-	FlaggedFields(&c, flags)
-	return c.Data
+	_, _, pause := FlaggedFields(&c, flags)
+	return pause, c.Data
 }

@@ -40,10 +40,10 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 }
 
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
-func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
+func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (ended record.Pause) {
 	m := record.Session(as.sessions.Rows.At(r))
 	if as.Ledgers.isLongBefore(r, m, fcnt) {
-		return
+		return nil
 	}
 	lo, hi := m.Window()
 	if lo|hi == 0 && !isBelowWindow(m, fcnt) {
@@ -56,7 +56,7 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 		as.Schedule.beforeReplaced(r, m, fcnt, first)
 	}
 	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
-		as.Schedule.beforeScheduled(r, m, fcnt, first, intervalMs)
+		ended = as.Schedule.endPause(r, m, fcnt, first, intervalMs)
 	} else if fcnt != m.Next() {
 		if fcnt < m.Next() && as.Level.Has(levels.Arrears) { // it may have been expected when its first reading came
 			lowest, _ := as.FirstDelivered(r)
@@ -68,6 +68,7 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
 		as.Ledgers.SetHorizon(r, max(as.Ledgers.of(r).horizon(), fcnt-min(fcnt, uint32(as.Ledgers.of(r).early())))) // which its put could not give
 	}
 	as.BeforeSlide(r, fcnt+1)
+	return ended
 }
 
 func isBelowWindow(m record.Session, fcnt uint32) bool {
