@@ -2227,9 +2227,11 @@ type Former struct {
 	// With beside, if it was pending when its meter was last removed or disabled.
 	Ref *SessionRef `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
 	// Its grace is over, and it still has its keys: on disk, or in a row because frames wait at its address.
-	Cold          bool   `protobuf:"varint,2,opt,name=cold,proto3" json:"cold,omitempty"`
-	Thawed        bool   `protobuf:"varint,3,opt,name=thawed,proto3" json:"thawed,omitempty"`
-	LastDay       uint32 `protobuf:"varint,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	Cold    bool   `protobuf:"varint,2,opt,name=cold,proto3" json:"cold,omitempty"`
+	Thawed  bool   `protobuf:"varint,3,opt,name=thawed,proto3" json:"thawed,omitempty"`
+	LastDay uint32 `protobuf:"varint,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	// It has ended and still has its row, which is not one that a restore has added.
+	Ended         bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,6 +2292,13 @@ func (x *Former) GetLastDay() uint32 {
 		return x.LastDay
 	}
 	return 0
+}
+
+func (x *Former) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 type Meters struct {
@@ -3102,12 +3111,13 @@ const file_command_proto_rawDesc = "" +
 	"\blast_day\x18\x05 \x01(\rR\alastDay\x12)\n" +
 	"\x05sends\x18\x06 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sendsB\b\n" +
 	"\x06lapsedB\b\n" +
-	"\x06_doubt\"\x81\x01\n" +
+	"\x06_doubt\"\x97\x01\n" +
 	"\x06Former\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x12\n" +
 	"\x04cold\x18\x02 \x01(\bR\x04cold\x12\x16\n" +
 	"\x06thawed\x18\x03 \x01(\bR\x06thawed\x12\x19\n" +
-	"\blast_day\x18\x04 \x01(\rR\alastDay\"#\n" +
+	"\blast_day\x18\x04 \x01(\rR\alastDay\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\bR\x05ended\"#\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"[\n" +
 	"\bPosition\x12\x12\n" +

@@ -21,27 +21,28 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 		return nil, err
 	}
 	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
-	if err := g.reserve(ctx, euis); err != nil {
+	addrs, err := g.reserve(ctx, euis)
+	if err != nil {
 		return nil, err
 	}
 	removed, err := g.RemoveMeters(ctx, &api.RemoveMetersRequest{DevEuis: euis})
 	if err != nil {
 		return nil, err
 	}
-	return removed, withProgress(g.withhold(ctx, euis), removed)
+	return removed, withProgress(g.withhold(ctx, euis, addrs), removed)
 }
 
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
-// Below the fourth level that would take their room twice.
-func (g Registry) reserve(ctx context.Context, euis []uint64) error {
+// Below the fourth level that would take their room twice. It returns the addresses that the shards know by themselves, as those of cold sessions.
+func (g Registry) reserve(ctx context.Context, euis []uint64) (addrs []*control.SessionRef, _ error) {
 	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
-		return err
+		return nil, err
 	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
 	if _, err := g.Shards.InEach(ctx, func(int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, OnlyCheck: true}}}
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	return g.eraseInEach(ctx, euis, nil)
 }
@@ -67,23 +68,26 @@ func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.Se
 	return append(listed, slices.DeleteFunc(allRefs(found), func(ref *control.SessionRef) bool { return known[nameOf(ref)] })...), err
 }
 
-func (g Registry) withhold(ctx context.Context, euis []uint64) error {
+func (g Registry) withhold(ctx context.Context, euis []uint64, addrs []*control.SessionRef) error {
 	listed, err := g.allSessions(ctx, euis)
 	if err != nil {
 		return err
 	}
 	byShard := map[int][]*control.SessionRef{}
-	for _, ref := range listed {
+	for i, ref := range slices.Concat(listed, addrs) {
 		for _, number := range g.Shards.Map.Lineage(g.shardOf(ref.DevAddr)) {
-			byShard[number] = append(byShard[number], ref)
+			if i < len(listed) || g.Shards.Map.Sealed(number) {
+				byShard[number] = append(byShard[number], ref)
+			}
 		}
 	}
-	return g.eraseInEach(ctx, euis, byShard)
+	_, err = g.eraseInEach(ctx, euis, byShard)
+	return err
 }
 
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef) error {
-	_, err := g.Shards.InEach(ctx, func(number int) *control.Command {
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef) (addrs []*control.SessionRef, _ error) {
+	results, err := g.Shards.InEach(ctx, func(number int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number]}}}
 	})
-	return err
+	return allRefs(results), err
 }

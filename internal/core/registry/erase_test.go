@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,8 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 func TestARepeatedErasureTakesNoRoomAndARefusedOneRemovesNothing(t *testing.T) {
@@ -176,5 +180,28 @@ func TestTheRightListMendsAStaleOneHoweverLongItsMeterIsSilent(t *testing.T) {
 		if c.pass(t, 4*sessions.Grace); c.hear(t, g, lean(1, 1, 1), 60, 0, 1) != 2 || mustPut(t, g, lean(1, 1, 1)).Rekeyed != 1 {
 			t.Errorf("after %d days and a try of %d commands, it has %v", days, commands, sessionsOf(t, g, 1))
 		}
+	}
+}
+
+func TestAnErasureGivesASealedShardTheAddressesOfColdSessions(t *testing.T) {
+	c, g := newCluster(4)
+	g.Shards.Map = shardmap.Of(&api.Topology{MetadataGroup: 1, Shards: []*api.Placement{
+		{Children: []uint32{2, 3}, State: api.ShardState_SHARD_STATE_SEALED}, {}, {Range: &api.HashRange{Of: 2}}, {Range: &api.HashRange{Part: 1, Of: 2}},
+	}})
+	mustPut(t, g, lean(1, 1, 1))
+	for range 2 { // by the second, its home forgets the first
+		mustPut(t, g, lean(2, 2, 2))
+		c.pass(t, 2*fortnight)
+	}
+	var named []*control.SessionRef
+	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		if number == 0 {
+			named = append(named, command.GetErase().GetSessions()...)
+		}
+		return c.execute(ctx, number, command)
+	}
+	_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
+	if err != nil || !slices.ContainsFunc(named, func(ref *control.SessionRef) bool { return ref.DevAddr == 1 }) {
+		t.Errorf("it named %v: %v", named, err)
 	}
 }

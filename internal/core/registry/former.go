@@ -12,7 +12,7 @@ import (
 // So such a session gets no place for that alone, and loses no frame either:
 //
 //   - A replaced one has its waiting frames delivered. It stays accepted for as long as no reading speaks against it.
-//   - A removed one displaces nothing, since its keys may have leaked.
+//   - A removed one displaces nothing, and does not become pending beside another, since its keys may have leaked.
 //   - One that was pending when its meter was removed may take over from the session beside which it was, and from no other. That
 //     session's return has undone the removal.
 
@@ -20,19 +20,21 @@ import (
 type formers struct {
 	// contested sessions are replaced, and are to outlast their graces. takenUp ones were pending beside the one that they replace.
 	contested, takenUp map[name]bool
+	// told is what their shards have said.
+	told map[name]*control.Former
 	// judged is false below the fifth level.
 	judged bool
 }
 
 func (g Registry) judgeFormers(ctx context.Context, listed *enrolment) (formers, error) {
-	f := formers{contested: map[name]bool{}, takenUp: map[name]bool{}}
+	f := formers{contested: map[name]bool{}, takenUp: map[name]bool{}, told: map[name]*control.Former{}}
 	withOthers, confirmed := euisOf(slices.Concat(listed.earlier, listed.overtaken)), map[uint64][]name{}
+	withBoth := euisOf(listed.beside)
 	asked := slices.DeleteFunc(slices.Clone(listed.refs), func(ref *control.SessionRef) bool {
-		_, has := slices.BinarySearch(withOthers, ref.DevEui)
-		if has && !ref.Pending && !slices.Contains(confirmed[ref.DevEui], nameOf(ref)) {
+		if isOneOf(withOthers, ref) && !ref.Pending && !slices.Contains(confirmed[ref.DevEui], nameOf(ref)) {
 			confirmed[ref.DevEui] = append(confirmed[ref.DevEui], nameOf(ref))
 		}
-		return !has
+		return !isOneOf(withOthers, ref) && (!ref.Pending || !isOneOf(withBoth, ref))
 	})
 	results, err := g.inSessionShards(ctx, asked, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_DescribeFormer{DescribeFormer: refs}}
@@ -46,7 +48,8 @@ func (g Registry) judgeFormers(ctx context.Context, listed *enrolment) (formers,
 	var euis []uint64
 	for _, result := range results {
 		for _, one := range result.GetFormer() {
-			if one.Cold || one.Thawed || one.Ref.Beside != 0 || overtaken[nameOf(one.Ref)] {
+			f.told[nameOf(one.Ref)] = one
+			if isOneOf(withOthers, one.Ref) && (one.Cold || one.Thawed || one.Ref.Beside != 0 || overtaken[nameOf(one.Ref)]) {
 				all, euis = append(all, one), append(euis, one.Ref.DevEui)
 			}
 		}
@@ -85,6 +88,11 @@ func (g Registry) judgeFormers(ctx context.Context, listed *enrolment) (formers,
 	return f, err
 }
 
+func isOneOf(sortedEUIs []uint64, ref *control.SessionRef) bool {
+	_, found := slices.BinarySearch(sortedEUIs, ref.DevEui)
+	return found
+}
+
 func namesOf(refs []*control.SessionRef) map[name]bool {
 	names := make(map[name]bool, len(refs))
 	for _, ref := range refs {
@@ -93,32 +101,44 @@ func namesOf(refs []*control.SessionRef) map[name]bool {
 	return names
 }
 
-// removedAndStale returns those of a call's sessions that were removed so lately that they have no tombstone
-// to refuse them, and would displace a live one. Their rows' pending sessions are as stale.
-func (f formers) removedAndStale(listed enrolment, rows map[name]*api.SessionInfo) (stale []*control.SessionRef) {
-	if !f.judged || len(listed.earlier) == 0 {
+// stale returns those of a call's sessions that have ended, and must not come back. A tombstone refuses some more.
+func (f formers) stale(listed enrolment, k kin) (stale []*control.SessionRef) {
+	if !f.judged || len(listed.earlier)+len(listed.beside) == 0 {
 		return nil
 	}
-	displaced, refused := map[uint64][]name{}, map[uint64]bool{}
-	for _, ref := range listed.earlier {
-		if rows[nameOf(ref)].GetState() == api.SessionState_SESSION_STATE_CURRENT {
-			displaced[ref.DevEui] = append(displaced[ref.DevEui], nameOf(ref))
-		}
-	}
-	removed := func(ref *control.SessionRef) bool {
-		return rows[nameOf(ref)] != nil && wasRemoved(rows[nameOf(ref)]) && !f.takenUp[nameOf(ref)]
+	displaced, refused := liveByMeter(listed.earlier, k.rows), map[uint64]bool{}
+	// One that is listed as replaced stays so, unless it was removed. An erased one looks as if its grace had ended.
+	returns := func(i int) bool {
+		own := nameOf(listed.refs[i])
+		row := k.rows[own]
+		return row != nil && !isLive(row) && !f.takenUp[own] && (wasRemoved(row) || f.told[own].GetEnded() && listed.standings[i] != control.Standing_STANDING_SUPERSEDED)
 	}
 	for i, ref := range listed.refs {
-		if !ref.Pending && removed(ref) && len(displaced[ref.DevEui]) > 0 {
+		if !ref.Pending && returns(i) && slices.ContainsFunc(displaced[ref.DevEui], func(n name) bool { return !k.pending[n] }) {
 			stale, refused[ref.DevEui] = append(stale, ref), true
 		} else if listed.standings[i] == control.Standing_STANDING_SUPERSEDED { // the first try of this call has stored it, and failed before the next
 			displaced[ref.DevEui] = slices.DeleteFunc(displaced[ref.DevEui], func(n name) bool { return n == nameOf(ref) })
 		}
 	}
-	for _, ref := range listed.refs {
-		if ref.Pending && removed(ref) && refused[ref.DevEui] {
+	// Once a session is pending, its frames are accepted, and any put can make it current.
+	named, rivals := namesOf(listed.refs), liveByMeter(slices.Concat(listed.earlier, listed.beside), k.rows)
+	for i, ref := range listed.refs {
+		isLater := func(rival name) bool {
+			return k.rows[rival].State == api.SessionState_SESSION_STATE_CURRENT && !named[rival] && rival.shortID != f.told[nameOf(ref)].GetRef().GetBeside()
+		}
+		if ref.Pending && (returns(i) || k.returns[nameOf(ref)]) && (refused[ref.DevEui] || slices.ContainsFunc(rivals[ref.DevEui], isLater)) {
 			stale = append(stale, ref)
 		}
 	}
 	return stale
+}
+
+func liveByMeter(refs []*control.SessionRef, rows map[name]*api.SessionInfo) map[uint64][]name {
+	live := map[uint64][]name{}
+	for _, ref := range refs {
+		if isLive(rows[nameOf(ref)]) {
+			live[ref.DevEui] = append(live[ref.DevEui], nameOf(ref))
+		}
+	}
+	return live
 }

@@ -22,18 +22,22 @@ type noFeed struct{}
 
 func (noFeed) Append([]byte) {}
 
+func leanFrame(t *testing.T, m *api.Meter, fcnt uint32) []byte {
+	s := frame.Session{Addr: frame.DevAddr(m.DevAddr), NwkSKey: frame.Key(m.NwkSKey), AppSKey: frame.Key(m.AppSKey), Profile: frame.Lean, Usual: frame.Header{Port: 1}}
+	data, _, err := frame.Default().Encode(nil, &s, frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: make([]byte, frame.DefaultReadingLen)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
 // hear offers a lean session's frames on port 1, as of some day, and returns how many readings they give.
 func (c *cluster) hear(t *testing.T, g Registry, m *api.Meter, day int64, counters ...uint32) uint64 {
 	t.Helper()
 	number := g.shardOf(m.DevAddr)
 	before := c.states[number].Totals().ReadingsClean
-	keys := frame.Session{Addr: frame.DevAddr(m.DevAddr), NwkSKey: frame.Key(m.NwkSKey), AppSKey: frame.Key(m.AppSKey), Profile: frame.Lean, Usual: frame.Header{Port: 1}}
 	for _, fcnt := range counters {
-		data, _, err := frame.Default().Encode(nil, &keys, frame.Uplink{FCnt: fcnt, Header: keys.Usual, Payload: make([]byte, frame.DefaultReadingLen)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.leaders[number].Admit(c.now, leader.Nobody, record.AppendReport(nil, &api.Report{Frame: data, DataRate: 9}, 1, day*api.DayMs))
+		c.leaders[number].Admit(c.now, leader.Nobody, record.AppendReport(nil, &api.Report{Frame: leanFrame(t, m, fcnt), DataRate: 9}, 1, day*api.DayMs))
 		if _, err := c.run(number); err != nil {
 			t.Fatal(err)
 		}

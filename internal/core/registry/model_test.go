@@ -109,6 +109,7 @@ func (w *world) put(meters ...*api.Meter) {
 
 func (w *world) remove(d *device, r *api.RemoveMetersRequest) {
 	for _, h := range d.all {
+		h.contested = h.contested || h.live && h.lapsed // it has now ended for good, so another meter may take its keys
 		h.live, h.lapsed = false, true
 	}
 	r.DevEuis = []uint64{d.eui}

@@ -23,11 +23,11 @@ func newestIn(rolls []*control.SessionRef) map[place]name {
 
 // returning returns those of a call's freed sessions that would displace none, as when a removed meter is added again.
 // The others are taken to come from a stale list, and their shards refuse them. Either way their counters stay closed.
-func (k kin) returning(listed enrolment, freed []*control.SessionRef, pending, takenUp map[name]bool) map[name]bool {
+func (k kin) returning(listed enrolment, freed []*control.SessionRef, takenUp map[name]bool) map[name]bool {
 	if len(freed) == 0 {
 		return nil
 	}
-	placeOf := func(ref *control.SessionRef) place { return place{ref.DevEui, pending[nameOf(ref)]} }
+	placeOf := func(ref *control.SessionRef) place { return place{ref.DevEui, k.pending[nameOf(ref)]} }
 	// Any other session with no row may be on its way, or have been lost with its shard, and so keeps its place.
 	explained, taken := map[name]bool{}, map[place]bool{}
 	for _, ref := range slices.Concat(listed.refs, k.freed) {

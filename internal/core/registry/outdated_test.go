@@ -94,19 +94,35 @@ func TestAMeterMayUseAPendingSessionThatItsReturnLeftOut(t *testing.T) {
 }
 
 func TestAStaleListNeverLetsARemovedSessionDisplaceALiveOne(t *testing.T) {
-	for i := range 2 * 4 * 12 {
-		later, stale, commands := time.Duration(i%2)*fortnight, i/2%4, i/8
+	lists := []struct {
+		rows       []*api.Meter
+		superseded uint32
+	}{
+		{[]*api.Meter{joined(1, 1)}, 1}, {[]*api.Meter{joined(1, 2)}, 1}, {[]*api.Meter{offered(1)}, 1}, {[]*api.Meter{offered(2)}, 1},
+		{[]*api.Meter{joined(1, 1), offered(2)}, 2}, {[]*api.Meter{joined(1, 1), joined(1, 3)}, 1},
+	}
+	for i := range 8 * len(lists) * 12 {
+		later, erased, rightListBetween, list, commands := time.Duration(i&1)*fortnight, i&2 > 0, i&4 > 0, lists[i/8%len(lists)], i/8/len(lists)
 		c, g := newCluster(3)
 		mustPut(t, g, onPort(joined(1, 1), 1), offered(2))
-		mustRemove(t, g, false, 1) // for a leak
+		remove := g.RemoveMeters // for a leak
+		if erased {
+			remove = g.EraseMeters
+		}
+		if _, err := remove(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+			t.Fatal(err)
+		}
 		mustPut(t, g, onPort(joined(1, 3), 1))
 		c.pass(t, later)
-		list := [][]*api.Meter{{joined(1, 1)}, {joined(1, 2)}, {joined(1, 1), offered(2)}, {joined(1, 1), joined(1, 3)}}[stale]
 		c.left = commands
-		_, _ = put(t, g, list...)
-		c.left = -1
+		_, _ = put(t, g, list.rows...)
+		if c.left = -1; rightListBetween {
+			mustPut(t, g, joined(1, 3))
+			mustPut(t, g, list.rows...)
+			mustPut(t, g, joined(1, 3))
+		}
 		for range 2 {
-			if r := mustPut(t, g, list...); r.Superseded == 0 || states(t, g)[3] != current || c.hear(t, g, joined(1, 1), 1, 0)+c.hear(t, g, joined(1, 2), 1, 0) > 0 {
+			if r := mustPut(t, g, list.rows...); r.Superseded < list.superseded || states(t, g)[3] != current || c.hear(t, g, joined(1, 1), 1, 0)+c.hear(t, g, joined(1, 2), 1, 0) > 0 {
 				t.Fatalf("case %d: it gave %v and %v", i, r, states(t, g))
 			}
 		}
@@ -196,4 +212,30 @@ func playHistory(t *testing.T, random *rand.Rand) {
 		}
 	}
 	importIt()
+}
+
+func TestATombstoneRefusesTheLastSessionOfItsKeysWhicheverRowIsFreedLast(t *testing.T) {
+	c, g := newCluster(3)
+	mistyped := with(lean(1, 1, 1), &api.Meter{DevEui: 9})
+	mustPut(t, g, mistyped)
+	c.hear(t, g, mistyped, 0, 1) // its row stays for a week, since a counter is open
+	mustRemove(t, g, false, 9)
+	mustPut(t, g, lean(1, 1, 1))
+	c.hear(t, g, lean(1, 1, 1), 0, 0)
+	mustRemove(t, g, false, 1)
+	mustPut(t, g, lean(2, 2, 2))
+	c.pass(t, fortnight)
+	if r := mustPut(t, g, lean(1, 1, 1)); r.Superseded != 1 {
+		t.Errorf("a stale list gave %v", r)
+	}
+}
+
+func TestAReplacedPendingSessionDoesNotKeepItsMetersConfirmedOneOut(t *testing.T) {
+	_, g := newCluster(3)
+	mustPut(t, g, joined(1, 1), offered(2))
+	mustRemove(t, g, true, 1)
+	mustPut(t, g, offered(2))
+	if r := mustPut(t, g, joined(1, 1), offered(3)); states(t, g)[1] != current {
+		t.Errorf("its return gave %v", r)
+	}
 }

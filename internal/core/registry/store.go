@@ -38,6 +38,8 @@ type kin struct {
 	settings map[uint64]*api.SessionInfo
 	// offered has the pending session of each meter that has a confirmed one too.
 	offered map[uint64]*control.SessionRef
+	// pending has those, and the pending ones that they have replaced.
+	pending map[name]bool
 	// later has the sessions that are not their meter's first import, at least those that come with a counter.
 	later map[name]bool
 	// returns has those of the call's sessions that may come back from their tombstones.
@@ -45,7 +47,7 @@ type kin struct {
 }
 
 func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolment, takenUp map[name]bool) (kin, error) {
-	k := kin{rows: map[name]*api.SessionInfo{}, settings: map[uint64]*api.SessionInfo{}, offered: map[uint64]*control.SessionRef{}}
+	k := kin{rows: map[name]*api.SessionInfo{}, settings: map[uint64]*api.SessionInfo{}, offered: map[uint64]*control.SessionRef{}, pending: map[name]bool{}}
 	others := slices.Concat(listed.earlier, listed.beside)
 	for _, ref := range slices.Concat(others, listed.overtaken) {
 		k.settings[ref.DevEui] = nil
@@ -61,10 +63,10 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 		return k, err
 	}
 	k.later = laterSessions(listed.refs, rolls)
-	pending, withBoth := map[name]bool{}, euisOf(listed.beside)
+	withBoth := euisOf(listed.beside)
 	for _, ref := range rolls {
 		if _, both := slices.BinarySearch(withBoth, ref.DevEui); both && ref.Pending {
-			pending[nameOf(ref)], k.offered[ref.DevEui] = true, ref
+			k.pending[nameOf(ref)], k.offered[ref.DevEui] = true, ref
 		}
 	}
 	called := slices.DeleteFunc(slices.Clone(listed.refs), func(ref *control.SessionRef) bool { return !k.has(ref.DevEui) && !k.later[nameOf(ref)] })
@@ -75,8 +77,8 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 	confirmed := map[uint64]bool{}
 	k.freed, err = g.describe(ctx, others, func(eui uint64, s *api.SessionInfo) {
 		own := nameOfSession(eui, s)
-		if k.rows[own] = s; !pending[own] || !confirmed[eui] {
-			k.settings[eui], confirmed[eui] = s, !pending[own]
+		if k.rows[own] = s; !k.pending[own] || !confirmed[eui] {
+			k.settings[eui], confirmed[eui] = s, !k.pending[own]
 		}
 	})
 	for _, ref := range listed.refs {
@@ -84,7 +86,7 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 			k.later[nameOf(ref)] = true
 		}
 	}
-	k.returns = k.returning(listed, freed, pending, takenUp)
+	k.returns = k.returning(listed, freed, takenUp)
 	k.freed = slices.DeleteFunc(k.freed, func(ref *control.SessionRef) bool { return k.returns[nameOf(ref)] }) // they stay listed
 	return k, err
 }
@@ -130,7 +132,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		return storing{}, err
 	}
 	s := storing{refused: map[name]bool{}, mended: map[name]bool{}, suspended: map[name]bool{}, contested: former.contested, unlist: k.freed}
-	for _, ref := range former.removedAndStale(listed, k.rows) {
+	for _, ref := range former.stale(listed, k) {
 		s.refused[nameOf(ref)], s.unlist = true, append(s.unlist, ref)
 	}
 	for own, row := range k.rows {

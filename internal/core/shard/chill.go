@@ -258,6 +258,7 @@ func (c chill) describeThawed(r table.Row, info *api.SessionInfo) {
 func (c chill) describeFormer(ref *control.SessionRef) *control.Former {
 	former := &control.Former{Ref: &control.SessionRef{DevEui: ref.DevEui, DevAddr: ref.DevAddr, ShortId: ref.ShortId, Beside: c.cold.OfferedBeside(ref)}}
 	r, stored := c.sessions.LookUp(ref)
+	former.Ended = stored && !c.sessions.At(r).Live() && sessions.NeedsListing(c.sessions.At(r))
 	switch keys := c.cold.KeysOf(ref); {
 	case stored && c.dormant.Has(r):
 	case keys != nil:

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -199,4 +200,17 @@ func TestAColdSessionTakesUnder200Bytes(t *testing.T) {
 	if t.Log(len(archived), "bytes"); err != nil || len(archived) >= 200 {
 		t.Error("it takes more, or", err)
 	}
+}
+
+func TestACommandFindsTheRecordsThatWereRecalledBeforeItAndHaveLeftTheMemorySince(t *testing.T) {
+	r, m := newColdRig(t, frame.Lean)
+	r.archiveAt = 0
+	r.elect()
+	r.execute(&control.Command{Op: &control.Command_DescribeFormer{DescribeFormer: m.refs()}})
+	put := r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}})
+	r.execute(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{SpillCold: true}}})
+	r.leader.Execute(leader.Nobody, put)
+	r.commit()
+	r.offerHeard(0, m, 2)
+	r.wantCounters(m, 1, 3, 2)
 }

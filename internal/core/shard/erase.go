@@ -23,6 +23,7 @@ func (p *parts) ends() erased.Ends {
 }
 
 // erase withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
+// It returns their addresses, which the shards that it was split from need too.
 func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	rest, addrs := l.erased, map[uint64][]frame.DevAddr{}
 	if l.level.Has(levels.WholeErasures) { // a repeat takes the place of its meter's earlier erasure
@@ -45,9 +46,20 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 			l.dormant.Drop(r)
 		}
 	}
+	result := &control.Result{}
+	for _, eui := range e.GetDevEuis() {
+		for _, addr := range l.cold.Addresses(eui) { // which its home may no longer list
+			if !slices.Contains(addrs[eui], addr) {
+				addrs[eui] = append(addrs[eui], addr)
+			}
+		}
+		for _, addr := range addrs[eui] {
+			result.Refs = append(result.Refs, &control.SessionRef{DevEui: eui, DevAddr: uint32(addr)})
+		}
+	}
 	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
 	l.resolveErasures()
-	return &control.Result{}
+	return result
 }
 
 func endedSessions(p *parts, euis []uint64) []*control.SessionRef {

@@ -104,3 +104,11 @@ func TestAnErasureSparesTheBacklogOfAnotherMeterAtItsAddress(t *testing.T) {
 		t.Errorf("it has the readings %v", r.delivered())
 	}
 }
+
+func TestAnErasureCoversTheStoredReportsAtAColdSessionsAddress(t *testing.T) {
+	r, m := newColdRig(t, frame.Lean)
+	r.offerHeard(r.now, m, 4)
+	if r.eraseAt(0, m); r.servesLastVerdict() {
+		t.Error("its frame is still served")
+	}
+}

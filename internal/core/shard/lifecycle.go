@@ -206,7 +206,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 			l.dormant.Drop(r)
 			l.accounts.Schedule.Free(r)
 			l.accounts.Ledgers.Free(r)
-			l.sessions.Free(r, l.tombstones)
+			l.sessions.Free(r, l.tombstones, l.level.Has(levels.ColdSessions) && !l.stillClaims(r))
 		}
 	}
 	for _, from := range work.GetMoves() {

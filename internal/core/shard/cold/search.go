@@ -32,9 +32,10 @@ type Search struct {
 // Search is for the shard with some range.
 func (v *View) Search(own codec.Range, sought Sought) *Search {
 	q := &Search{records: records{}, archive: v.archive, secrets: v.secrets, own: own}
+	// What was recalled is read again, since a spill may drop it before the command's turn, and add no batch that would show that.
 	take := func(key uint32) {
 		if all := v.records[key]; all != nil {
-			q.records[key] = slices.Clone(all)
+			q.records[key] = slices.DeleteFunc(slices.Clone(all), wasRecalled)
 		}
 	}
 	for _, addr := range sought.Addrs {

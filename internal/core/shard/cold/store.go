@@ -40,6 +40,8 @@ const (
 	recalled
 )
 
+func wasRecalled(r archive.Record) bool { return r.Batch() == recalled }
+
 // View reads the records in memory, and prepares searches of the archive.
 type View struct {
 	records
@@ -117,7 +119,7 @@ func (s *Store) Recall(r *control.Recall, clock time.Duration) {
 
 // Spill empties the memory into the archive.
 func (s *Store) Spill() {
-	batch := slices.DeleteFunc(s.inOrder(), func(r archive.Record) bool { return r.Batch() == recalled })
+	batch := slices.DeleteFunc(s.inOrder(), wasRecalled)
 	if len(batch) > 0 || s.purging {
 		s.secrets = s.with(batch)
 		for i, r := range batch {

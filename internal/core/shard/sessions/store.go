@@ -217,11 +217,12 @@ func MayBeFreed(m record.Session, clock time.Duration) bool {
 }
 
 // Free gives up a row, and leaves a tombstone unless its session lives on in another.
-func (s *Store) Free(r table.Row, tombstones *Tombstones) {
+// If its keys were handed over, a tombstone that they have already goes on naming the later session.
+func (s *Store) Free(r table.Row, tombstones *Tombstones, handedOver bool) {
 	m := s.At(r)
 	invariant.Assert(m.Is(record.Ended), "a live session's row is freed")
 	if !m.Is(record.Moved) {
-		tombstones.add(m)
+		tombstones.add(m, handedOver)
 	}
 	s.rows.Remove(r)
 }

@@ -130,7 +130,7 @@ func (ts *Tombstones) Has(ref *control.SessionRef) bool {
 // Remove drops one whose counters a session has taken over.
 func (ts *Tombstones) Remove(r table.Row) { ts.rows.Remove(r) }
 
-func (ts *Tombstones) add(m record.Session) {
+func (ts *Tombstones) add(m record.Session, handedOver bool) {
 	last := record.ShortID(m.ID())
 	if m.Is(record.LastUsed) {
 		last |= lastUsedBit
@@ -140,6 +140,9 @@ func (ts *Tombstones) add(m record.Session) {
 	fresh := Tombstone(le.AppendUint32(le.AppendUint32(name, m.Next()), last))
 	for r := range ts.rows.Find(uint64(m.Addr())) {
 		if earlier := Tombstone(ts.rows.At(r)); bytes.HasPrefix(earlier, name) {
+			if handedOver {
+				fresh, earlier = slices.Clone(earlier), fresh
+			}
 			fresh.absorb(earlier)
 			ts.rows.Remove(r)
 			break
