@@ -21,7 +21,7 @@ The node computes the fingerprint only once the MIC has matched, so a failed tri
 |---|---|
 | Register the version with the session's shared settings, and read only that one. | This was the plan. But firmware reaches a fleet over weeks, so each meter's frames would wait for an import, and an old list would silence new meters. |
 | Accept either tag in one trial. | Nothing is stored, but every trial has twice the risk, which halves what repair may try. |
-| Treat it as a profile is treated. | Chosen. A bit of the row says which version to try first. A put sets it until the meter is heard, and then the meter's frames do. The other version's ways are remote ones, each a trial that is paid for. |
+| Treat it as a profile is treated. | Chosen. A bit of the row says which version to try first. A put sets it until the meter is heard, and then the meter's frames do. The other version's ways are remote ones, each a trial that is paid for. That was [too little for a fleet](bugs/unlisted-version-stalls-a-fleet.md) whose list names no version. |
 
 The bit lies beside the kind's number, which needs 12 of its 16, so a row is no larger. Below level 5 it is not stored. Both versions are read there too, since applying an entry checks no tag, but each frame of version 2 then costs failed trials first.
 

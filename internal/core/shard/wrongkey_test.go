@@ -182,3 +182,50 @@ func TestNoReadingIsDeliveredUnderAWrongAppSKey(t *testing.T) {
 		})
 	}
 }
+
+// A network server's list names no version, and its counters are hours old, or missing.
+func TestAVersionThatIsNotExpectedIsFoundAsSoonAsOneThatIs(t *testing.T) {
+	const meters, listed = 200, 1000
+	for name, c := range map[string]struct {
+		first     uint32
+		noCounter bool
+	}{"a list from yesterday": {listed + 96, false}, "one from last week": {listed + 700, false}, "a backlog": {listed - 96, false}, "no counters": {20_000, true}} {
+		for _, version := range []uint8{1, 2} {
+			t.Run(fmt.Sprintf("%s, version %d", name, version), func(t *testing.T) {
+				r := newRig(t)
+				var fleet []meter
+				for i := range uint64(meters) {
+					m := newMeter(1+i, frame.Full, listed).inVersion(version)
+					if m.FrameVersion, m.Handover = uint32(3-version), false; c.noCounter {
+						m.NextFcnt, m.CounterUnknown = 0, true
+					}
+					r.put(m)
+					fleet = append(fleet, m)
+				}
+				for _, m := range fleet {
+					r.offer(r.heard(m, c.first, 0))
+					r.offer(r.heard(m, c.first+1, 0))
+				}
+				r.searchFor(2 * timing.Hold)
+				r.wantTrue(2 * meters)
+			})
+		}
+	}
+}
+
+func TestALoneFarFrameOfTheOtherVersionWaitsUntilItsSearchIsPaidFor(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 1000).inVersion(2)
+	r.put(m)
+	lone := r.heard(m, 5000, 0)
+	r.offer(lone)
+	r.searchFor(2 * timing.Hold)
+	if reason := r.verdictOf(lone).GetReason(); reason != api.Reason_REASON_UNCONFIRMED {
+		t.Errorf("a frame that a free trial found has the reason %v", reason)
+	}
+	r.wantTrue(0)
+	for range 15 {
+		r.wait(time.Hour)
+		r.searchFor(timing.Hold)
+	}
+	r.wantTrue(1)
+}

@@ -147,7 +147,7 @@ func lookAround(l *frame.Layout, data []byte, meters []Meter, r *Result) {
 	counter := CounterOf(l, data)
 	for i := range meters {
 		m := &meters[i]
-		if m.Odds == Remote {
+		if m.Odds.remote() {
 			continue
 		}
 		guesses := m.unusedBehind(l, data)

@@ -75,7 +75,7 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 
 // takesPart reports whether a stage of a search tries a meter.
 func (t *trials) takesPart(m *Meter, stage Odds) bool {
-	return m.Odds <= stage && (stage != Remote || m.Odds == Remote) && t.layout.HasForm(t.data, m.Session)
+	return min(m.Odds, Remote) <= stage && m.Odds.remote() == stage.remote() && t.layout.HasForm(t.data, m.Session)
 }
 
 // wrapsAhead returns how far one stage of a search looks ahead of a meter's counter.
@@ -159,7 +159,7 @@ func (s *FarSearch) Step(l *frame.Layout, data []byte, meters []Meter, work int)
 		if t.far(s.wraps, odds) && s.wraps != int64(s.MostWraps) {
 			continue
 		}
-		if t.OK || s.remote || !slices.ContainsFunc(meters, func(m Meter) bool { return m.Odds == Remote }) {
+		if t.OK || s.remote || !slices.ContainsFunc(meters, func(m Meter) bool { return m.Odds.remote() }) {
 			return t.Result
 		}
 		s.wraps, s.remote = 0, true

@@ -12,7 +12,7 @@ const micWraps = 16
 // FindMIC returns the counter with which an intact frame bears a meter's MIC. It is for explaining a failure, and never for a delivery.
 func FindMIC(l *frame.Layout, data []byte, m Meter) (fcnt uint32, found bool) {
 	counter, wraps := CounterOf(l, data), int64(micWraps)
-	if m.Odds == Remote {
+	if m.Odds.remote() {
 		wraps = 1
 	}
 	for wrap := range wraps {
@@ -21,6 +21,12 @@ func FindMIC(l *frame.Layout, data []byte, m Meter) (fcnt uint32, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// LeadsToOtherVersion reports whether a frame that has borne only a meter's MIC has its tag in the other version, and may
+// as well wait for a second frame. That trial is free, so it makes no more than an unpaid Hint. An old counter that is open may have no neighbour to come.
+func LeadsToOtherVersion(l *frame.Layout, data []byte, m Meter, fcnt uint32) bool {
+	return (fcnt >= m.Next || !m.open(fcnt)) && !NeedsOtherAppSKey(l, data, *m.Session, fcnt)
 }
 
 // NeedsOtherAppSKey reports whether a frame that bears a session's MIC fails its tag in every version.

@@ -45,10 +45,15 @@ const (
 	// Remote gets the Window only if its counter is Near, so seven foreign frames in eight cost it nothing.
 	// A FarSearch makes up for the rest.
 	Remote
+	// OtherVersion is a likelier way, but for the frame's version. It is Remote, except that it gets the whole Window:
+	// no network server's list names the version, and a list's counters may be a day old.
+	OtherVersion
 )
 
+func (o Odds) remote() bool { return o >= Remote }
+
 // worth reports whether a meter gets a trial in the Window around next.
-func (m *Meter) worth(c Counter, next uint32) bool { return m.Odds < Remote || c.IsNear(next) }
+func (m *Meter) worth(c Counter, next uint32) bool { return m.Odds != Remote || c.IsNear(next) }
 
 // Gaps says which counters a meter may still deliver, of those that it has passed.
 type Gaps interface {
@@ -100,7 +105,7 @@ type Result struct {
 	Unconfirmed bool
 	// Behind says that some guesses at unused counters went unpaid, and that a Resolver should make them.
 	Behind bool
-	// OnlyMIC says that a failed trial matched so far, and has set Meter and FCnt. It must choose no further work.
+	// OnlyMIC says that a failed trial matched so far, and has set Meter and FCnt. It must choose no work that is paid for.
 	OnlyMIC bool
 }
 

@@ -20,6 +20,9 @@ func (c *checks) doubtsKey(u *unknown) bool {
 		var space [sessions.MostWays]sessions.Way
 		for _, w := range c.shard.Sessions.Ways().Append(space[:0], m, u.layout) {
 			keys := m.Keys(w.Usual)
+			if keys.Version != m.Version() { // the MIC is the same in both
+				continue
+			}
 			fcnt, sent := verify.FindMIC(u.layout, u.report.Frame(), verify.Meter{Session: &keys, Next: m.Next(), Odds: w.Odds})
 			if sent && (m.Suspended() || verify.NeedsOtherAppSKey(u.layout, u.report.Frame(), keys, fcnt)) {
 				c.nameDoubted(m, fcnt, u.report)

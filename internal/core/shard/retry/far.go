@@ -305,6 +305,10 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 			s.savings.add(pressingQueue, j.addr, 0) // for the other frames, whose paid searches end here
 		}
 	}
+	// The other version's ways come last. A fleet that sends it would take days to fail all the others first.
+	if result.OnlyMIC && !f.FromSavings && verify.LeadsToOtherVersion(layout, f.report.Frame(), meters[result.Meter], result.FCnt) {
+		result, paid = verify.Result{OK: true, Meter: result.Meter, FCnt: result.FCnt, Failed: result.Failed}, false
+	}
 	s.noteMIC(result, proofs, f.report)
 	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
 		return result.Failed + 1

@@ -53,7 +53,10 @@ func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
 	first, otherVersion := len(ways), 3-m.Version()
 	ways = s.appendInOwnVersion(ways, m, layout)
 	for _, w := range ways[first:] {
-		ways = append(ways, Way{w.Usual.InVersion(otherVersion), verify.Remote})
+		if w.Odds != verify.Remote {
+			w.Odds = verify.OtherVersion
+		}
+		ways = append(ways, Way{w.Usual.InVersion(otherVersion), w.Odds})
 	}
 	return ways
 }
