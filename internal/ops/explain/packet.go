@@ -26,7 +26,9 @@ type Packet struct {
 	Profile string    `json:"profile,omitempty"`
 	Session string    `json:"session,omitempty"`
 	Time    time.Time `json:"time,omitzero"`
-	Payload Hex       `json:"payload,omitempty"`
+	// TimeUncertain says that Time is only a guess.
+	TimeUncertain bool `json:"time_uncertain,omitempty"`
+	Payload       Hex  `json:"payload,omitempty"`
 	// Fingerprint names the AppSKey that decrypted the payload.
 	Fingerprint Hex `json:"app_s_key_fingerprint,omitempty"`
 	// Relayed says that the frame carries another device's uplink, and so has no payload.
@@ -74,7 +76,7 @@ func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), ni
 func Delivered(lengths frame.Lengths, r *api.Reading, verdicts []*api.Verdict) Packet {
 	p := Packet{DevEUI: frame.EUI64(r.DevEui), FCnt: r.Fcnt, Outcome: "clean", Profile: ProfileName(r.Profile),
 		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Expected: r.ExpectedPayload, Sent: r.RebuiltFrame,
-		Fingerprint: r.AppSKeyFingerprint, Relayed: r.Relayed}
+		Fingerprint: r.AppSKeyFingerprint, Relayed: r.Relayed, TimeUncertain: r.TimeUncertain}
 	for _, reception := range r.Receptions {
 		if c := p.add(lengths, reception.Station, reception.Report); c != nil {
 			c.Used = true

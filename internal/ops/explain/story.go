@@ -139,7 +139,10 @@ func (r records) mayHaveExpired(fcnt uint32, e *api.Explanation) bool {
 
 func nothingFound(e *api.Explanation, chosen records, someDamaged bool) string {
 	beside := slices.DeleteFunc(slices.Clone(e.Neighbours), func(r *api.Reading) bool { return r.Session != chosen.info.GetSession() })
-	switch at := func(r *api.Reading) string { return time.UnixMilli(r.TimeUnixMs).UTC().Format(time.DateTime) }; {
+	at := func(r *api.Reading) string {
+		return time.UnixMilli(r.TimeUnixMs).UTC().Format(time.DateTime) + Guess(r.TimeUncertain)
+	}
+	switch {
 	case len(beside) == 2 && !someDamaged:
 		return fmt.Sprintf("Nothing was heard between the readings with counters %d and %d, at %s and %s UTC.", beside[0].Fcnt, beside[1].Fcnt, at(beside[0]), at(beside[1]))
 	case len(e.Meter.GetSessions()) > 1:
@@ -167,7 +170,7 @@ func showingCounter(verdicts []*api.Verdict, ahead uint32) (showing, damaged []*
 func (s *Story) addWithoutReading(lengths frame.Lengths, asked *api.ExplainRequest, verdicts []*api.Verdict) {
 	verified := func(v *api.Verdict) bool { return v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE }
 	show := func(outcome string, verdicts []*api.Verdict) {
-		p := Packet{DevEUI: frame.EUI64(asked.DevEui), FCnt: asked.Fcnt, Outcome: outcome, Time: time.UnixMilli(verdicts[0].TimeUnixMs).UTC()}
+		p := Packet{DevEUI: frame.EUI64(asked.DevEui), FCnt: asked.Fcnt, Outcome: outcome, Time: time.UnixMilli(verdicts[0].TimeUnixMs).UTC(), TimeUncertain: verdicts[0].TimeUncertain}
 		p.addVerdicts(lengths, verdicts)
 		s.Packets = append(s.Packets, p)
 	}

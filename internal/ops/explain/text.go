@@ -33,11 +33,19 @@ func (p Packet) String() string {
 	return Story{Summary: []string{p.delivery()}, Packets: []Packet{p}}.String()
 }
 
+// Guess returns what to write after a time, which is nothing unless that is uncertain.
+func Guess(uncertain bool) string {
+	if uncertain {
+		return " (a guess)"
+	}
+	return ""
+}
+
 func (p Packet) writeFacts(b *strings.Builder) {
-	if p.Outcome == "undelivered" {
-		fmt.Fprintf(b, "\nUndelivered, at %s\n", p.Time.Format(time.RFC3339))
+	if at := p.Time.Format(time.RFC3339) + Guess(p.TimeUncertain); p.Outcome == "undelivered" {
+		fmt.Fprintf(b, "\nUndelivered, at %s\n", at)
 	} else {
-		fmt.Fprintf(b, "\nMeter %s, counter %d, at %s\n", p.DevEUI, p.FCnt, p.Time.Format(time.RFC3339))
+		fmt.Fprintf(b, "\nMeter %s, counter %d, at %s\n", p.DevEUI, p.FCnt, at)
 	}
 	if p.Session != "" {
 		fmt.Fprintf(b, "Session %s, profile %s\n", p.Session, p.Profile)

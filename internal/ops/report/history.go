@@ -69,7 +69,7 @@ type Event struct {
 	// A gap has the time at which its first reading was due, and is cut to the period. If its meter has no interval, it
 	// has the time of the reading after it, or of the one before if there is none.
 	Time time.Time `json:"time"`
-	// TimeUncertain says that a reading's or a failed copy's time is only a guess.
+	// TimeUncertain says that Time rests on a guess.
 	TimeUncertain bool   `json:"time_uncertain,omitempty"`
 	Kind          string `json:"kind"`
 	// A failed copy has a session and a counter only if its tag was verified. If
@@ -232,7 +232,7 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 	if missing == 0 || unixMs < h.fromMs || unixMs > h.untilMs {
 		return
 	}
-	gap := Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(uint32(from + before)), Missing: uint32(missing)}
+	gap := Event{Time: timeOf(unixMs), TimeUncertain: after.TimeUncertain && unixMs != shownMs, Kind: KindGap, Session: sessionName(after.Session), FCnt: new(uint32(from + before)), Missing: uint32(missing)}
 	if h.spansForgotten(after.TimeUnixMs, sentByMs) {
 		gap.Outcome, h.Forgotten = OutcomeForgotten, h.Forgotten+missing
 	} else {
@@ -354,5 +354,5 @@ func (e Event) line() string {
 	for _, h := range e.Heard {
 		stations = append(stations, fmt.Sprintf("%s (%d dBm)", h.Station, h.RSSI))
 	}
-	return strings.Join([]string{stamp(e.Time), cmp.Or(e.Session, "-"), counter, what, cmp.Or(strings.Join(stations, ", "), "-")}, "\t")
+	return strings.Join([]string{stamp(e.Time) + explain.Guess(e.TimeUncertain), cmp.Or(e.Session, "-"), counter, what, cmp.Or(strings.Join(stations, ", "), "-")}, "\t")
 }

@@ -156,7 +156,7 @@ func (c *Corrector) checkAll(ctx context.Context, readings []*api.Reading) error
 
 func (c *Corrector) check(ctx context.Context, number uint32, readings []*api.Reading) error {
 	readings = slices.DeleteFunc(readings, func(r *api.Reading) bool {
-		return r.Erased || len(c.Meters) > 0 && !c.Meters[frame.EUI64(r.DevEui)] || r.TimeUnixMs < c.Since.UnixMilli()
+		return r.Erased || len(c.Meters) > 0 && !c.Meters[frame.EUI64(r.DevEui)] || r.TimeUnixMs < c.Since.UnixMilli() && !r.TimeUncertain
 	})
 	// The answer has the present keys' fingerprints.
 	decryptedBy := make(map[readingID]KeyName, len(readings))

@@ -95,7 +95,11 @@ func (s Service) trace(ctx context.Context, r *control.TraceRequest) (*api.Expla
 	}
 	sent := sentFrame(all)
 	all.Verdicts = slices.DeleteFunc(all.Verdicts, func(v *api.Verdict) bool {
-		return !s.concerns(r, all, sent, record.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &record.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
+		report := record.Report(record.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs))
+		if v.TimeUncertain {
+			report.DoubtTime()
+		}
+		return !s.concerns(r, all, sent, report, &record.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
 	})
 	return all, nil
 }
@@ -210,7 +214,7 @@ func mayBeBetween(neighbours []*api.Reading, fcnt uint32, unixMs int64) bool {
 		return true
 	}
 	return !slices.ContainsFunc(neighbours, func(n *api.Reading) bool {
-		return n.Fcnt < fcnt && unixMs < n.TimeUnixMs || n.Fcnt > fcnt && unixMs > n.TimeUnixMs
+		return !n.TimeUncertain && (n.Fcnt < fcnt && unixMs < n.TimeUnixMs || n.Fcnt > fcnt && unixMs > n.TimeUnixMs)
 	})
 }
 
@@ -252,7 +256,7 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, sent []
 	case l.Intact(data) && l.Counter(data) != r.Fcnt&(1<<l.CounterBits()-1):
 		return false
 	case len(found.Readings) == 0:
-		return mayBeBetween(found.Neighbours, r.Fcnt, unixMs)
+		return report.TimeUncertain() || mayBeBetween(found.Neighbours, r.Fcnt, unixMs)
 	}
 	// It is only shown beside the reading, so it has the benefit of every doubt that its bytes leave.
 	reading := found.Readings[0]

@@ -156,6 +156,13 @@ func SentAt(reports []byte) int64 {
 // TimeUncertain reports whether UnixMs is only a guess, which may be early or late by any amount.
 func (r Report) TimeUncertain() bool { return r[1]&timeUncertain != 0 }
 
+// Redated returns a copy that was heard at another time.
+func (r Report) Redated(unixMs int64) Report {
+	r = append(Report(nil), r...)
+	le.PutUint64(r[33:], uint64(unixMs))
+	return r
+}
+
 // DoubtTime sets TimeUncertain, in place.
 func (r Report) DoubtTime() { r[1] |= timeUncertain }
 

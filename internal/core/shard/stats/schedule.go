@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -127,8 +128,23 @@ func (s *Schedule) silenceOrigin(m record.Session, b beat, nowMs int64) origin {
 	return origin{station: s.stationOf(b.station()), deviceType: s.accounts.typeOf(m), day: dayOf(nowMs), firstMs: b.unixMs(nowMs) + step, stepMs: step}
 }
 
+// inOrder dates a report by its counter, if its time is a guess that puts it before the
+// meter's last reading. The beat would go back, and the next true time would show a silence.
+func (b beat) inOrder(guessed record.Report, counters, intervalMs int64) record.Report {
+	lastMs := b.unixMs(guessed.UnixMs())
+	if !b.isSet() || guessed.UnixMs() >= lastMs {
+		return guessed
+	} else if !b.is(beatExact) { // a put set it, so the counter says nothing
+		return guessed.Redated(lastMs)
+	}
+	return guessed.Redated(lastMs + min(counters, longestSilence/intervalMs)*intervalMs)
+}
+
 // beforeScheduled is BeforeTake's counting for a meter with an interval.
 func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
+	if first.TimeUncertain() && fcnt >= m.Next() && s.accounts.Level.Has(levels.UncertainTimes) {
+		first = s.edit(r).inOrder(first, int64(fcnt-m.Next())+1, intervalMs)
+	}
 	b, nowMs := s.edit(r), first.UnixMs()
 	if s.accounts.fourthLevel && (fcnt < m.Next() || !b.is(beatExact)) {
 		if lowest, found := s.accounts.FirstDelivered(r); !found {

@@ -12,7 +12,7 @@ function describe(history, wanted) {
   const row = (e) => {
     const outcome = e.outcome?.replaceAll("_", " ");
     const counters = e.missing > 1 ? `${e.fcnt}–${e.fcnt + e.missing - 1}` : `${e.fcnt}`;
-    return [when(e.time), e.session ? link({ eui: history.dev_eui, fcnt: e.fcnt, session: e.session }, "mono", counters) : "–",
+    return [when(e.time, e.time_uncertain), e.session ? link({ eui: history.dev_eui, fcnt: e.fcnt, session: e.session }, "mono", counters) : "–",
       element("span", e.kind, { gap: e.missing ? `${count(e.missing)} ${outcome ?? "lost"}` : "any readings are forgotten", overdue: `${count(e.missing ?? 0)} overdue, with no counter used`, failed_copy: `failed copy: ${outcome}` }[e.kind] ?? outcome),
       element("span", "", ...(e.heard ?? []).flatMap((h) => [link({ station: h.station }, "mono", h.station), ` ${h.rssi_dbm} dBm `]))];
   };

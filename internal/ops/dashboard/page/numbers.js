@@ -7,4 +7,4 @@ export const plural = (n, one, many = one + "s") => `${count(n)} ${n === 1 ? one
 export const bytes = (n) => (n >= 1e9 ? `${count(n / 1e9)} GB` : `${count(n / 1e6)} MB`);
 
 // when writes a time in UTC, as reports count their days, and in a form that the fields for times take.
-export const when = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ") + " UTC";
+export const when = (time, uncertain) => new Date(time).toISOString().slice(0, 19).replace("T", " ") + (uncertain ? " UTC (a guess)" : " UTC");

@@ -122,7 +122,7 @@ function describe(packet) {
     })))));
 
   const key = (className, text) => element("span", "", element("i", `key ${className}`), text);
-  const facts = [packet.outcome !== "undelivered" && `counter ${packet.fcnt}`, packet.outcome, packet.profile, when(packet.time),
+  const facts = [packet.outcome !== "undelivered" && `counter ${packet.fcnt}`, packet.outcome, packet.profile, when(packet.time, packet.time_uncertain),
     packet.omitted && `${packet.omitted} more copies`];
   return [
     element("p", "quiet", "Meter ", link({ meter: packet.dev_eui }, "mono", packet.dev_eui), " · " + facts.filter(Boolean).join(" · ")),

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+func (r *rig) guessAt(m meter, fcnt uint32, guess time.Time) {
+	r.offerEdited(func(report record.Report) {
+		copy(report, report.Redated(guess.UnixMilli()))
+		report.DoubtTime()
+	}, 0, m, fcnt)
+}
+
+func TestAGatewayWhoseClockWasBehindMakesNoReadingMissing(t *testing.T) {
+	const interval = 15 * time.Minute
+	for _, behind := range []time.Duration{0, time.Hour, 24 * time.Hour} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.putEvery(m, interval, newYear)
+		r.hearAt(m, 0, newYear)
+		for _, fcnt := range []uint32{1, 2, 4} {
+			r.guessAt(m, fcnt, newYear.Add(time.Duration(fcnt)*interval-behind))
+		}
+		now := newYear.Add(5 * interval)
+		before := missingIn(now, r)
+		r.hearAt(m, 5, now)
+		if after := missingIn(now, r); before != 1 || after != 1 {
+			t.Errorf("one reading was lost, and a clock that is %v behind makes that %d, and then %d", behind, before, after)
+		}
+	}
+}
+
+func TestAGuessedFirstReadingShowsNoSilenceBeforeItsImport(t *testing.T) {
+	const interval = 15 * time.Minute
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.putEvery(m, interval, newYear)
+	r.guessAt(m, 0, newYear.Add(-24*time.Hour))
+	r.hearAt(m, 1, newYear.Add(interval))
+	if missing := missingIn(newYear.Add(interval), r); missing != 0 {
+		t.Errorf("every reading came, and %d are missing", missing)
+	}
+}
