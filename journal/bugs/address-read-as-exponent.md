@@ -15,3 +15,5 @@ But it refused 100 of the 65,536 honest addresses under 2601, and one bad row st
 A value such as `260E1234` is no witness, since it is too large for a spreadsheet to read. Exponents of 0 and 1 leave no two zeros at the end, and are found by the leading zeros that a format then adds. The column `session` of the cluster's own export proves a row.
 A seeded test of 300 lists of 3 to 300 rows takes no changed address, and refuses at most one honest list in 50. Rows that are pasted from a sheet into a list that was kept as text can still pass.
 Of 66 other ways of saving a small list, none was misread.
+
+A tester, which was a model, then found that an honest list of two makers lost all 300 rows of the one whose EUIs are decimal and begin with zeros, since the other's letters made them look padded. So each maker's values are now counted apart too.

@@ -94,3 +94,15 @@ func TestTheSessionInAnExportProvesItsRow(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMakersDecimalEUIsAreBelievedAmongAnothersWithLetters(t *testing.T) {
+	text := head + "70B3D57ED0051A01,26011A01," + keys + ",1\n"
+	for i := range 300 {
+		text += fmt.Sprintf("00070900%08d,260A%04X,%s,1\n", 510_000+7*i, i, keys)
+	}
+	for extra, bad := range map[string]int{"": 0, "0080000000001000,26011A02," + keys + ",1\n": 1} {
+		if _, problems, list := read(text+extra, Defaults{}); list.Bad != bad {
+			t.Errorf("%d rows were refused, want %d: %q", list.Bad, bad, problems[:min(1, len(problems))])
+		}
+	}
+}

@@ -36,7 +36,7 @@ type sheetCheck struct {
 }
 
 func newSheetCheck() *sheetCheck {
-	return &sheetCheck{eui: exponents{name: "dev_eui", digits: 16}, addr: exponents{name: "dev_addr", digits: 8}, pendingAddr: exponents{name: "pending_dev_addr", digits: 8}}
+	return &sheetCheck{eui: newExponents("dev_eui", 16), addr: newExponents("dev_addr", 8), pendingAddr: newExponents("pending_dev_addr", 8)}
 }
 
 func (c *sheetCheck) note(r row) {
