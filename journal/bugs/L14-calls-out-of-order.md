@@ -16,3 +16,6 @@ Only refusing all such calls would close it, and that breaks programs that follo
 
 **Fixed at level 5.** `PutMeters`, `RemoveMeters` and `EraseMeters` refuse a call with no ticket, as `INVALID_ARGUMENT`, which no client repeats. Until the upgrade is final they take one as before, so a program can be changed while the nodes are.
 A node goes by its own topology. One that has missed the end of the upgrade may take such a call for a moment longer. The simulation's test is now an ordinary one.
+
+**Consumers' calls had the same hole,** as a model found that tested this fix. On real nodes, a late `Unregister` with no ticket removed a name that had been registered again, so nothing held its readings. It is now refused too.
+`Confirm` and `Settle` still need none. Every outside consumer makes those calls, and would stop at the upgrade, while a late one does harm only if its name is removed and registered again meanwhile. That is listed as `late-confirmation-without-ticket`.

@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // Each request is sent long after its ticket was taken, as if it had lain in a
@@ -141,4 +143,26 @@ func TestALateCallLeavesANewRegistrationAlone(t *testing.T) {
 	if status.Code(removed) != codes.Aborted || status.Code(confirmed) != codes.Aborted || len(s.lines("tail --no-follow --subscription billing")) != 1 {
 		t.Errorf("the late calls gave %v and %v", removed, confirmed)
 	}
+}
+
+// Such a call, held up while its name is removed and registered again, looks just like a new one.
+func TestALateCallWithNoTicketLeavesANewRegistrationAlone(t *testing.T) {
+	s := newSite(t)
+	s.run("consumers register keeper")
+	s.run("consumers register billing")
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(1)...)
+	reading, direct := s.delivered(1)[0], api.NewFeedClient(s.dial(s.Admin.ClientTLS()))
+	must(s.admin.Unregister(s.ctx, "billing"))
+	must(s.admin.Register(s.ctx, "billing"))
+
+	if _, err := direct.Unregister(s.ctx, &api.ConsumerRequest{Name: "billing"}); status.Code(err) != codes.InvalidArgument || !must(s.admin.IsRegistered(s.ctx, "billing")) {
+		t.Fatalf("the late removal gave %v", err)
+	}
+	knownbug.Expect(t, "late-confirmation-without-ticket", func() error {
+		_, err := direct.Confirm(s.ctx, &api.ConfirmRequest{Name: "billing", Cursors: []*api.Cursor{{Shard: reading.Shard, Offset: 1}}})
+		if err == nil && len(s.lines("tail --no-follow --subscription billing")) == 0 {
+			return errors.New("the new registration has missed a reading")
+		}
+		return nil
+	})
 }

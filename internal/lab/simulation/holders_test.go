@@ -38,6 +38,6 @@ func TestNoHolderNumberShutsOutLaterHolders(t *testing.T) {
 		}
 		c.wait(time.Second)
 		c.check(subscribe(register()))
-		c.do("Unregister", func() { must(feed.Unregister(c.ctx, &api.ConsumerRequest{Name: name})) })
+		c.do("Unregister", func() { must(unregisterThrough(feed)(c.ctx, &api.ConsumerRequest{Name: name})) })
 	})
 }

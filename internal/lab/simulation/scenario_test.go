@@ -271,6 +271,18 @@ func overtakeEitherCommand(t *testing.T, reshape func(*shape), meanwhile func(le
 	}
 }
 
+// unregisterThrough returns Unregister, with the tickets that it needs.
+func unregisterThrough(feed api.FeedClient) func(context.Context, *api.ConsumerRequest) (*api.Consumer, error) {
+	return func(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
+		for {
+			ticket := must(feed.GetConsumerTicket(ctx, &api.GetConsumerTicketRequest{}))
+			if removed, err := feed.Unregister(ctx, &api.ConsumerRequest{Name: r.Name, Ticket: ticket.Ticket}); status.Code(err) != codes.Aborted {
+				return removed, err
+			}
+		}
+	}
+}
+
 // overtakeCommand holds a command up on its way to the leader, until it has been sent
 // again and a later one has undone it. The first copy then arrives, and must do nothing.
 func (c *cluster) overtakeCommand(registerIsLate bool, meanwhile func(leader *machine)) {
@@ -282,7 +294,8 @@ func (c *cluster) overtakeCommand(registerIsLate bool, meanwhile func(leader *ma
 		}
 	}
 	feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: "brief"}
-	late, later, write := feed.Register, feed.Unregister, &control.Command{Op: &control.Command_Register{Register: request.Name}}
+	register := func(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) { return feed.Register(ctx, r) }
+	late, later, write := register, unregisterThrough(feed), &control.Command{Op: &control.Command_Register{Register: request.Name}}
 	if !registerIsLate {
 		late, later, write.Op = later, late, &control.Command_Unregister{Unregister: request.Name}
 		c.do("a consumer", func() {

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -77,6 +78,12 @@ func inDoubt(number int, result *control.Result) []*api.Span {
 
 // Unregister implements api.FeedServer.
 func (s *Server) Unregister(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
+	if err := checkName(ctx, r.Name); err != nil {
+		return nil, err
+	}
+	if len(r.Ticket) == 0 && topology.Has(s.cfg.Topology(), levels.RequiredTickets) {
+		return nil, status.Error(codes.InvalidArgument, "the call has no ticket, so it could undo a later one: call GetConsumerTicket first, and send what it gives")
+	}
 	if recovering, err := s.recovering(ctx); err != nil {
 		return nil, err
 	} else if recovering {
