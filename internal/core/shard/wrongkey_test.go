@@ -229,3 +229,21 @@ func TestALoneFarFrameOfTheOtherVersionWaitsUntilItsSearchIsPaidFor(t *testing.T
 	}
 	r.wantTrue(1)
 }
+
+// A forger who learns that a MIC was right has only the tag's other 20 bits left to guess.
+func TestNoVerdictConfirmsAPartOfATag(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0).inVersion(2)
+	r.put(mistyped(m))
+	stranger := m
+	stranger.session.NwkSKey[5]++
+	rightMIC, wrongMIC := r.heard(m, 0, 0), r.heard(stranger, 1, 0)
+	r.offer(rightMIC)
+	r.offer(wrongMIC)
+	r.searchFor(2 * timing.Hold)
+	knownbug.Expect(t, "verdicts-confirm-a-guessed-mic", func() error {
+		if right, wrong := r.verdictOf(rightMIC).GetReason(), r.verdictOf(wrongMIC).GetReason(); right != wrong {
+			return fmt.Errorf("a right MIC gets %v, and a wrong one %v", right, wrong)
+		}
+		return nil
+	})
+}

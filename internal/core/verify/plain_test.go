@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var plain = format.Layout(frame.Plain)
@@ -386,6 +388,15 @@ func TestACrowdsDebtStopsNoMeterAtAnotherAddress(t *testing.T) {
 			{Layout: plain, Data: bare(alone[0], 1000), Station: 1, Meters: alone}, {Layout: plain, Data: bare(alone[0], 1001), Station: 1, Meters: alone},
 		}, nil).Step(0, math.MaxInt)
 		return len(result.Proven) == 2
+	})
+}
+
+func TestACrowdFromBeforeTheLimitIsBelieved(t *testing.T) {
+	knownbug.Expect(t, "crowded-address-stops-plain", func() error {
+		if meters := plainCrowd(161); !smallShard(384).Clean(365*24*time.Hour, 1, plain, bare(meters[0], 1000), meters).OK {
+			return errors.New("a year's savings do not pay for 161 meters")
+		}
+		return nil
 	})
 }
 
