@@ -10,7 +10,7 @@ A cluster's searches make 1.5 million trials a second at most. By calculation, 2
 
 **What was tried.** Making the other version a possible way mended the case. But it doubled every hopeless search, and six tests of kept frames and their costs failed.
 
-**The fix.** The other version of a likely way gets the whole window, after all other ways. On a storm of 99,807 readings, the first try had cost 222,863 failed trials against 220,977 for that, and recovered the same 22,894.
+**The fix.** The other version of a likely way gets the whole window, after all other ways. On a storm of 99,807 readings, that cost 222,863 failed trials against 220,977, and recovered the same 22,894.
 Both versions have one MIC. So where a far search matches a MIC, it checks the other version at that counter. The check is not paid for, so it only leads to the frame, which then needs a second one near it. A search from the surplus takes no such lead, and pays its way to a lone frame.
 Both lists now deliver all 10,000 within 5 s.
 
