@@ -90,10 +90,20 @@ func (c *Client) ConsumerNames(ctx context.Context) ([]string, error) {
 	return slices.Compact(names), err
 }
 
-// Confirm says that a registered consumer has handled every reading before the
+// ConfirmPlace says that a registered consumer has handled every reading before the
 // cursors, so that they may be deleted.
+func (c *Client) ConfirmPlace(ctx context.Context, name string, place Place) error {
+	cursors := place.Cursors.list()
+	for _, cursor := range cursors {
+		cursor.History = place.History(cursor.Shard)
+	}
+	return c.confirm(ctx, name, cursors, nil)
+}
+
+// Confirm is ConfirmPlace without the names of histories. A restored cluster
+// that has replaced another refuses it, with INVALID_ARGUMENT.
 func (c *Client) Confirm(ctx context.Context, name string, cursors Cursors) error {
-	return c.confirm(ctx, name, cursors.list(), nil)
+	return c.ConfirmPlace(ctx, name, Place{Cursors: cursors})
 }
 
 func (c *Client) confirm(ctx context.Context, name string, cursors []*api.Cursor, began Cursors) error {

@@ -88,16 +88,29 @@ func (p *Place) Adopt(t *api.Topology) {
 // and reports whether any has moved. After the restore of another backup, the reader so gets just the records that it lacks.
 func (p *Place) Retrace(t *api.Topology) (moved bool) {
 	for shard := range p.Eras {
-		eras, best := p.soFar(shard), -1
-		for i, era := range eras {
-			if t.Shares(era.Cursor, era.History) && (best < 0 || era.Cursor >= eras[best].Cursor) {
-				best = i
-			}
-		}
-		if best >= 0 && best < len(eras)-1 {
-			era := eras[best]
-			p.Cursors[shard], p.Eras[shard], moved = era.Cursor, append(slices.Delete(eras, best, best+1), era), true
-		}
+		moved = p.goToFurthest(shard, func(era Era) bool { return t.Shares(era.Cursor, era.History) }) || moved
 	}
 	return moved
+}
+
+// reenter reports whether a batch jumps into an era that the reader has been in before, and then moves the cursor to where it left that.
+// This mends a Retrace by a topology that was out of date, such as that of a node which has been given up.
+func (p *Place) reenter(shard uint32, next, history uint64) bool {
+	return history != 0 && api.Jumps(p.Cursors[shard], next) &&
+		p.goToFurthest(shard, func(era Era) bool { return era.History == history && era.has(next) })
+}
+
+func (p *Place) goToFurthest(shard uint32, wanted func(Era) bool) (moved bool) {
+	eras, best := p.soFar(shard), -1
+	for i, era := range eras {
+		if wanted(era) && (best < 0 || era.Cursor >= eras[best].Cursor) {
+			best = i
+		}
+	}
+	if best < 0 || best == len(eras)-1 {
+		return false
+	}
+	era := eras[best]
+	p.Cursors[shard], p.Eras[shard] = era.Cursor, append(slices.Delete(eras, best, best+1), era)
+	return true
 }

@@ -132,6 +132,7 @@ type feedOf[Batch any] struct {
 
 // errUndone ends a walk whose child has gone, or has lost records. A restored backup may have undone the split that
 // made it, and then its parent has new records, even if a later split has given the same numbers again.
+// It also ends one whose place has been moved.
 var errUndone = errors.New("a split may have been undone")
 
 // reader is one call of ReadReadings or ReadVerdicts.
@@ -219,6 +220,9 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 			case unplaced && len(e.children) > 0 && e.records == 0:
 				return l.handOverFirst(e.children, func() error { return r.show(b, e) })
 			case api.Jumps(at.next, e.next):
+				if r.reenter(e) {
+					return errUndone
+				}
 				if err := doubtSplit(); err != nil {
 					return err
 				}
@@ -267,6 +271,12 @@ func (r *reader[Batch]) checkEnded(ctx context.Context, parent uint32) error {
 		return errUndone
 	}
 	return unlessComplete(err)
+}
+
+func (r *reader[Batch]) reenter(e extent) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.place.reenter(e.shard, e.next, e.history)
 }
 
 func (r *reader[Batch]) show(b *Batch, e extent) error {

@@ -40,7 +40,7 @@ Each batch gives the name of the history that its era belongs to, and a cursor m
 
 The end of each era is also what a restore lacked for counting a witness's readings, so one record serves both.
 
-Cursors that an earlier release stored have no names. The tools take them to be of the cluster that they first meet, once. So does a forwarder that may not add columns to its cursor table, at each start.
+Cursors that an earlier release stored have no names. The tools take them to be of the cluster that they first meet, once. A forwarder that may not add columns to its cursor table did so at each start, and [now waits](bugs/confirmation-of-another-history.md).
 
 **Cost.** A program that stores only offsets stops at its first reconnection after a restore or an accepted loss, until it stores the names too.
 

@@ -198,7 +198,13 @@ func (c *consumersSkipCmd) Run(ctx context.Context) error {
 				return fmt.Errorf("%s has confirmed shard %d only up to %d: let it come to %d first", c.Name, owed.Shard, owed.From, lost.From)
 			}
 		}
-		err = cluster.Confirm(ctx, c.Name, client.Cursors{lost.Shard: lost.To})
+		top, err := cluster.Topology(ctx)
+		if err != nil {
+			return err
+		}
+		past := client.Place{Cursors: client.Cursors{lost.Shard: lost.To}}
+		past.Adopt(top)
+		err = cluster.ConfirmPlace(ctx, c.Name, past)
 		if err == nil {
 			err = cluster.Settle(ctx, c.Name, lost)
 		}

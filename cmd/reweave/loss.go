@@ -118,8 +118,8 @@ func (c *acceptLossCmd) accept(ctx context.Context, admin *client.Client, loss p
 	return nil
 }
 
-// repeatRecordedOrWarn lets no damaged file keep the remaining groups from restarting.
-func (c *acceptLossCmd) repeatRecordedOrWarn(ctx context.Context, admin *client.Client) error {
+// repeatRecordedOrWarn lets no damaged file keep a cluster from serving.
+func (c *connection) repeatRecordedOrWarn(ctx context.Context, admin *client.Client) error {
 	err := c.repeatRecorded(ctx, admin)
 	if errors.Is(err, provision.ErrUnreadable) {
 		fmt.Printf("Warning: %v. Repeat the recent revocations and removals that were made with this credential file too.\n", err)

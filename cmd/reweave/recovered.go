@@ -49,9 +49,9 @@ func (c *recoveredCmd) Run(ctx context.Context) error {
 		}
 		status.Topology = top
 		found := health.Assess(status, time.Now())
-		var names []string
-		for _, consumer := range found.Consumers {
-			names = append(names, consumer.Name)
+		names, err := admin.ConsumerNames(ctx)
+		if err != nil {
+			return err
 		}
 		fmt.Printf("These consumers are registered, and any other may miss readings: %s.\n", cmp.Or(report.Printable(strings.Join(names, ", ")), "none"))
 		for _, credential := range found.Unadmitted {
@@ -62,6 +62,9 @@ func (c *recoveredCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("the cluster stays shut: %w. To open it all the same, add --force", unready)
 		case !c.Yes:
 			return errors.New("the cluster stays shut. If no consumer is missing, and you have repeated the revocations, removals and erasures that it lost, add --yes")
+		}
+		if err := c.repeatRecordedOrWarn(ctx, admin); err != nil { // accept-loss may have been cut short
+			return err
 		}
 		if err := provision.TakeStep(ctx, admin, &api.RecoveryStep{Name: recovery.Name, Finish: true, Consumers: names}); err != nil {
 			return err

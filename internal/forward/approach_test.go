@@ -23,7 +23,7 @@ func TestASessionEndsWhenItHasReadUpToTheSpanToBeSkipped(t *testing.T) {
 		ends     bool
 	}{{0, 9, false}, {0, 10, true}, {10, 15, true}, {15, 15, false}, {0, 20, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			f := &storer{Source: Source{Counts: new(Counts)}, lost: &api.Span{Shard: 1, From: 10, To: 20}, budget: newBudget(), unconfirmed: client.Cursors{}}
+			f := &storer{Source: Source{Counts: new(Counts)}, lost: &api.Span{Shard: 1, From: 10, To: 20}, budget: newBudget()}
 			received := make(chan *api.ReadingBatch, 2)
 			received <- &api.ReadingBatch{Shard: 1, NextOffset: c.to}
 			received <- &api.ReadingBatch{Shard: 0, NextOffset: 12}

@@ -56,6 +56,11 @@ func TestAReaderThatIsNoWitnessGetsANewerBackupsReadings(t *testing.T) {
 }
 
 func TestATableThatIsNoWitnessSkipsNoneOfANewerBackupsReadings(t *testing.T) {
+	t.Run("stopped", func(t *testing.T) { restoreNewerBackupBesideASecondTable(t, (*localcluster.Process).Kill) })
+	t.Run("about to confirm", func(t *testing.T) { restoreNewerBackupBesideASecondTable(t, func(*localcluster.Process) {}) })
+}
+
+func restoreNewerBackupBesideASecondTable(t *testing.T, beforeTheRestore func(forwarder *localcluster.Process)) {
 	t.Parallel()
 	const meters = 100
 	c, db, dir := startCluster(t), startPostgres(t), t.TempDir()
@@ -82,12 +87,16 @@ func TestATableThatIsNoWitnessSkipsNoneOfANewerBackupsReadings(t *testing.T) {
 	_, nodes := c.restore(older, "--postgres", db.url, "--table", "witness")
 	c.sendRound(meters, 3)
 	fill("witness", 3)
-	fill("other", 2)
+	refused := forward("other")
+	db.awaitCount(t, 2*meters, "other")
+	beforeTheRestore(refused)
 	for _, n := range nodes {
 		n.Kill()
 	}
 	c.restore(newer, "--postgres", db.url, "--table", "witness")
-	refused := forward("other")
+	if !refused.Running() {
+		refused = forward("other")
+	}
 	await.Until(t, "the forwarder's end", func() bool { return !refused.Running() })
 	if err := refused.Crash(); !strings.Contains(err.Error(), "is of a history that") {
 		t.Fatal(err)
@@ -102,6 +111,22 @@ func TestATableThatIsNoWitnessSkipsNoneOfANewerBackupsReadings(t *testing.T) {
 	if !strings.Contains(string(said), "lacks 1 of") {
 		t.Errorf("with an era's last reading deleted, restore said: %s", said)
 	}
+}
+
+func TestACursorThatCannotKeepAHistorysNameDoesNotEnterIt(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	db.exec(secondTables + writerRole + "CREATE TABLE rest PARTITION OF reweave_readings DEFAULT")
+	unnamed, named := batchAt(1<<api.EraShift), batchAt(2<<api.EraShift)
+	named.History = 7
+	commit := connectTable(t, db.writerURL())
+	check(commit(unnamed))
+	if err := commit(named); err == nil || !strings.Contains(err.Error(), "feed_eras") {
+		t.Errorf("the commit gave %v", err)
+	}
+	connectTable(t, db.url) // which adds the columns
+	check(connectTable(t, db.writerURL())(named))
+	db.awaitCount(t, 2, "reweave_readings")
 }
 
 func TestAHolderConfirmsNothingInAHistoryThatItHasNotRead(t *testing.T) {

@@ -72,7 +72,8 @@ func TestAnMQTTForwarderThatWasRestartedSinceTheBackupGoesOnThroughARestore(t *t
 	said, _ := c.restore(backup, "--postgres", db.url)
 	send(3)
 	for _, said := range []string{said, c.reweave("consumers", "list")} {
-		if !strings.Contains(said, "stopped has missed those that it had not read of the 200 readings") || strings.Contains(said, "postgres has missed") {
+		if !strings.Contains(said, "stopped has missed those that it had not read of the 200 readings") ||
+			!strings.Contains(said, "postgres has missed those that it had not read of the readings") {
 			t.Errorf("a command said:\n%s", said)
 		}
 	}

@@ -144,13 +144,13 @@ type storer struct {
 	budget        budget
 
 	mu          sync.Mutex
-	unconfirmed client.Cursors // committed in the store
+	unconfirmed client.Place // committed in the store
 }
 
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
 // for a failed store without end. If the store waits at a span of lost readings, which may be nil, it is moved past them.
 func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) error {
-	f := &storer{Source: from, store: store, lost: lost, budget: newBudget(), unconfirmed: client.Cursors{}}
+	f := &storer{Source: from, store: store, lost: lost, budget: newBudget()}
 	if err := f.CheckNew(ctx, func() error {
 		f.unused = true
 		conn, _, err := f.open(ctx, nil)
@@ -255,7 +255,7 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 			return err
 		}
 	}
-	clear(f.unconfirmed) // the first batches bring them again
+	f.unconfirmed = client.Place{} // the first batches bring them again
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
@@ -360,7 +360,7 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		f.Counts.forwarded.Add(uint64(count))
 		f.mu.Lock()
 		for _, b := range group { // first batches too, for what a crash left unconfirmed
-			f.unconfirmed[b.Shard] = b.NextOffset
+			f.unconfirmed.Move(b.Shard, b.NextOffset, b.History)
 		}
 		f.mu.Unlock()
 		if hole.reached(group) {
@@ -375,16 +375,16 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 // confirm lets the cluster delete what the store has.
 func (f *storer) confirm(ctx context.Context) error {
 	f.mu.Lock()
-	cursors := maps.Clone(f.unconfirmed)
+	place := f.unconfirmed.Clone()
 	f.mu.Unlock()
-	if len(cursors) == 0 {
+	if len(place.Cursors) == 0 {
 		return nil
 	}
-	if err := f.Client.Confirm(ctx, f.Name, cursors); err != nil {
+	if err := f.Client.ConfirmPlace(ctx, f.Name, place); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.unconfirmed, func(shard uint32, offset uint64) bool { return cursors[shard] == offset })
+	maps.DeleteFunc(f.unconfirmed.Cursors, func(shard uint32, offset uint64) bool { return place.Cursors[shard] == offset })
 	return nil
 }

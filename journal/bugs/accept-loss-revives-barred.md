@@ -16,3 +16,5 @@ No fix can find them: the survivor's disk and this admin's files are the same wh
 **Test.** `TestAnAcceptedLossRevivesNoCredentialAndNoID`.
 
 **Fixed later.** Older consumers and admins are now [refused until they are admitted](../shut-until-told.md). Stations and nodes remain, as `loss-revives-stations-and-nodes`.
+
+An `accept-loss` that was killed just after its call had repeated nothing, and the cluster could then be opened with a revoked station back. `cluster recovered` now repeats the record too, as `TestOpeningAClusterRepeatsTheRecordedRevocations` checks.

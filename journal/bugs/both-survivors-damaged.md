@@ -15,4 +15,5 @@ Letting the one that is behind go on would lose what it lacks instead. A fix mus
 
 **Ending.** Survivors that are all damaged now vouch for themselves and hold an election, before any begins a lineage. That is safe since [the absent nodes never return](../named-histories.md), and the leader takes its fork from the history.
 The test now demands that the one behind applies the whole log, with no snapshot, and passed on 50 seeds of 50. `TestAnAcceptedLossKeepsWhatEitherDamagedSurvivorHas` covers whole nodes.
-If one survivor's log is known to be old, or has a gap, as well, they may elect nobody. The best log then goes on as before, and the other replica is set aside.
+
+**Open, as `damaged-survivors-elect-nobody`.** They may elect nobody if one's log is also known to be old, or has a gap, or if its disk stalls. `TestAnAcceptedLossJoinsTwoDamagedSurvivorsThatElectNobody` stages the last. The best log then goes on as before, and the other replica is set aside.

@@ -31,4 +31,4 @@ Until the children are taken in, `status` calls the shard unavailable, with the 
 **Tests.** `TestLostNodesReturnWithASplitThatTheSurvivorMissed`, `TestALostSplitIsRegainedOnlyUnderUnusedNumbers`, `TestNoSplitIsRegainedWhileItsShardMayHaveGoneOnElsewhere`, `TestAfterALossNoSplitTakesNumbersThatMayBeInUse` and `TestStatusTellsOfASplitThatTheTopologyLacks`.
 
 **Ending.** At level 5, `accept-loss` [gives up nodes and begins a named history](../named-histories.md), so no lost node brings back a topology, a shard or a split. That ended `second-loss-overruled`, whose test now passes unchanged but for the lost nodes being emptied when they exit.
-The regaining of splits was deleted with its three tests. `split_lost` remains for a loss below level 5.
+The regaining of splits was deleted with its two tests. `split_lost` remains for a loss below level 5.

@@ -8,3 +8,6 @@
 `restore`, `consumers list` and `status` tell each consumer of it. How far a consumer had read after the backup went with the cluster, so the count is exact only for a second witness.
 
 **Tests.** `TestAMetersHistoryShowsWhatARestoreHasForgotten`, `TestARestoreKnowsWhatEachConsumerMayHaveMissed`, and `TestAnMQTTForwarderThatWasRestartedSinceTheBackupGoesOnThroughARestore`.
+
+**Found later,** by a model that tested the fix. The witness itself was told of nothing, though its forwarder had been down for the last 150 readings. It now gets the same notice, with no count.
+`cluster recovered` could also leave out a name that had been registered a moment before, which then got no notice. A leader now lists a name before it answers the registration, as `TestAConsumerIsListedAsSoonAsItIsRegistered` checks.

@@ -27,18 +27,7 @@ func (s *site) lose(meanwhile func()) {
 // 1 misses that, and then is the only survivor. The others come back empty.
 func (s *site) loseAndWait(meanwhile func()) {
 	s.Helper()
-	await.Until(s, "three voters with the same log", func() bool {
-		status, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
-		alike := map[[2]uint64]int{}
-		for _, node := range status.GetNodes() {
-			for _, r := range node.Replicas {
-				if len(r.Voters) == 3 {
-					alike[[2]uint64{uint64(r.Group), r.LastIndex}]++
-				}
-			}
-		}
-		return err == nil && slices.Equal(slices.Collect(maps.Values(alike)), slices.Repeat([]int{3}, 7))
-	})
+	s.awaitEqualLogs()
 	s.check(s.Node(1).Stop(s.ctx))
 	meanwhile()
 	s.Node(2).Kill()
@@ -55,6 +44,22 @@ func (s *site) loseAndWait(meanwhile func()) {
 	s.check(s.Node(2).StartEmpty())
 	s.check(s.Node(3).StartEmpty())
 	s.check(s.WaitReady(s.ctx))
+}
+
+func (s *site) awaitEqualLogs() {
+	s.Helper()
+	await.Until(s, "three voters with the same log", func() bool {
+		status, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
+		alike := map[[2]uint64]int{}
+		for _, node := range status.GetNodes() {
+			for _, r := range node.Replicas {
+				if len(r.Voters) == 3 {
+					alike[[2]uint64{uint64(r.Group), r.LastIndex}]++
+				}
+			}
+		}
+		return err == nil && slices.Equal(slices.Collect(maps.Values(alike)), slices.Repeat([]int{3}, 7))
+	})
 }
 
 // counters tells how many lines have each counter, as in "map[0:30 1:30]".

@@ -68,6 +68,9 @@ func (s *State) Forks() (readings, verdicts numbering.Forks) { return s.readingF
 // Needed returns the position from which readings must be kept.
 func (s *State) Needed() uint64 { return s.consumers.Needed() }
 
+// CountConsumers returns how many are registered.
+func CountConsumers(s *State) int { return s.consumers.Len() }
+
 // Lags returns the first position that each consumer needs.
 func (s *State) Lags() []*api.ConsumerLag { return s.consumers.Lags() }
 

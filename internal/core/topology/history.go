@@ -64,8 +64,11 @@ func Unnamed(t *api.Topology) bool {
 	return FollowsLoss(t) && t.RestoreSalt == 0 && len(t.Histories) == 0
 }
 
-// Compare orders two topologies by descent, and by their versions only if neither history led to the other.
+// Compare orders two topologies by their restores, then by descent, and by their versions only if neither history led to the other.
 func Compare(a, b *api.Topology) int {
+	if RestoreOf(a) != RestoreOf(b) {
+		return cmp.Compare(RestoreOf(a), RestoreOf(b))
+	}
 	if a.History() != b.History() && (a.Descends(b.History()) || b.Descends(a.History())) {
 		return cmp.Compare(len(a.GetHistories()), len(b.GetHistories()))
 	}
@@ -125,5 +128,15 @@ func LastLoss(t *api.Topology, group int) *api.History {
 func Witnessed(t *api.Topology, consumer string, history uint64) bool {
 	return slices.ContainsFunc(t.Histories, func(h *api.History) bool {
 		return slices.ContainsFunc(h.Witnesses, func(w *api.Witness) bool { return w.Consumer == consumer && slices.Contains(w.Histories, history) })
+	})
+}
+
+// HasRivals reports whether an offset is among those where a restore has placed a witness's cursors of a history that it gave up.
+func HasRivals(t *api.Topology, offset uint64) bool {
+	foreign := func(w *api.Witness) bool {
+		return slices.ContainsFunc(w.Histories, func(name uint64) bool { return !t.Descends(name) })
+	}
+	return slices.ContainsFunc(t.Histories, func(h *api.History) bool {
+		return h.Name == t.HistoryAt(offset) && slices.ContainsFunc(h.Witnesses, foreign)
 	})
 }

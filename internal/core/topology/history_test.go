@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 // Each tree of histories is compared with a walk from child to parent.
@@ -53,5 +54,26 @@ func TestKinshipFollowsDescentAndSurvival(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The restore of a backup of level 4 has no history, and so looks like the ancestor of every cluster.
+func TestALaterRestoreOutranksEveryHistory(t *testing.T) {
+	lost := &api.Topology{Version: 2, Histories: []*api.History{{Name: 7, Era: 1}}}
+	restored := &api.Topology{Version: 1, Revoked: []*api.Revocation{pki.BarEarlierNodes(1_800_000_000)}}
+	if Compare(restored, lost) <= 0 || Compare(lost, restored) >= 0 {
+		t.Error("a client would keep the lost cluster's topology")
+	}
+}
+
+func TestNoUpgradeIsFinalWhileTheTopologyLacksASplit(t *testing.T) {
+	replica := &api.ReplicaStatus{UnknownChildren: []uint32{4, 5}}
+	cluster := &api.ClusterStatus{Nodes: []*api.NodeStatus{{Level: Level, Replicas: []*api.ReplicaStatus{replica}}}}
+	if CheckRaise(cluster, Level) == nil {
+		t.Error("the way back to the release that takes the children in would be closed")
+	}
+	replica.UnknownChildren = nil
+	if err := CheckRaise(cluster, Level); err != nil {
+		t.Error(err)
 	}
 }

@@ -143,7 +143,7 @@ func Forgot(r *api.Recovery) *api.Forgotten {
 	return &api.Forgotten{FromUnixMs: 1000 * r.BackupUnix, UntilUnixMs: 1000 * r.BeganUnix, ByRestore: IsRestore(r)}
 }
 
-// ForgotFor returns the periods of which a consumer may have missed readings. The forwarder whose store had most at a restore is not known to have.
+// ForgotFor returns the periods of which a consumer may have missed readings. Even the forwarder whose store had most at a restore may have been behind.
 func ForgotFor(t *api.Topology, consumer string) (periods []*api.Forgotten) {
 	for r := range Recoveries(t) {
 		if r.Finished && len(r.Consumers) < mostConsumers && !slices.Contains(r.Consumers, consumer) {
@@ -155,9 +155,9 @@ func ForgotFor(t *api.Topology, consumer string) (periods []*api.Forgotten) {
 				period.Certain, own = true, stored.Count
 			}
 		}
-		if period.Readings -= own; period.Readings > 0 || !period.Certain {
-			periods = append(periods, period)
-		}
+		period.Readings -= own
+		period.Certain = period.Certain && period.Readings > 0
+		periods = append(periods, period)
 	}
 	return periods
 }

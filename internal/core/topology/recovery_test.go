@@ -88,7 +88,7 @@ func TestARestoreKnowsWhatEachConsumerMayHaveMissed(t *testing.T) {
 	top := withOneSplit()
 	top.Recoveries = []*api.Recovery{{Name: 1, BackupUnix: 1, Stored: []*api.NamedCount{{Name: "slow", Count: 600}, {Name: "table", Count: 7600}}}}
 	top = afterStep(t, top, &api.RecoveryStep{Name: 1, Finish: true, Consumers: []string{"billing", "slow", "table"}})
-	for name, want := range map[string]string{"billing": "7600 false", "slow": "7000 true", "table": "", "newcomer": ""} {
+	for name, want := range map[string]string{"billing": "7600 false", "slow": "7000 true", "table": "0 false", "newcomer": ""} {
 		got := ""
 		for _, period := range ForgotFor(top, name) {
 			got += fmt.Sprint(period.Readings, period.Certain)

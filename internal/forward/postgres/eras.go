@@ -2,16 +2,17 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
 )
 
 // These columns of the cursor table have each cursor's client.Eras, and its forwarder's name. A restore needs both.
-// Until they have been added, a cursor is taken to be of the cluster's own history.
 const erasColumn, consumerColumn = "feed_eras jsonb", "feed_consumer text"
 
 // findEraColumns reports whether the cursor table has them, and whether this role has a privilege on them.
@@ -76,6 +77,15 @@ func (c *connection) nameCursors(ctx context.Context, from forward.Source) (plac
 
 // Eras implements forward.StoreConn.
 func (c *connection) Eras() client.Eras { return c.eras }
+
+// checkCanName keeps a cursor out of a history whose name it could not keep. After another restore it would pass for that one's, and skip readings.
+func (c *connection) checkCanName(batches []*api.ReadingBatch) error {
+	if c.keepsEras || !slices.ContainsFunc(batches, func(b *api.ReadingBatch) bool { return b.History != 0 && len(b.Readings) > 0 }) {
+		return nil
+	}
+	return fmt.Errorf("readings from after a restore or an accepted loss wait until the forwarder may read and update two more columns. "+
+		"The table's owner can run: ALTER TABLE %s ADD IF NOT EXISTS %s, ADD IF NOT EXISTS %s", c.cursors.Sanitize(), erasColumn, consumerColumn)
+}
 
 // crossing is a cursor's step from its place in one era to the first reading of another.
 type crossing struct {

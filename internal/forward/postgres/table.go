@@ -352,6 +352,9 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if err := checkNotRewound(read, stored); err != nil {
 			return err
 		}
+		if err := c.checkCanName(batches); err != nil {
+			return err
+		}
 		var crossings []crossing
 		for _, batch := range batches {
 			for i, r := range batch.Readings {

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -77,6 +79,26 @@ func TestAnAcceptedLossJoinsTwoDamagedSurvivors(t *testing.T) {
 		if w.counts.snapshots > before.snapshots || w.counts.skips > before.skips || behind.appliedTo < owed || ahead.status().Lineage != 0 {
 			w.fail("lost: the log was given up before the one that is behind had applied it")
 		}
+	})
+}
+
+func TestAnAcceptedLossJoinsTwoDamagedSurvivorsThatElectNobody(t *testing.T) {
+	knownbug.Expect(t, "damaged-survivors-elect-nobody", func() (lost error) {
+		w := newWorld(1, newToy)
+		w.keepVote = timing.MarksLast
+		if err := w.play(3, trio, func() {
+			w.settle()
+			behind, ahead := w.loseOneOfTwoWithHoles(true)
+			behind.damaged, w.givesUp, w.vouched = true, true, true
+			w.wait(time.Second)
+			behind.stalledUntil = w.now + 20*time.Second
+			if w.forceEither(behind, ahead, time.Minute) == ahead {
+				lost = errors.New("the log was given up before the one that is behind had applied it")
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return lost
 	})
 }
 

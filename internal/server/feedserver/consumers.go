@@ -128,7 +128,7 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 // Confirm implements api.FeedServer.
 func (s *Server) Confirm(ctx context.Context, r *api.ConfirmRequest) (*api.ConfirmResponse, error) {
 	for _, c := range r.Cursors {
-		if err := s.checkHistory(r.Name, c.GetHistory()); err != nil {
+		if err := s.checkConfirmed(ctx, r.Name, c); err != nil {
 			return nil, err
 		}
 	}
@@ -151,7 +151,7 @@ func (s *Server) Settle(ctx context.Context, r *api.SettleRequest) (*api.SettleR
 	if len(r.Spans) > maxSpans {
 		return nil, status.Errorf(codes.InvalidArgument, "a call settles at most %d spans", maxSpans)
 	}
-	if err := s.checkHistory(r.Name, r.History); err != nil {
+	if err := s.checkHistory(ctx, r.Name, r.History); err != nil {
 		return nil, err
 	}
 	return &api.SettleResponse{}, inShards(ctx, s, r.Name, r.Ticket, r.Spans, func(spans []*api.Span) *control.Command {

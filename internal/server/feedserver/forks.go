@@ -1,6 +1,9 @@
 package feedserver
 
 import (
+	"cmp"
+	"context"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -9,6 +12,12 @@ import (
 )
 
 const startOver = "read from the oldest record, and discard repeats"
+
+// refuse returns a refusal only if the metadata group answers. A node that was given up serves for a moment at each start, and knows no later history.
+func (s *Server) refuse(ctx context.Context, refusal error) error {
+	_, err := s.leadersTopology(ctx)
+	return cmp.Or(err, refusal)
+}
 
 // checkCursor refuses one that another history may have given, unless it passes over no record here.
 func (f *follower) checkCursor(c *api.Cursor, consumer string) error {
@@ -31,14 +40,23 @@ func (f *follower) errOtherHistory(offset uint64) error {
 }
 
 // checkHistory refuses a consumer's word that it has handled readings, if it names a history whose readings this cluster does not share.
-func (s *Server) checkHistory(consumer string, history uint64) error {
+func (s *Server) checkHistory(ctx context.Context, consumer string, history uint64) error {
 	if history == 0 {
 		return nil
 	}
 	if top := s.cfg.Topology(); top.Descends(history) || topology.Witnessed(top, consumer, history) {
 		return nil
 	}
-	return status.Errorf(codes.InvalidArgument, "%s has gone on in a history that a restore or an accepted loss gave up: start it again", consumer)
+	return s.refuse(ctx, status.Errorf(codes.InvalidArgument, "%s has gone on in a history that a restore or an accepted loss gave up: start it again", consumer))
+}
+
+// checkConfirmed takes a cursor with no history only where no other history's could pass for one of this cluster's.
+func (s *Server) checkConfirmed(ctx context.Context, consumer string, c *api.Cursor) error {
+	if c.GetHistory() == 0 && api.Jumps(0, c.GetOffset()) && topology.HasRivals(s.cfg.Topology(), c.GetOffset()) {
+		return status.Errorf(codes.InvalidArgument, "offset %d of shard %d may be of a restore that this one replaced: upgrade %s, so that it confirms with the name of its history",
+			c.GetOffset(), c.GetShard(), consumer)
+	}
+	return s.checkHistory(ctx, consumer, c.GetHistory())
 }
 
 // crossFork moves a follower that is at a fork, or among the records lost there,

@@ -1,32 +1,44 @@
 package feedserver
 
 import (
+	"context"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
-// Two accepted losses that never heard of each other begin the same era, and happen to draw the same salt.
-func TestACursorOfAnotherHistoryIsRefused(t *testing.T) {
-	const ours, theirs = 11, 12
-	base := numbering.Base(1, 7)
+const ours, theirs = 11, 12
+
+// afterALoss returns a server whose feed jumps to base. Every command ends with the given error.
+func afterALoss(t *testing.T, failure error) (_ *Server, base uint64) {
+	base = numbering.Base(1, 7)
 	records := feed.New(t.TempDir(), feed.Options{})
-	defer records.Close()
+	t.Cleanup(func() { records.Close() })
 	for range 10 {
 		records.Append(record.ErasedReading)
 	}
 	records.Renumber(numbering.Forks{{At: 2, Base: base}})
 	records.Publish()
 	top := &api.Topology{Histories: []*api.History{{Name: ours, Era: 1, Witnesses: []*api.Witness{{Consumer: "table", Histories: []uint64{theirs}}}}}}
-	s := New(Config{Shards: evenShards(1), Topology: func() *api.Topology { return top }, Replica: func(uint32) (*Replica, error) {
+	shards := control.Shards{Map: shardmap.Even(1), Execute: func(context.Context, int, *control.Command) (*control.Result, error) {
+		return &control.Result{Topology: top}, failure
+	}}
+	return New(Config{Shards: func() control.Shards { return shards }, Topology: func() *api.Topology { return top }, Replica: func(uint32) (*Replica, error) {
 		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
-	}})
+	}}), base
+}
+
+// Two accepted losses that never heard of each other begin the same era, and happen to draw the same salt.
+func TestACursorOfAnotherHistoryIsRefused(t *testing.T) {
+	s, base := afterALoss(t, nil)
 	for name, c := range map[string]struct {
 		offset, history uint64
 		consumer        string
@@ -45,5 +57,27 @@ func TestACursorOfAnotherHistoryIsRefused(t *testing.T) {
 		if served := len(sent.from) > 0; served != c.served || !served && status.Code(err) != codes.OutOfRange {
 			t.Errorf("%s: served is %v, with %v", name, served, err)
 		}
+	}
+}
+
+func TestANodeThatMayHaveBeenGivenUpEndsNoReader(t *testing.T) {
+	s, base := afterALoss(t, status.Error(codes.Unavailable, "no leader"))
+	err := s.read(&api.ReadRequest{Cursors: []*api.Cursor{{Offset: base, History: theirs}}, FollowsSplits: true}, new(firstBatch), false)
+	if status.Code(err) != codes.Unavailable {
+		t.Error(err)
+	}
+}
+
+func TestAConfirmationNeedsANameOnlyWhereAnotherHistorysCursorsArePlaced(t *testing.T) {
+	s, base := afterALoss(t, nil)
+	taken := func(offset, history uint64) bool {
+		return s.checkConfirmed(t.Context(), "topic", &api.Cursor{Offset: offset, History: history}) == nil
+	}
+	if taken(base, 0) || taken(base, theirs) || !taken(base, ours) || !taken(5, 0) {
+		t.Error("a cursor is misjudged")
+	}
+	s.cfg.Topology().Histories[0].Witnesses = nil
+	if !taken(base, 0) {
+		t.Error("a cursor with no name is refused after a single restore")
 	}
 }

@@ -37,7 +37,7 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	for _, c := range request.Cursors {
 		starts.add(c.GetShard(), func(ctx context.Context, f *follower) error {
 			if err := f.checkCursor(c, request.Consumer); err != nil {
-				return err
+				return s.refuse(ctx, err)
 			}
 			return f.seek(ctx, c.GetOffset())
 		})

@@ -69,13 +69,17 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 
 // recovering asks the metadata group before it says yes, since this node may not have heard of the finish.
 func (s *Server) recovering(ctx context.Context) (bool, error) {
-	top := s.cfg.Topology()
-	if topology.Recovering(top) == nil {
+	if topology.Recovering(s.cfg.Topology()) == nil {
 		return false, nil
 	}
+	top, err := s.leadersTopology(ctx)
+	return topology.Recovering(top) != nil, err
+}
+
+func (s *Server) leadersTopology(ctx context.Context) (*api.Topology, error) {
 	nothing := &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{}}}
-	result, err := s.cfg.Shards().Execute(ctx, topology.MetadataGroup(top), nothing)
-	return topology.Recovering(result.GetTopology()) != nil, err
+	result, err := s.cfg.Shards().Execute(ctx, topology.MetadataGroup(s.cfg.Topology()), nothing)
+	return result.GetTopology(), err
 }
 
 // regaining makes a running consumer's call. While the cluster recovers no name is removed, so one that is

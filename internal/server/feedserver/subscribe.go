@@ -38,7 +38,7 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 		claims.add(number, sub.claim(nil))
 	}
 	for _, c := range r.Resume {
-		if err := s.checkHistory(r.Name, c.GetHistory()); err != nil {
+		if err := s.checkHistory(stream.Context(), r.Name, c.GetHistory()); err != nil {
 			return err
 		}
 		claims.add(c.GetShard(), sub.claim(new(c.GetOffset())))

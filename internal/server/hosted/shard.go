@@ -140,6 +140,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.beget()
 	s.env.Applied(s.number)
 	if s.term != nil {
+		s.listConsumers()
 		s.term.applied(events)
 		s.SecondPass.count()
 	}

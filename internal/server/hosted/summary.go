@@ -55,6 +55,15 @@ func (set *Set) Importing() bool {
 	return set.env.Process.Now() < time.Duration(set.env.importingUntil.Load())
 }
 
+// listConsumers puts a change of the names into the summary before it is answered, since the operator's next command may list them.
+func (s *Shard) listConsumers() {
+	if was := s.summary.Load(); shard.CountConsumers(s.state) != len(was.lags) {
+		now := *was
+		now.lags = s.state.Lags()
+		s.summary.Store(&now)
+	}
+}
+
 // summarize refreshes the summary, and what else changes slowly.
 func (s *Shard) summarize() {
 	env := s.env

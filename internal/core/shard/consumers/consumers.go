@@ -265,6 +265,9 @@ func (s *Registry) Settle(settle *control.Settle) *control.Result {
 // Needed returns the offset from which readings must be kept.
 func (s *Registry) Needed() uint64 { return s.needed }
 
+// Len counts the consumers.
+func (s *Registry) Len() int { return len(s.consumers) }
+
 // Lags returns how far each consumer has come.
 func (s *Registry) Lags() []*api.ConsumerLag {
 	lags := make([]*api.ConsumerLag, len(s.consumers))

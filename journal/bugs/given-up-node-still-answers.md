@@ -1,0 +1,17 @@
+# A node that was given up made `tail` repeat readings
+
+**Found** by a model that tested named histories, on real nodes.
+
+**How it showed.** A lost node was restarted every second, as the systemd unit does, while a job ran `tail --cursors`. The 50th run printed every reading since the loss again, and in a second try the 125th did. Without that node, 727 runs did not.
+
+**Cause.** Such a node serves for about 0.1 s before it exits. Its topology lacks the loss, so `tail` took its cursors back to before it. By reading, the node could also end a reader or a holder, with the refusal of a history that it did not know.
+
+**Fix.** A reader that jumps into an era in which it has been goes on from where it left that. A node refuses a history for good only once the metadata group has answered.
+Having the node exit sooner would only have narrowed the window, and one that is cut off from the survivors never exits.
+
+A client also kept its old topology after the restore of a backup of level 4, which has no history and so looked like an ancestor. Topologies are now ordered by their restores first. That was found by reading.
+
+**Tests.** `TestAReaderThatRetracedByALostNodesTopologyGetsNoRepeat`, `TestANodeThatMayHaveBeenGivenUpEndsNoReader` and `TestALaterRestoreOutranksEveryHistory`.
+
+**Open, as `lost-nodes-acknowledge`.** Two lost nodes that started while the survivor was down acknowledged 100 reports, which the cluster never had. Their disks are the same as after a plain outage of the third node, in which they must serve.
+A station could remember the histories that it has heard of, and refuse such nodes. That was not built, and would not help one that has heard from no survivor. `TestLostNodesAcknowledgeNothingWhileTheSurvivorIsDown` shows it.
