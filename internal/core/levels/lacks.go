@@ -23,6 +23,7 @@ var lackedBelow = [Newest + 1][]string{
 	},
 	Fifth: {
 		"After an accepted loss, the cluster goes on at once, though it may have forgotten keys, consumers and revocations.",
+		"Lost nodes can overrule an accepted loss, and a reader can skip readings if a newer backup is restored after an older one.",
 		"A report is not searched again when its keys, or another station's copy, come late.",
 		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
 		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",
