@@ -128,6 +128,7 @@ func TestALateReadingIsTakenFromTheAccountsThatLostIt(t *testing.T) {
 }
 
 func TestOldDaysAreMergedAndNothingIsDropped(t *testing.T) {
+	t.Parallel()
 	const stations, days, bookRows = 1000, 12, 8192
 	r, m := newRig(t), newMeter(1, frame.Strong, 0)
 	r.put(m)

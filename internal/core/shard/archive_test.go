@@ -18,6 +18,7 @@ func newArchivingRig(t rapid.TB) *rig { return (&rig{t: t, archiveAt: 1}).start(
 
 // Two meters take turns with two keys at one address. A shard that archives must deliver what one that does not delivers.
 func TestTheArchiveClosesWhatMemoryWould(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		plain, archiving := newRig(t), (&rig{t: t, archiveAt: rapid.Uint32Range(1, 2).Draw(t, "archive at")}).start()
 		for range rapid.IntRange(1, 8).Draw(t, "lives") {

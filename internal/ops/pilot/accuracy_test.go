@@ -135,21 +135,30 @@ func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64)
 	t.Log(t.Name(), "pilot / truth"+line)
 }
 
-// averageOverDraws makes a report's savings the mean of three draws of damage. The pilot lends damage
+// replayThrice makes a report's savings the mean of three draws of damage. The pilot lends damage
 // in the order in which readings arrived, so on a real cluster no seed gives the same draw twice.
-func averageOverDraws(t *testing.T, sample *pilot.Sample, r *pilot.Report) {
-	for n := 2.0; n <= 3; n++ {
+func (tr trial) replayThrice(t *testing.T, first, sample *pilot.Sample) (*pilot.Report, []score.Result) {
+	var later [2]*pilot.Report
+	var drawing sync.WaitGroup
+	for i := range later {
+		drawing.Go(func() { later[i] = must(sample.WithSeed(uint64(2 + i)).Report(t.Context())) })
+	}
+	r, truths := tr.replay(t, first)
+	drawing.Wait()
+	for before, draw := range later {
+		n := float64(2 + before)
 		include := func(mean *pilot.Estimate, e pilot.Estimate) {
 			if math.Abs(e.Value-mean.Value) > 0.04 {
 				t.Errorf("one draw gives %+v, and those before it %+v", e, *mean)
 			}
 			mean.Value, mean.Low, mean.High = mean.Value+(e.Value-mean.Value)/n, mean.Low+(e.Low-mean.Low)/n, mean.High+(e.High-mean.High)/n
 		}
-		for i, saving := range must(sample.WithSeed(uint64(n)).Report(t.Context())).Fleet.Savings {
+		for i, saving := range draw.Fleet.Savings {
 			include(&r.Fleet.Savings[i].Recovered, saving.Recovered)
 			include(&r.Fleet.Savings[i].Airtime, saving.Airtime)
 		}
 	}
+	return r, truths
 }
 
 func TestAPilotForetellsTheGain(t *testing.T) {
@@ -160,15 +169,14 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 	t.Run("its report is right", func(t *testing.T) {
 		t.Parallel()
 		var progress []float64
-		report, truths := tr.replay(t, sample.TellingAtOnce(func(format string, args ...any) {
+		report, truths := tr.replayThrice(t, sample.TellingAtOnce(func(format string, args ...any) {
 			if strings.Contains(format, "% done") {
 				progress = append(progress, args[0].(float64))
 			}
-		}))
+		}), sample)
 		if len(progress) == 0 || !slices.IsSorted(progress) || progress[0] > 10 || slices.Max(progress) < 90 {
 			t.Errorf("it told of this progress: %.0f", slices.Compact(progress))
 		}
-		averageOverDraws(t, sample, report)
 		check(t, report, truths, 0.04) // 3,500 lost readings leave each side a point of chance
 
 		recovered := map[string]float64{}
@@ -218,8 +226,7 @@ func TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal(t *testing.T) {
 	tr := trial{model: "weak-bursts", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 12_000}
 	admin, o := tr.play(t)
 	sample := must(pilot.Take(t.Context(), admin, o))
-	report, truths := tr.replay(t, sample)
-	averageOverDraws(t, sample, report)
+	report, truths := tr.replayThrice(t, sample, sample)
 	check(t, report, truths, 0.05)
 	if got := report.Fleet.Savings[0].Recovered; got.High-got.Low > 0.15 {
 		t.Errorf("the range is too wide to be of use: %+v", got)
