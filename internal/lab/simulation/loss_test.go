@@ -106,7 +106,9 @@ func acceptedLoss(c *cluster) error {
 
 func TestAcceptedLoss(t *testing.T) {
 	long.Skip(t)
-	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 || total.seen[givenUpExits] == 0 || total.seen[refused(api.RefusalReason_REFUSAL_REASON_RECOVERING)] == 0 {
+	total := forSeeds(t, *seeds/5, acceptedLoss)
+	// A run may stay below level 5, so the race detector's single seed need not give up a node.
+	if total.seen[groupForced] == 0 || *seeds >= 50 && len(total.unseen(givenUpExits, refused(api.RefusalReason_REFUSAL_REASON_RECOVERING))) > 0 {
 		t.Errorf("no group was forced or shut, or no node given up: %+v", total)
 	}
 }
