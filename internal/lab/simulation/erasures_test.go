@@ -27,9 +27,9 @@ type erasures struct {
 	readings, verdicts map[place]uint64
 	// withheldFrom is when an erasure returned, for the verdicts that had been seen to name its meter before it began.
 	withheldFrom map[place]time.Duration
-	// lastAt is when the last one returned, on the calendar, and running counts those that have yet to.
-	lastAt  time.Duration
-	running int
+	// The last one returned at lastAt on the calendar, and by lastClock on every shard's clock. running counts those that have yet to.
+	lastAt, lastClock time.Duration
+	running           int
 }
 
 func newErasures() erasures {
@@ -68,7 +68,7 @@ func (k *cohort) erase(some []*resident) {
 			return err
 		})
 	})
-	k.erasures.lastAt, k.erasures.running = k.calendar(), k.erasures.running-1
+	k.erasures.lastAt, k.erasures.lastClock, k.erasures.running = k.calendar(), k.fastestClock(), k.erasures.running-1
 	for _, at := range verdicts {
 		k.erasures.withheldFrom[at] = k.Now()
 	}
@@ -91,9 +91,13 @@ func (k *cohort) erase(some []*resident) {
 
 // excuseIfBackdated takes a frame that a station sends with some wait, which may be that of an older one in its batch. If its meter has
 // been erased, and the wait reaches back to within seconds of an erasure, only the nodes' times of day tell which came first. Here those are far off.
+// The seconds are a shard's, whose clock misses an outage, and a leap just before one.
 func (c *cluster) excuseIfBackdated(tx *transmission, wait time.Duration) {
 	const inTransit = 8 * time.Second
-	if tx != nil && c.erasures.begun[tx.eui] && (c.erasures.running > 0 || c.calendar()-wait <= c.erasures.lastAt+inTransit) {
+	if tx == nil || !c.erasures.begun[tx.eui] {
+		return
+	}
+	if since := min(c.calendar()-c.erasures.lastAt, c.slowestClock()-c.erasures.lastClock); c.erasures.running > 0 || since <= wait+inTransit {
 		c.forgo("it was dated before its meter's erasure", tx)
 		c.history.Erased(tx.origin)
 	}
