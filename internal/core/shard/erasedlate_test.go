@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // eraseAt does what the registry does, on a node whose time of day is off by so much.
@@ -77,6 +79,27 @@ func TestAWrongTimeOfDayMakesAnErasureCoverNoLaterFrame(t *testing.T) {
 	r.eraseAt(0, newMeter(2, frame.Lean, 0))
 	r.offerHeard(time.Minute, m, 0)
 	r.wantCounters(m, 0)
+}
+
+func TestAWrongTimeOfDaySparesTheFramesJustAfterAnErasure(t *testing.T) {
+	readings := func(skew time.Duration) int {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.eraseAt(skew, m)
+		r.put(m)
+		r.wait(2 * time.Second)
+		r.offerHeard(r.now, m, 0)
+		return len(r.readings)
+	}
+	if readings(0) != 1 {
+		t.Fatal("the reading is lost even where the clocks agree")
+	}
+	knownbug.Expect(t, "wrong-clock-widens-erasure", func() error {
+		if readings(time.Minute) != 1 {
+			return errors.New("a frame from 2 s after the erasure gave no reading")
+		}
+		return nil
+	})
 }
 
 func TestAFrameOfUncertainTimeIsErasedUnlessItFollowsAReading(t *testing.T) {
