@@ -255,13 +255,14 @@ func TestRegistryNeverReopensCounters(t *testing.T) {
 }
 
 func TestSharedAddress(t *testing.T) {
+	const mostAtOneAddress = 128
 	run(t, quiet, func(r *rig) {
 		stations := []*station{r.handStation(), r.handStation(), r.handStation()}
 		for _, p := range profiles {
 			meters := make([]*meter, 300)
 			for i := range meters {
 				meters[i] = r.unregisteredMeter(p)
-				meters[i].session.Addr = meters[0].session.Addr
+				meters[i].session.Addr = meters[i-i%mostAtOneAddress].session.Addr
 			}
 			r.register(7, meters...)
 			var reportIDs []reportID
