@@ -8,13 +8,12 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // EraseMeters removes some meters, and then has every shard withhold their records. Any shard may
 // have some: those of sessions that are no longer listed, and copies whose addresses were damaged.
 func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	if err := g.requireLevel(ctx, topology.Third, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
+	if err := g.requireLevel(ctx, levels.Third, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
 		return nil, err
 	}
 	if err := checkCount(len(r.DevEuis)); err != nil {

@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
@@ -175,7 +174,7 @@ func TestAMeterWithOnlyAPendingSessionIsKnownToACallThatRepeatsIt(t *testing.T) 
 }
 
 func TestAnErasureFindsTheAddressesThatTheThirdLevelUnlisted(t *testing.T) {
-	c, g := newClusterAt(entry.Third, 3)
+	c, g := newClusterAt(levels.Third, 3)
 	const joins = 7
 	request := &api.RemoveMetersRequest{DevEuis: []uint64{1}}
 	mustPut(t, g, joined(2, 0))

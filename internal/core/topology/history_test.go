@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -68,12 +69,12 @@ func TestALaterRestoreOutranksEveryHistory(t *testing.T) {
 
 func TestNoUpgradeIsFinalWhileTheTopologyLacksASplit(t *testing.T) {
 	replica := &api.ReplicaStatus{UnknownChildren: []uint32{4, 5}}
-	cluster := &api.ClusterStatus{Nodes: []*api.NodeStatus{{Level: Level, Replicas: []*api.ReplicaStatus{replica}}}}
-	if CheckRaise(cluster, Level) == nil {
+	cluster := &api.ClusterStatus{Nodes: []*api.NodeStatus{{Level: levels.Newest, Replicas: []*api.ReplicaStatus{replica}}}}
+	if CheckRaise(cluster, levels.Newest) == nil {
 		t.Error("the way back to the release that takes the children in would be closed")
 	}
 	replica.UnknownChildren = nil
-	if err := CheckRaise(cluster, Level); err != nil {
+	if err := CheckRaise(cluster, levels.Newest); err != nil {
 		t.Error(err)
 	}
 }

@@ -10,22 +10,16 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 )
 
-// The levels, as package levels has them.
-const (
-	Second, Third, Fourth = levels.Second, levels.Third, levels.Fourth
-	Level, LastLevel      = levels.Newest, levels.Previous
-)
-
 // Has reports whether a rule is in force in a cluster. Each shard takes it up a moment later, by its own log.
 func Has(t *api.Topology, r levels.Rule) bool { return levels.Level(LevelOf(t)).Has(r) }
 
 // LevelOf returns the level of formats that a cluster writes. No release since the second level writes the first.
-func LevelOf(t *api.Topology) uint32 { return max(t.GetLevel(), Second) }
+func LevelOf(t *api.Topology) uint32 { return max(t.GetLevel(), levels.Second) }
 
 // CheckLevel says why this release cannot serve a cluster of some level, if it cannot.
 func CheckLevel(level uint32) error {
-	if level > Level {
-		return fmt.Errorf("this release is too old for its cluster, which has taken up formats of level %d: it reads up to level %d, so install a newer one", level, Level)
+	if level > levels.Newest {
+		return fmt.Errorf("this release is too old for its cluster, which has taken up formats of level %d: it reads up to level %d, so install a newer one", level, levels.Newest)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
@@ -107,7 +108,7 @@ func TestSplitsThatAreRefusedOrRepeated(t *testing.T) {
 			t.Errorf("splitting %v: %v", shards, err)
 		}
 	}
-	top.Level = Second
+	top.Level = levels.Second
 	if _, err := Apply(top, splitOf(0)); err == nil || !strings.Contains(err.Error(), "finalize") {
 		t.Errorf("before the upgrade is final: %v", err)
 	}

@@ -5,23 +5,22 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 func TestStatusFollowsAnUpgrade(t *testing.T) {
-	const last, this = topology.LastLevel, topology.Level
+	const last, this = levels.Previous, levels.Newest
 	for _, c := range []struct {
 		cluster          uint32
 		nodes            [3]uint32
 		state, nodesOnly State
 		says             string
 	}{
-		{topology.LastLevel, [3]uint32{last, last, last}, Healthy, Healthy, "healthy"},
-		{topology.LastLevel, [3]uint32{last, this, last}, Degraded, Healthy, "still runs on nodes 1, 3"},
-		{topology.Second, [3]uint32{this, last, last}, Unavailable, Unavailable, "0 of 4 shards take reports"},
-		{topology.Second, [3]uint32{last, this, last}, Degraded, Degraded, "take no reports"},
-		{topology.Second, [3]uint32{last, last, last}, Degraded, Healthy, levels.Level(topology.Second).Lacks()[0]},
-		{topology.LastLevel, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
+		{levels.Previous, [3]uint32{last, last, last}, Healthy, Healthy, "healthy"},
+		{levels.Previous, [3]uint32{last, this, last}, Degraded, Healthy, "still runs on nodes 1, 3"},
+		{levels.Second, [3]uint32{this, last, last}, Unavailable, Unavailable, "0 of 4 shards take reports"},
+		{levels.Second, [3]uint32{last, this, last}, Degraded, Degraded, "take no reports"},
+		{levels.Second, [3]uint32{last, last, last}, Degraded, Healthy, levels.Level(levels.Second).Lacks()[0]},
+		{levels.Previous, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
 		{this, [3]uint32{this, this, this}, Healthy, Healthy, "healthy"},
 	} {
 		s := sound()

@@ -38,18 +38,12 @@ import (
 
 var le = binary.LittleEndian
 
-// Level is that of package levels.
-type Level = levels.Level
-
-// The levels.
-const First, Second, Third, Fourth Level = levels.First, levels.Second, levels.Third, levels.Fourth
-
 // An entry's version says its level. A fork is an entry of its own, at any level: | version (1) | base (8) |.
 const forkVersion, headerBytes = 2, 9
 
 // Header is what an entry says before its operations.
 type Header struct {
-	Level Level
+	Level levels.Level
 	Clock time.Duration
 	// A fork has only a base, from which both feeds' offsets go on.
 	Fork bool

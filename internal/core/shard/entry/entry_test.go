@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -109,7 +110,7 @@ func TestOperationsAreReadAsTheyWereWritten(t *testing.T) {
 			for range rapid.SampledFrom([]int{1, 2, 8, 70}).Draw(t, "operations") {
 				want = append(want, describe(new(writeAny(t, w, frames))))
 			}
-			for entry := w.Flush(Third, 0); entry != nil; entry = w.Flush(Third, 0) {
+			for entry := w.Flush(levels.Third, 0); entry != nil; entry = w.Flush(levels.Third, 0) {
 				some, err := readAll(r, entry)
 				if got = append(got, some...); err != nil {
 					t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -54,7 +55,7 @@ func (w *Writer) Closed() int { return len(w.closed) }
 func (w *Writer) Empty() bool { return w.open == nil }
 
 // Flush returns the next entry, at the second level or above, or nil if there is none.
-func (w *Writer) Flush(level Level, clock time.Duration) (entry []byte) {
+func (w *Writer) Flush(level levels.Level, clock time.Duration) (entry []byte) {
 	switch {
 	case len(w.closed) > 0:
 		entry, w.closed[0], w.closed = w.closed[0], nil, w.closed[1:]

@@ -107,7 +107,7 @@ func (s *jobs) compact() {
 
 func (s *jobs) clock() time.Duration { return s.leader.Clock(s.now) }
 
-func (s *jobs) third() bool { return s.leader.Level() >= levels.Third }
+func (s *jobs) third() bool { return s.leader.Level().Has(levels.KeptUntilDelivered) }
 
 func (s *jobs) layoutOf(r record.Report) *frame.Layout { return r.Layout(s.shard.Format) }
 
