@@ -139,7 +139,7 @@ var apiProfiles = map[frame.Profile]api.Profile{
 
 func apiMeter(eui uint64, s frame.Session, next uint32) *api.Meter {
 	return &api.Meter{
-		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], NextFcnt: next, Handover: true,
+		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], NextFcnt: next,
 		Profile: apiProfiles[s.Profile], Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR,
 	}
 }

@@ -65,7 +65,8 @@ func (r *rig) newMeter(profile frame.Profile, next uint32) *meter {
 func (r *rig) register(next uint32, meters ...*meter) {
 	var list []*api.Meter
 	for _, m := range meters {
-		list = append(list, apiMeter(m.eui, m.session, next))
+		row := apiMeter(m.eui, m.session, next)
+		row.Handover, list = true, append(list, row)
 	}
 	_, err := r.admin.PutMeters(r.ctx, list...)
 	r.must(err)

@@ -26,6 +26,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 		r := newRig(t)
 		floor := rapid.SampledFrom([]uint32{0, 250, 65_500, 1 << 31}).Draw(t, "floor")
 		m := newMeter(1, frame.Profile(rapid.IntRange(0, 2).Draw(t, "profile")), floor)
+		m.Handover = rapid.Bool().Draw(t, "handover")
 		r.put(m)
 		next, want := floor, []uint32{}
 		for range rapid.IntRange(1, 60).Draw(t, "steps") {
@@ -48,7 +49,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 					r.admit(damaged(r.heard(m, fcnt, 0)))
 					r.admit(r.heard(m, fcnt, 0))
 					r.admit(r.heard(m, fcnt, 0))
-					if fcnt >= floor && !slices.Contains(want, fcnt) {
+					if (fcnt >= floor || !m.Handover) && !slices.Contains(want, fcnt) {
 						want, next = append(want, fcnt), max(next, fcnt+1)
 					}
 				}
