@@ -107,3 +107,35 @@ func TestABacklogIsNotMissingAfterItsIntervalOrTypeIsMended(t *testing.T) {
 		}
 	})
 }
+
+// Its counters below its first import's are open, so it goes on delivering.
+func TestAMeterThatCountsAgainBelowItsImportMissesJustTheReadingsThatNeverCame(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		next, sent := rapid.SampledFrom([]uint32{30, 140, 600}).Draw(t, "next"), rapid.IntRange(1, 20).Draw(t, "sent")
+		r, m := newRig(t), newMeter(1, frame.Lean, next)
+		m.Handover = false
+		r.putEvery(m, time.Hour, newYear)
+		r.hearAt(m, next, newYear)
+		came := slices.Sorted(slices.Values(drawBacklog(t, sent)))
+		for _, fcnt := range came {
+			r.hearAt(m, uint32(fcnt), newYear.Add(time.Duration(fcnt+1)*time.Hour))
+		}
+		r.hearAt(m, next-1, newYear.Add(-time.Hour))
+		if got, want := missingIn(newYear.Add(time.Duration(sent)*time.Hour+40*time.Minute), r), sent-len(came); got != want || len(r.readings) != len(came)+2 {
+			t.Errorf("%d are delivered and %d missing, want %d missing", len(r.readings), got, want)
+		}
+	})
+}
+
+func TestABacklogFromBeforeAnImportIsNotMissingThoughItIsDatedNow(t *testing.T) {
+	r, m, now := newRig(t), newMeter(1, frame.Lean, 600), newYear.Add(5*time.Hour)
+	m.Handover = false
+	r.putEvery(m, time.Hour, newYear)
+	r.hearAt(m, 600, newYear)
+	for _, fcnt := range []uint32{598, 599, 601, 602, 603, 604, 605} {
+		r.hearAt(m, fcnt, now)
+	}
+	if got := missingIn(now, r); got != 0 {
+		t.Errorf("every reading came, and %d are missing", got)
+	}
+}

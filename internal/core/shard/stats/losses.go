@@ -16,14 +16,6 @@ func (as *Accounts) FirstDelivered(r table.Row) (fcnt uint32, found bool) {
 	return m.LowestDelivered()
 }
 
-// Horizon returns the counter below which none of a session's is lost, since its meter used them before the cluster knew it.
-func (as *Accounts) Horizon(r table.Row) uint32 {
-	if !as.Level.Has(levels.ProvedVerdicts) { // none lay in a window, so isLongBefore did it all
-		return 0
-	}
-	return as.Ledgers.of(r).horizon()
-}
-
 // Join is for a session that takes over another's counters, which join does. The gaps among those have been counted.
 func (as *Accounts) Join(r, other table.Row, join func()) {
 	first, found := as.FirstDelivered(r)
@@ -42,6 +34,9 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (ended record.Pause) {
 	m := record.Session(as.sessions.Rows.At(r))
+	if fcnt < m.Next() && fcnt < as.Horizon(r) {
+		beforeBelowHorizon(&as.Schedule, r, m, first)
+	}
 	if as.Ledgers.isLongBefore(r, m, fcnt) {
 		return nil
 	}
@@ -69,15 +64,6 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 	}
 	as.BeforeSlide(r, fcnt+1)
 	return ended
-}
-
-func isBelowWindow(m record.Session, fcnt uint32) bool {
-	return fcnt < m.Next() && m.Next()-fcnt > record.WindowBits
-}
-
-// isLongBefore reports whether a reading is from before its session's horizon, and leaves no mark in the window.
-func (ls Ledgers) isLongBefore(r table.Row, m record.Session, fcnt uint32) bool {
-	return isBelowWindow(m, fcnt) && fcnt < ls.of(r).horizon()
 }
 
 func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origin) {
