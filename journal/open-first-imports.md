@@ -19,6 +19,8 @@ Promise 3 needed no change. Only an address and key that the shard has never had
 
 ## The cost
 
+**The figures here are superseded by [preludes](preludes.md).**
+
 An imported session with a counter now takes at once what one from `sync` does: its ring and ledger, which nearly every meter soon has, and a page of 38 bytes if the counter is over 704.
 In a shard that took 300,000 such meters, the heap grew by 359 bytes for each, and by 181 with a handover. Applying a put took 3.4 to 3.9 µs, against 0.9 to 1.1. Each ran twice, on shared cores.
 Such a meter has unused counters, so its row stays for seven days after a removal. A recording of a frame from before the import can be delivered, once.

@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(42), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(43), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -359,20 +359,24 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			t.Errorf("if a rejoin changes the interval, as in %+v, %d are missing, want the 2 from before it", c, got)
 		}
 	}
-	knownbug.Expect(t, "interval-changes-in-unused-session", func() error {
-		if got := newlyMissing(func(_, unused meter) {
-			s.delivered(delivered)
-			used := newMeter(number, 2)
-			send(used, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-			for _, row := range []*api.Meter{unused.joined(), used.joined()} {
-				row.IntervalS = new(uint32(3601))
-				must(s.admin.PutMeters(s.ctx, row))
+	for _, joinedTwice := range []bool{false, true} {
+		knownbug.Expect(t, "interval-changes-in-unused-session", func() error {
+			if got := newlyMissing(func(unused, rejoined meter) {
+				if s.delivered(delivered); joinedTwice {
+					unused = rejoined
+				}
+				used := newMeter(number, 2)
+				send(used, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+				for _, row := range []*api.Meter{unused.joined(), used.joined()} {
+					row.IntervalS = new(uint32(3601))
+					must(s.admin.PutMeters(s.ctx, row))
+				}
+			}); got > 0 {
+				return fmt.Errorf("every reading came, and %d are missing", got)
 			}
-		}); got > 0 {
-			return fmt.Errorf("every reading came, and %d are missing", got)
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 }
 
 func TestTotalsNeverFallThroughRestartsAndASplit(t *testing.T) {
