@@ -236,8 +236,9 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 			return do()
 		})
 	}
-	// Not before the start, by when every share has read the old roster.
-	after(0, func() error { return r.cast.roster.after(r.Traffic).store(ctx, r.admin) })
+	if r.Traffic.share.Of > 1 { // not before the start, by when every share has read the old roster
+		after(0, func() error { return r.cast.roster.after(r.Traffic).store(ctx, r.admin) })
+	}
 	if r.KillAt != nil {
 		after(*r.KillAt, func() error { return r.loseNode(ctx) })
 	}

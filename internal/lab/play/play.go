@@ -82,7 +82,7 @@ type run struct {
 // Register stores the traffic's meters with their earlier readings and plays
 // nothing, so that shares which run later can be sure of their start time.
 func Register(ctx context.Context, config Config) (Result, error) {
-	r, err := prepare(ctx, config)
+	r, err := prepare(ctx, config, false)
 	if err != nil {
 		return Result{}, err
 	}
@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	case config.SplitAt != nil && (*config.SplitAt < 0 || *config.SplitAt > t.Length+audit.Deadline):
 		return Result{}, fmt.Errorf("a split at %v lies outside the run, whose last report is due at %v", *config.SplitAt, t.Length.Round(time.Millisecond))
 	}
-	r, err := prepare(ctx, config)
+	r, err := prepare(ctx, config, config.Traffic.share.Of <= 1)
 	if err != nil {
 		return Result{}, err
 	}
@@ -118,13 +118,16 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return Result{}, err
 		}
 	}
+	if err := r.awaitSecondPasses(ctx); err != nil {
+		return Result{}, err
+	}
 	err = r.play(ctx)
 	return r.result, err
 }
 
-// prepare registers the meters, and sends their earlier readings. The caller
-// closes the run's admin client.
-func prepare(ctx context.Context, config Config) (_ *run, err error) {
+// prepare registers the meters, and sends their earlier readings. The caller closes the run's admin client.
+// A run that plays alone notes its turns now, since that put brings a second pass, which is no part of what it measures.
+func prepare(ctx context.Context, config Config, playsAlone bool) (_ *run, err error) {
 	r := &run{Config: config}
 	if r.Local != nil {
 		r.Admin, r.Authority = r.Local.Admin, r.Local.Authority
@@ -178,7 +181,7 @@ func prepare(ctx context.Context, config Config) (_ *run, err error) {
 	if registered > 0 {
 		r.Logf("Registered %d meters in %.1f s.", registered, r.result.RegisterSeconds)
 	}
-	if t.generator == nil {
+	if t.generator == nil || playsAlone {
 		err = roster.after(t).store(ctx, r.admin)
 	} else if !held {
 		err = roster.store(ctx, r.admin)

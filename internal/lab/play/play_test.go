@@ -121,7 +121,7 @@ func startingTogether(shares int) func(context.Context, Config) (Result, error) 
 	return func(ctx context.Context, config Config) (Result, error) {
 		ready := sync.OnceFunc(unready.Done)
 		defer ready()
-		r, err := prepare(ctx, config)
+		r, err := prepare(ctx, config, false)
 		if err != nil {
 			return Result{}, err
 		}
