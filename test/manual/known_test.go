@@ -1,7 +1,10 @@
 package manual
 
 import (
+	"maps"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -32,5 +35,18 @@ func TestEachKnownIssueHasAnExpectedFailureAndEachOfThoseIsListed(t *testing.T) 
 		if !failures[name] {
 			t.Errorf("no test is expected to fail for %s", name)
 		}
+	}
+}
+
+func TestTheFrontPageIsShortAndNamesEachIssueThatHarmsReadings(t *testing.T) {
+	pages := read(t, ".md")
+	front := pages["README.md"]
+	if words := len(strings.Fields(front)); words > 1000 {
+		t.Errorf("the README has %d words", words)
+	}
+	worst, _, _ := strings.Cut(pages["docs/known-issues.md"], "\n## Security and privacy\n")
+	want := names(listed, map[string]string{"": worst})
+	if got := names(regexp.MustCompile("(?m)^- .*\\(`([^`]+)`\\)\\.$"), map[string]string{"": front}); !maps.Equal(got, want) {
+		t.Errorf("the README names %v, and should name %v", slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(want)))
 	}
 }

@@ -24,3 +24,14 @@ func TestTheNewestReleaseIsThisProgramsAndLeadsTheChangelog(t *testing.T) {
 		t.Errorf("the changelog does not begin with release %s", row[1])
 	}
 }
+
+func TestNoOtherPageNamesAReleaseByItsCommit(t *testing.T) {
+	pages := read(t, ".md")
+	for _, row := range releaseRow.FindAllStringSubmatch(pages[releasesPage], -1)[1:] {
+		for name, page := range pages {
+			if name != releasesPage && !strings.HasPrefix(name, "journal/") && strings.Contains(page, row[2][:7]) {
+				t.Errorf("%s says %s for release %s", name, row[2], row[1])
+			}
+		}
+	}
+}
