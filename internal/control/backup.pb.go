@@ -129,7 +129,7 @@ type BackupHead struct {
 	Topology  *api.Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The shards are followed by Days, and an empty one. Third level only.
 	HasDays bool `protobuf:"varint,30,opt,name=has_days,json=hasDays,proto3" json:"has_days,omitempty"`
-	// The nodes' rosters, merged, as a node stores its own. 94be405 writes none, and ignores it.
+	// The nodes' rosters, merged, as a node stores its own. Release 0.4 writes none, and ignores it.
 	Roster        *api.NodeStatus `protobuf:"bytes,31,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -102,7 +102,7 @@ func TestGrowing(t *testing.T) {
 	})
 }
 
-var programBeforeSplits = flag.String("before-splits", "", "the program of d50e014, which knows no splits, as an absolute `path`")
+var programBeforeSplits = flag.String("before-splits", "", "the program of release 0.3, which knows no splits, as an absolute `path`")
 
 // TestReadersThatKnowNoSplitsMissNoneInSilence runs such a program against nodes of this release.
 func TestReadersThatKnowNoSplitsMissNoneInSilence(t *testing.T) {

@@ -43,7 +43,7 @@ func Merged(nodes []*api.NodeStatus, all *api.ReportsSince, now time.Time) *api.
 	return r.stored(now)
 }
 
-// inferHolders is for nodes of 94be405, which list no holders before the first rotation. Each station has a credential
+// inferHolders is for nodes of release 0.4, which list no holders before the first rotation. Each station has a credential
 // of its name. The serial 0 is older than any, so a revocation of that name covers it.
 func (r *Roster) inferHolders() {
 	for eui, s := range r.stations {

@@ -13,7 +13,7 @@ import (
 
 const stationSeven = "station:0000000000000007"
 
-// behindAfterRestore backs up a node of 94be405 that has served a station and consumer:job, and takes a rotation's first step.
+// behindAfterRestore backs up a node of release 0.4 that has served a station and consumer:job, and takes a rotation's first step.
 func behindAfterRestore(renewed []*api.Holder, revoked ...*api.Revocation) (names []string) {
 	old := &api.NodeStatus{Stations: []*api.StationStatus{{Station: 7, LastReportUnixMs: now.UnixMilli()}}, Credentials: new(api.Credentials)}
 	restored := Merged([]*api.NodeStatus{old}, nil, now)
