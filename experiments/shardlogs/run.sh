@@ -19,6 +19,8 @@ for tree in earlier this; do
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go
   # No shard passes the fourth level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
   sed -i 's/levels\.Newest/levels.Fourth/; /SetLimits(/d' rig_test.go replicas_test.go
+  # A node marks no time as a guess at those levels, but some tests do.
+  sed -i 's/r\[1\] |= timeUncertain//' record/report.go
   go test -c -o "$work/$tree.test"
   LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done
