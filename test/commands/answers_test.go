@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestExplainAndHistorySayWhatHasExpired(t *testing.T) {
@@ -205,6 +206,24 @@ func TestTheWorstServedMeterStaysListedThroughItsRejoins(t *testing.T) {
 	s.run("report", " 40 lost")
 	send(4, 85, 40) // which makes 128 counters
 	send(85, 128, 0)
+}
+
+func TestABacklogClearsTheLossesThatAMeterTookIntoItsNextSession(t *testing.T) {
+	s := newSite(t)
+	m, station := s.register(1)[0], s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.transmit(station, 0, m)
+	s.transmit(station, 2, m)
+	s.delivered(2)
+	must(s.admin.PutMeters(s.ctx, newMeter(0, 1).joined()))
+	s.transmit(station, 1, m)
+	s.delivered(3)
+	worst := decoded[struct{ Meters []struct{ Lost int } }](s, "meters worst --json").Meters
+	knownbug.Expect(t, "worst-keeps-filled-gap", func() error {
+		if len(worst) > 0 {
+			return fmt.Errorf("nothing is lost, and the list has %v", worst)
+		}
+		return nil
+	})
 }
 
 func TestASimulatedRunLeavesOnlyItsOwnStationsKnown(t *testing.T) {
