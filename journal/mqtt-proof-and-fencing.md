@@ -45,5 +45,6 @@ Calling every refusal doubtful would put readings in doubt at each slip in the a
 That a quota (0x97) is checked before delivery was read in Mosquitto's source, and is assumed of other brokers.
 
 A broker that goes on refusing would move the whole backlog into doubt, a window at a time. So after such a refusal each connection risks one reading, until one is taken.
+Since [Mosquitto was seen to hang up after a refusal](bugs/mqtt-refusal-hangs-up.md), every new connection begins that way.
 
 The testers' mock brokers answer no `SUBSCRIBE`, so the copies of their three scripts give `--lossy-broker`.

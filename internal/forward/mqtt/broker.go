@@ -47,8 +47,6 @@ type Broker struct {
 	address string
 
 	limited bool // it allowed too few connections last time
-	// wary follows a refusal that put a reading in doubt. Until the broker takes one, each connection risks only one at a time.
-	wary atomic.Bool
 
 	proved      atomic.Bool // by a probe, and no connection has failed since
 	disproof    error

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 	var out bytes.Buffer
 	for len(items)+len(inFlight) > 0 {
 		window := s.window
-		if b.wary.Load() {
+		if !s.trusted {
 			window = 1
 		}
 		// Answers that have come are taken first, so that one write refills the window.
@@ -54,7 +55,7 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 		}
 		ack, open := <-s.acks
 		if !open {
-			return context.Cause(s.alive)
+			return cmp.Or(refused, context.Cause(s.alive)) // a refusal may be why the broker hung up
 		}
 		p := inFlight[ack.PacketID]
 		if p == nil {
@@ -64,6 +65,8 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 		delete(meters, p.Reading.DevEui)
 		if err := b.noteAnswer(p, ack); err != nil {
 			items, refused = nil, err
+		} else {
+			s.trusted = true
 		}
 	}
 	return refused
@@ -76,13 +79,11 @@ func (b *Broker) noteAnswer(p *forward.Item, ack *packets.Puback) error {
 		p.SetFate(forward.Unsent)
 		return fmt.Errorf("the broker refuses a message: %s", ack.Reason())
 	case code >= packets.PubackUnspecifiedError:
-		b.wary.Store(true)
 		return fmt.Errorf("the broker refuses a message, which is in doubt since some subscribers may have it: %#x %s", code, ack.Reason())
 	case code == packets.PubackNoMatchingSubscribers && !b.config.AllowUnsubscribed:
 		p.SetFate(forward.Unsent)
 		return fmt.Errorf("nobody subscribes to meter %016x, so readings wait (see --allow-unsubscribed)", p.Reading.DevEui)
 	}
-	b.wary.Store(false)
 	p.SetFate(forward.Delivered)
 	return nil
 }

@@ -31,6 +31,9 @@ const (
 type session struct {
 	socket net.Conn
 	window int
+	// trusted is set once the broker has taken a reading, and until then only one is in flight. A refusal can put a whole
+	// window in doubt: it may be partial, or the broker may hang up after it, as Mosquitto 2.0 does if its queues have no limit.
+	trusted bool
 	// A broker hangs up on a larger message, which would put all in flight in doubt.
 	maxBytes int64
 	acks     chan *packets.Puback
@@ -194,14 +197,18 @@ func offer[T any](to chan<- T, value T) (taken bool) {
 
 // next returns what listen passes on next, or why the connection has ended.
 func next[T any](s *session, from <-chan T) (value T, _ error) {
+	var answered bool
 	select {
-	case value, open := <-from:
-		if open {
-			return value, nil
-		}
+	case value, answered = <-from:
 	case <-s.alive.Done():
+		if len(from) > 0 { // it came first, and may say why the broker hung up
+			value, answered = <-from
+		}
 	}
-	return value, context.Cause(s.alive)
+	if !answered {
+		return value, context.Cause(s.alive)
+	}
+	return value, nil
 }
 
 // ping sees whether the broker still serves the connection.

@@ -77,6 +77,20 @@ func sessionWith(t *testing.T, answer func(nth int) byte) *session {
 	return s
 }
 
+// sessionInUse is sessionWith, after one more message that the broker has taken.
+func sessionInUse(t *testing.T, answer func(nth int) byte) *session {
+	s := sessionWith(t, func(nth int) byte {
+		if nth == 0 {
+			return packets.PubackSuccess
+		}
+		return answer(nth - 1)
+	})
+	if err := new(Broker).publish(t.Context(), s, ofMeters(1)); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
 const hangUp = 0xff
 
 // takingTurns has writers wait on a channel. One that waited for the pipe's own mutex would stop the test's clock.
@@ -146,21 +160,44 @@ func TestAnswersThatCameBeforeAFailedWriteCount(t *testing.T) {
 
 func TestARefusalThatMayBePartialLeavesTheReadingInDoubt(t *testing.T) {
 	for _, code := range []byte{packets.PubackUnspecifiedError, packets.PubackImplementationSpecificError} {
-		broker, refuse := new(Broker), func(int) byte { return code }
-		for _, risked := range []int{10, 1, 1} {
+		refuse := func(int) byte { return code }
+		for s, risked := range map[*session]int{sessionInUse(t, refuse): 10, sessionWith(t, refuse): 1} {
 			items := ofMeters(10)
-			if err := broker.publish(t.Context(), sessionWith(t, refuse), items); err == nil || fates(items)[forward.Unsure] != risked || fates(items)[forward.Unsent] != 10-risked {
+			if err := new(Broker).publish(t.Context(), s, items); err == nil || fates(items)[forward.Unsure] != risked || fates(items)[forward.Unsent] != 10-risked {
 				t.Errorf("after %#x, the fates are %v: %v", code, fates(items), err)
 			}
 		}
-		if err := broker.publish(t.Context(), sessionWith(t, func(int) byte { return 0 }), ofMeters(10)); err != nil || broker.wary.Load() {
-			t.Error("it stays wary of a broker that takes messages again:", err)
+	}
+}
+
+func TestABrokerThatRefusesAllAndHangsUpLeavesNothingInDoubt(t *testing.T) {
+	s, items := sessionWith(t, func(nth int) byte { return []byte{packets.PubackNotAuthorized, hangUp}[nth] }), ofMeters(10)
+	if err := new(Broker).publish(t.Context(), s, items); err == nil || fates(items)[forward.Unsent] != len(items) {
+		t.Errorf("the fates are %v: %v", fates(items), err)
+	}
+}
+
+func TestAHangUpDoesNotHideTheRefusalBeforeIt(t *testing.T) {
+	s, items := sessionInUse(t, func(nth int) byte { return []byte{packets.PubackNotAuthorized, hangUp}[nth] }), ofMeters(10)
+	err := new(Broker).publish(t.Context(), s, items)
+	if err == nil || !strings.Contains(err.Error(), "not authorized") || items[0].Fate() != forward.Unsent || fates(items)[forward.Unsure] != 9 {
+		t.Errorf("the fates are %v: %v", fates(items), err)
+	}
+}
+
+func TestAnAnswerThatCameBeforeAHangUpIsHeard(t *testing.T) {
+	s := sessionWith(t, nil)
+	s.fail(io.EOF)
+	for range 64 { // a select chooses at random
+		s.pongs <- struct{}{}
+		if _, err := next(s, s.pongs); err != nil {
+			t.Fatal(err)
 		}
 	}
 }
 
 func TestAMetersNextReadingDoesNotOvertakeARefusedOne(t *testing.T) {
-	s := sessionWith(t, func(nth int) byte { return []byte{packets.PubackQuotaExceeded, 0, 0}[nth] })
+	s := sessionInUse(t, func(nth int) byte { return []byte{packets.PubackQuotaExceeded, 0, 0}[nth] })
 	items := []*forward.Item{{Reading: &api.Reading{DevEui: 1}}, {Reading: &api.Reading{DevEui: 2}}, {Reading: &api.Reading{DevEui: 1}}}
 	err := new(Broker).publish(t.Context(), s, items)
 	if err == nil || items[0].Fate() != forward.Unsent || items[1].Fate() != forward.Delivered || items[2].Fate() != forward.Unsent {
