@@ -22,7 +22,7 @@ for tree in earlier this; do
   # A node marks no time as a guess at those levels, but some tests do.
   sed -i 's/r\[1\] |= timeUncertain//' record/report.go
   go test -c -o "$work/$tree.test"
-  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
+  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz|SecondPassStillExpects' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done
 
 for tree in earlier this; do

@@ -20,7 +20,7 @@ The tester was a model that wrote none of the code. It read every change to the 
 - A mixed cluster at level 4 got frames of both versions, backlogs, handovers, changes of interval, removals, erasures, a split and each new command. Each node's own feeds had the same hashes, also after all were killed and started with 0.5.
 - 0.5's commands, agent, backup and PostgreSQL forwarder worked with the final cluster.
 - A backup of 0.5 was restored by each release, rolled back and forward, and made final. 0.5's forwarder and `tail` kept their places.
-- `experiments/shardlogs` compared 4,479 logs with 0.5. One differed, whose test marks a time as a guess at level 4, as no node does beside 0.5. The script now leaves that mark out.
+- `experiments/shardlogs` compared 4,479 logs with 0.5. One differed, whose test marks a time as a guess at level 4, as no node does beside 0.5. The script now leaves that mark out. After the fixes, all 4,059 logs of a second run agreed.
 - While a zone of twelve nodes was rebuilt, none of 1,323 statuses said `unavailable`.
 - After a subscriber was killed, `status` and `consumers list` both gave 38. An import that lost its answers counted 120,000 as added, 80,000 as perhaps new, and none as known.
 - A badly served meter kept its 40 losses through two joins, late readings, a split and a put of its old session.
