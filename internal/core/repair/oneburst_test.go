@@ -49,7 +49,7 @@ func naiveBursts(s *search, ln *line) (found []pattern) {
 
 func TestOneBurstListsWhatPlainEliminationDoes(t *testing.T) {
 	solver, compared := NewSolver(frame.Default()), 0
-	rapid.Check(t, func(t *rapid.T) {
+	property := func(t *rapid.T) {
 		c := Copy{Frame: rapid.SliceOfN(rapid.Byte(), 55, 55).Draw(t, "frame"), SF: rapid.Uint8Range(7, 12).Draw(t, "sf"), Counters: NoMeters()}
 		for range rapid.IntRange(1, 3).Draw(t, "meters") {
 			c.Counters.Add(rapid.Uint32().Draw(t, "next"))
@@ -70,7 +70,11 @@ func TestOneBurstListsWhatPlainEliminationDoes(t *testing.T) {
 				t.Fatalf("%x was left out", s.bytesOf(&want))
 			}
 		}
-	})
+	}
+	rapid.Check(t, property)
+	for i := 1; i < 5 && testing.Short(); i++ { // rapid then draws a fifth of its cases, which may be too few
+		rapid.Check(t, property)
+	}
 	if compared < 20 {
 		t.Errorf("only %d bursts were compared", compared)
 	}
