@@ -28,3 +28,5 @@ The log hid the cause, because `publish` reported the hang-up in place of the re
 
 **Tests.** `TestAnMQTTBacklogOutwaitsABrokerThatRefusesIt` needs no load. Without the fix, each of three runs left 19 of about 320 readings in doubt.
 `TestABrokerThatRefusesAllAndHangsUpLeavesNothingInDoubt`, `TestAHangUpDoesNotHideTheRefusalBeforeIt` and `TestAnAnswerThatCameBeforeAHangUpIsHeard` failed too.
+
+A model that did not write the fix read its two changed tests, and found them as strict.
