@@ -108,6 +108,10 @@ func (g *group) drop(c *Copy) {
 func (p *Pool) place(c *Copy, now time.Duration) {
 	var g *group
 	news, links := false, p.index.add(c)
+	// A further referral brings only senders. Following its links again could refer the same copies again, without end.
+	if at := slices.IndexFunc(links, c.repeatsReferral); at >= 0 {
+		links = links[at : at+1]
+	}
 	// Those at its own address go first, so that no stranger takes their room.
 	slices.SortStableFunc(links, func(a, b *Copy) int { return c.strangeness(a) - c.strangeness(b) })
 	for _, other := range links {

@@ -26,6 +26,11 @@ func (c *Copy) senders() []infer.Sender {
 	return c.Referred
 }
 
+// repeatsReferral reports whether two referrals have brought the same bytes.
+func (c *Copy) repeatsReferral(earlier *Copy) bool {
+	return len(c.Referred) > 0 && len(earlier.Referred) > 0 && slices.Equal(c.Report.Frame(), earlier.Report.Frame())
+}
+
 // claim refers a copy to the shard that seems to have delivered its transmission, and reports whether
 // that is news. It is only a hint, so the copy waits a little for the answer, and then goes on like any other.
 func (p *Pool) claim(c *Copy) bool {
