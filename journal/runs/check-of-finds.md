@@ -26,7 +26,7 @@ So every script of the set has passed, but no single run passed whole, and none 
 | `L13-mosquitto-drops` takes a refusal | As strict. The forwarder must say why, and all 20,000 readings must wait. |
 | `paging-skips-devices`, and its mock | Stricter, since it demands a second page. |
 | `standstill-alert-blind` | It has the same trigger and limits, and takes either alert. The one that now fires is a warning, where it was critical. |
-| The checker's step `exceed` sends a ticket | This tester's own, so another must check it. Nine of its probes were refused for having no ticket, whatever their input. With one, the step passes. No script of the set uses it. |
+| The checker's step `exceed` sends a ticket | This tester's own, so another must check it. Its puts and removals could be refused for having no ticket, whatever their input. With one, the step passes. No script of the set uses it. |
 
 Two unchanged scripts now pass at an earlier guard, so each was also run once past that:
 
