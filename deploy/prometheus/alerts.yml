@@ -48,7 +48,7 @@ groups:
           - sum(increase(reweave_standstill_wait_seconds_bucket{le=~"10|10.0"}[10m])) > 0.5
           or sum(reweave_standstill_wait_seconds_count - ignoring (le) reweave_standstill_wait_seconds_bucket{le=~"10|10.0"}
           unless reweave_standstill_wait_seconds_count offset 10m) > 0
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
           summary: All nodes were down, and by the time of day acknowledged reports waited over 10 s. A clock that was set, or a backlog, gives the same.
       - alert: ReweaveRiskOverBudget
