@@ -5,6 +5,7 @@ package simulation
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -13,14 +14,20 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
 
 var catches = flag.Int("catches", 1, "how many seeds to find for each bug, if there are so many")
 
+var remember = flag.Bool("remember", false, "write the seed that caught each bug to "+catchesFile)
+
+// catchesFile has the seed that each hunt tries first. It only saves time: a seed that no longer catches its bug costs one run.
+const catchesFile = "testdata/catches.json"
+
 // mostSeeds leaves no room for luck, though any change to the code gives each seed another run. The
-// hardest bugs are caught by one seed in about 50, and a hunt ends at its first catch.
+// hardest bugs are caught by one seed in about 70, and a hunt ends at its first catch.
 const mostSeeds = "1000"
 
 // coresForABug is few, since a run that ends at its first failure wastes the seeds that are under way.
@@ -32,8 +39,21 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	failFast := flag.Lookup("test.failfast").Value.String() == "true"
 	ctx, giveUp := context.WithCancel(context.Background())
 	t.Cleanup(giveUp)
+	var lastCatch map[string]string
+	var noting sync.Mutex
+	if err := json.Unmarshal(must(os.ReadFile(catchesFile)), &lastCatch); err != nil {
+		t.Fatal(err)
+	}
+	if *remember {
+		t.Cleanup(func() {
+			if err := os.WriteFile(catchesFile, append(must(json.MarshalIndent(lastCatch, "", "\t")), '\n'), 0o644); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 	places := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/2/coresForABug))
 	for _, b := range bugs {
+		likely := lastCatch[b.name]
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			planted, err := overlay(t.TempDir(), b.edits)
@@ -43,10 +63,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			places <- struct{}{}
 			defer func() { <-places }()
 			began := time.Now()
-			symptoms, err := b.hunt(ctx, t.TempDir(), planted)
+			symptoms, err := b.hunt(ctx, t.TempDir(), planted, likely)
 			switch {
 			case len(symptoms) > 0:
 				t.Logf("%d caught it after %v, first %s", len(symptoms), time.Since(began).Round(time.Second), symptoms[0])
+				noting.Lock()
+				defer noting.Unlock()
+				lastCatch[b.name] = failure.FindStringSubmatch(symptoms[0])[1]
 			case ctx.Err() != nil:
 				t.Skip("another has failed")
 			default:
@@ -62,16 +85,25 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 var failure = regexp.MustCompile(`seed (\d+): at .{0,200}`)
 
 // hunt returns how the runs failed, or else why none did.
-func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, err error) {
+func (b bug) hunt(ctx context.Context, dir, overlay, likelySeed string) (symptoms []string, err error) {
 	program := filepath.Join(dir, "simulation.test")
 	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", program, ".").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
+	if likelySeed != "" && *catches == 1 {
+		if symptoms, _ = b.trySeeds(ctx, program, likelySeed, "1"); len(symptoms) > 0 {
+			return symptoms, nil
+		}
+	}
+	return b.trySeeds(ctx, program, fmt.Sprint(*firstSeed), mostSeeds)
+}
+
+func (b bug) trySeeds(ctx context.Context, program, first, count string) (symptoms []string, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	words := strings.Fields(b.caughtBy)
-	run := exec.CommandContext(ctx, program, append([]string{"-test.v", "-test.run", "^(" + words[0] + ")$", "-failures", "1000", "-seeds", mostSeeds, "-first", fmt.Sprint(*firstSeed)}, words[1:]...)...)
-	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresForABug), "TMPDIR="+dir)
+	run := exec.CommandContext(ctx, program, append([]string{"-test.v", "-test.run", "^(" + words[0] + ")$", "-failures", "1000", "-seeds", count, "-first", first}, words[1:]...)...)
+	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresForABug), "TMPDIR="+filepath.Dir(program))
 	out, err := run.StdoutPipe()
 	if err == nil {
 		run.Stderr = run.Stdout
