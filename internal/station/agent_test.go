@@ -175,7 +175,7 @@ func TestEachFrameGoesItsWay(t *testing.T) {
 		if marks, want := offers[len(offers)-2].report.Marks, frame.Default().Layout(frame.Strong).Marks(strong); marks == 0 || marks != uint32(want) {
 			t.Errorf("the damaged frame has marks %b, want %b", marks, want)
 		}
-		await.Until(t, "the passed frames", func() bool { return len(server.Record().Uplinks) > 0 })
+		await.Until(t, "the passed frames", func() bool { return len(server.Record().Uplinks) >= 4 }) // the unusual one goes alone
 		if got := server.Record().Uplinks; !slices.EqualFunc(got, [][]byte{join, ours, foreign, fsk.Data},
 			func(u semtechtest.Uplink, want []byte) bool { return u.Gateway == eui && bytes.Equal(u.Data, want) }) {
 			t.Errorf("passed %v", got)

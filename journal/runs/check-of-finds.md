@@ -54,3 +54,5 @@ These were checked only by reading.
 | The pilot's `replayThrice` | As strict. It has the same seeds and limits. |
 | Twins in the registry's model | A little milder, and right. A session that had lapsed before its removal no longer stops another meter with its keys. It still must deliver nothing itself. |
 | What a witness has missed, in c9c2c4c6 | As strict. It demanded silence, though the witness can be behind. The notice is true for one that has missed nothing, too. |
+
+`ReweaveStoodStill` has since been made critical. A second model read the changes to `history/checker/limits.go`, which is as strict, and to `excuseIfBackdated`, which is milder by the listed `wrong-clock-widens-erasure`.
