@@ -1,6 +1,6 @@
 # Level 5 against level 4, in the main job
 
-The fixes of level 5 had to leave the main job with a clean audit, and with no fewer readings recovered. They did, in each of three pairs of runs.
+The fixes of level 5 had to leave the main job with a clean audit, and with no fewer readings recovered. They did, in each of three pairs of runs. With a smaller fleet, a later commit recovered 0.01 points less than level 4 on average.
 
 The job is 27M `full` water meters and 30,000 packets a second in a storm, on three nodes of 4 cores, with one killed. Commits ca0658d6 (level 4) and 716ca6c8 (level 5) ran in turn, the older first, on an otherwise idle 32-core virtual machine (AMD EPYC, 128 GiB).
 Each ran from its own checkout, and so under its own load generator. The seeds were 61801, 61802 and 61803, and there was no warm-up.
@@ -43,3 +43,28 @@ Two things were worse, and neither has been traced.
 - A node's peak memory was 75 to 115 MB higher in every pair, which is about 1%.
 - By the medians, the whole command took 12% longer and 18% more CPU, and the earlier readings took 24% longer. Those are clean reports, sent as fast as the cluster takes them, so the most that a cluster takes may have fallen.
   In the third pair, however, level 5 sent them sooner and used less CPU, and in the other two it waited far longer for the host. `benchmarks/run.sh peak` on both programs would settle it, and was not run.
+
+## A later commit, with a smaller fleet
+
+Commit 9f61ff36 then changed how the search follows a referred copy. So ca0658d6 and c6112bd1, which has that change, ran a smaller job in the same way, with the seeds 61811 to 61813. The whole job was not run again.
+
+    SEED=61811 METERS=1000000 DURATION=15s KILL_AT=5s PROFILE=full benchmarks/run.sh main
+
+Every audit was clean, and no report was refused.
+
+| | ca0658d6 | c6112bd1 |
+|---|---|---|
+| Readings with no clean copy | 145,272; 146,073; 145,964 | The same |
+| Of those, recovered | 143,824; 144,598; 144,572 | 143,811; 144,600; 144,534 |
+| Recovered, % | 99.00; 98.99; 99.05 | 98.99; 98.99; 99.02 |
+| CPU for a report, µs | 48.3; 48.2; 44.9 | 47.0; 54.0; 46.6 |
+| A node's peak memory, MB | 1,607; 1,653; 1,661 | 1,725; 1,688; 1,687 |
+| Failover, ms | 318; 348; 212 | 286; 229; 283 |
+| Acknowledgement p99, ms | 122; 137; 114 | 119; 128; 119 |
+| Delivery p99, ms | 168; 173; 162 | 166; 170; 166 |
+| Sending the 2M earlier readings, s | 6.3; 5.5; 5.4 | 5.0; 5.9; 5.0 |
+| The whole command's CPU, load generator included, s | 239; 217; 208 | 210; 240; 209 |
+| The machine's cores waiting for the host, s in all | 1; 4; 1 | 1; 26; 0 |
+
+Level 5 recovered 13 fewer, 2 more and 38 fewer readings. That is less than the seeds differ by, but no seed was run twice on one program, so these runs cannot tell such a gap from chance.
+At this size the earlier readings were no slower, and the whole command took no more CPU.
