@@ -205,6 +205,7 @@ func TestCountersStayOpenToKeptFramesUntilNoneWaits(t *testing.T) {
 }
 
 func TestOrdinaryLossCannotCrowdOutAnOutage(t *testing.T) {
+	t.Parallel()
 	const meters = 12_000
 	w, rng := newWorld(Limits{}), rand.New(rand.NewPCG(1, 2))
 	for range meters {
