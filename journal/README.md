@@ -218,6 +218,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [seeds-after-the-fixes](runs/seeds-after-the-fixes.md) | New seeds after those fixes. |
 | [changed-tests](runs/changed-tests.md) | The tests that were changed with those fixes, and who checked them. |
 | [cold-sessions](runs/check-of-cold-sessions.md), [counters-and-figures](runs/check-of-counters-and-figures.md), [edges](runs/check-of-edges.md), [frame](runs/check-of-frame.md), [named-histories](runs/check-of-named-histories.md), [replication](runs/check-of-replication.md), [second-pass](runs/check-of-second-pass.md), [upgrade-and-answers](runs/check-of-upgrade-and-answers.md), [finds](runs/check-of-finds.md) | Independent attempts to break each part of level 5, with checks of the tests that it changed. |
+| [level-5-against-level-4](runs/level-5-against-level-4.md) | What the fixes of level 5 cost the main job. |
 
 ## Bugs
 

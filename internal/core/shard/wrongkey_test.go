@@ -121,6 +121,24 @@ func TestAMeterWithAWrongAppSKeyAndNoKnownCounterIsNamedAtItsSecondFrame(t *test
 	r.wantTrue(2)
 }
 
+func TestAMeterStaysNamedWhileItsFramesWaitThoughItGetsAnotherSession(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0).inVersion(2)
+	wrong, next := mistyped(m), newMeter(1, frame.Lean, 0)
+	wrong.FrameVersion, next.NwkSKey = 2, []byte("another key here")
+	r.put(wrong)
+	r.offer(r.heard(m, 5000, 0))
+	for i, step := range []func(){
+		func() { r.offer(r.heard(m, 5001, 0)) },
+		func() { r.put(next) },
+		func() { r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: wrong.refs()}}) },
+	} {
+		step()
+		if r.searchFor(2 * timing.Hold); len(r.leader.Troubled()) != 1 {
+			t.Errorf("after step %d, the leader names %v", i, r.leader.Troubled())
+		}
+	}
+}
+
 func TestAMeterIsNamedIfItsKeptFrameShowsThatItsLateKeysAreWrong(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0).inVersion(2)
 	r.offer(r.heard(m, 0, 0))

@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/health"
 )
@@ -47,6 +48,17 @@ var mixUps = map[string]func(s *site, send func(meter)){
 	},
 }
 
+// awaitBalance returns once a new cluster has handed each shard to the node that should lead it.
+func (s *site) awaitBalance() {
+	await.Until(s.t, "the leaders to be balanced", func() bool {
+		status := must(s.admin.GetStatus(s.t.Context(), &api.StatusRequest{}))
+		wanted := topology.Leaders(status.Topology, func(uint32) bool { return true })
+		return !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
+			return n.UptimeS < 2 || slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Leader != wanted[r.Group] })
+		})
+	})
+}
+
 // Version 1 shows that each story does end with a wrong key.
 func TestNoChangeOfKeysGarblesAFrameOfVersion2(t *testing.T) {
 	payload := bytes.Repeat([]byte{7}, 40)
@@ -55,6 +67,7 @@ func TestNoChangeOfKeysGarblesAFrameOfVersion2(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", version ", version), func(t *testing.T) {
 				s := newSite(t, newChirpStack, 1)
 				s.argv = append(s.argv, fmt.Sprint("--frame-version=", version))
+				s.awaitBalance() // a new leader would name the meter only at its next frame
 				s.collectReadings()
 				eui := s.change(0, func(m *meter) { m.personalized = true }).eui()
 				var used frame.Session

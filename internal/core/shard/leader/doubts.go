@@ -39,7 +39,11 @@ func (f forRetries) NoteMIC(p entry.Proof, r record.Report) {
 	if !verify.NeedsOtherAppSKey(f.t.layoutOf(r), r.Frame(), m.Keys(p.Usual), p.FCnt) {
 		return
 	}
-	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), 0) {
+	const once, twice = 0, 1 // a put clears the name, and its search then finds only the same frames
+	if seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), once) {
+		seen.Add(nil, m.ID(), twice)
+	}
+	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || seen.Has(nil, m.ID(), twice) {
 		f.t.nameDoubted(m, p.FCnt, r)
 	}
 }

@@ -24,6 +24,7 @@ type troubled struct {
 }
 
 type trouble struct {
+	reason   api.Reason
 	addr     frame.NwkAddr
 	fcnt     uint32 // of the last frame
 	frames   uint64
@@ -71,7 +72,7 @@ func (t *troubled) note(addr frame.NwkAddr, f *record.Finding, heardMs int64) {
 	case m == nil && len(meters) >= mostTroubled:
 		return
 	case m == nil || t.isOver(f.EUI, m):
-		m = &trouble{frames: 1}
+		m = &trouble{reason: f.Reason, frames: 1}
 		meters[f.EUI] = m
 	case m.fcnt != f.FCnt:
 		m.frames++
@@ -82,6 +83,9 @@ func (t *troubled) note(addr frame.NwkAddr, f *record.Finding, heardMs int64) {
 
 func (t *troubled) isOver(eui uint64, m *trouble) bool {
 	now := t.standingOf(m.addr, eui, m.noted)
+	if moved := m.standing.current - now.current; moved > 0 && m.reason == api.Reason_REASON_KEY_IN_DOUBT {
+		now.current, now.replaced = now.current+moved, now.replaced-moved // a replaced session's frames still wait for their key
+	}
 	return now != m.standing || now.erased || t.clock()-m.noted > kept.AtMost
 }
 
