@@ -44,7 +44,6 @@ func (w *world) closedWithinAWeek(meters int, interval time.Duration) float64 {
 
 func TestALostCounterStaysOpenForAWeekHoweverOftenAFleetSends(t *testing.T) {
 	t.Parallel()
-	t.Parallel()
 	for interval, meters := range map[time.Duration]int{5 * time.Minute: 100, time.Minute: 20, 10 * time.Second: 3} {
 		before, w := newWorld(ofALargeFleet(meters)), newWorld(ofALargeFleet(meters))
 		if before.Level = levels.Fourth; before.closedWithinAWeek(meters, interval) < 0.5 {

@@ -40,10 +40,12 @@ func (f forRetries) NoteMIC(p entry.Proof, r record.Report) {
 		return
 	}
 	const once, twice = 0, 1 // a put clears the name, and its search then finds only the same frames
-	if seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), once) {
+	further := seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), once)
+	if further {
 		seen.Add(nil, m.ID(), twice)
 	}
-	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || seen.Has(nil, m.ID(), twice) {
+	cleared := seen.Has(nil, m.ID(), twice) && !f.t.troubled.names(m.EUI(), api.Reason_REASON_KEY_IN_DOUBT)
+	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || further || cleared {
 		f.t.nameDoubted(m, p.FCnt, r)
 	}
 }

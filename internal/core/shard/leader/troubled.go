@@ -81,6 +81,11 @@ func (t *troubled) note(addr frame.NwkAddr, f *record.Finding, heardMs int64) {
 	m.standing = t.standingOf(addr, f.EUI, m.noted)
 }
 
+func (t *troubled) names(eui uint64, reason api.Reason) bool {
+	m := t.meters[reason][eui]
+	return m != nil && !t.isOver(eui, m)
+}
+
 func (t *troubled) isOver(eui uint64, m *trouble) bool {
 	now := t.standingOf(m.addr, eui, m.noted)
 	if moved := m.standing.current - now.current; moved > 0 && m.reason == api.Reason_REASON_KEY_IN_DOUBT {
