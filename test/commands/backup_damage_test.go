@@ -3,7 +3,6 @@ package commands_test
 import (
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -24,9 +23,7 @@ func TestABackupOfLostReadingsRestoresTheRestAndKeepsTheEarlierFile(t *testing.T
 	s.run("consumers register billing")
 	number, paths := s.fillFeed(m, readings)
 	s.run("backup site.backup" + withPassphrase)
-	for _, path := range paths {
-		s.check(os.WriteFile(path, nil, 0o600))
-	}
+	s.loseForGood(paths)
 	s.run("backup site.backup"+withPassphrase, "damaged on every replica", "kept as")
 	if kept := must(filepath.Glob(filepath.Join(s.work, "site.backup.2*"))); len(kept) != 1 {
 		t.Errorf("the earlier backup is kept as %v", kept)

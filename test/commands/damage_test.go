@@ -55,18 +55,24 @@ func TestReadingsThatEveryFeedHasLostAreRemadeFromTheLog(t *testing.T) {
 	}
 }
 
+// loseForGood empties some feeds' files, and first the logs, from which each node would make their readings again.
+func (s *site) loseForGood(feeds []string) {
+	var logs []string
+	for _, n := range s.Nodes() {
+		logs = append(logs, must(filepath.Glob(filepath.Join(s.Dir.NodeData(n.ID), "replicas", "log", "*")))...)
+	}
+	for _, path := range append(logs, feeds...) {
+		s.check(os.WriteFile(path, nil, 0o600))
+	}
+}
+
 func TestTheSameDamageToEveryFeedErasesNoShard(t *testing.T) {
 	s := newSite(t)
 	const readings = 12000 // enough for the first blocks to leave memory
 	m := s.register(1)[0]
 	s.run("consumers register billing")
 	number, paths := s.fillFeed(m, readings)
-	for _, n := range s.Nodes() { // or else each would make the readings again
-		paths = append(paths, must(filepath.Glob(filepath.Join(s.Dir.NodeData(n.ID), "replicas", "log", "*")))...)
-	}
-	for _, path := range paths {
-		s.check(os.WriteFile(path, nil, 0o600))
-	}
+	s.loseForGood(paths)
 	// A reader meets the damage on each replica in turn.
 	reading, stop := context.WithTimeout(s.ctx, 4*time.Second)
 	defer stop()
