@@ -131,9 +131,18 @@ type Meter struct {
 	Handover bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
 	// The version of the frame to expect of it until it is heard: 1 or 2. Both are read in any case. If 0,
 	// the meter keeps its own, and a new one has 1. It is stored from format level 5 on.
-	FrameVersion  uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
+	// The operator's own name for the meter, such as its serial number: one line of up to 64 bytes. It stays until the
+	// meter is erased. If absent, the meter keeps its own, and the empty one takes that away. It needs format level 5.
+	ExternalId *string `protobuf:"bytes,200,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"`
+	// In ConfigureMeters, with any profile: the meter keeps its own, and takes the header that is given.
+	KeepProfile bool `protobuf:"varint,201,opt,name=keep_profile,json=keepProfile,proto3" json:"keep_profile,omitempty"`
+	// The operator does not hold the AppSKey, so app_s_key is empty, and readings are delivered as ciphertext. It needs format level 5.
+	NoAppSKey bool `protobuf:"varint,202,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
+	// With no_app_s_key: that key's fingerprint, as in a Reading. Without it, no frame of version 2 is delivered.
+	AppSKeyFingerprint []byte `protobuf:"bytes,203,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -334,6 +343,176 @@ func (x *Meter) GetFrameVersion() uint32 {
 	return 0
 }
 
+func (x *Meter) GetExternalId() string {
+	if x != nil && x.ExternalId != nil {
+		return *x.ExternalId
+	}
+	return ""
+}
+
+func (x *Meter) GetKeepProfile() bool {
+	if x != nil {
+		return x.KeepProfile
+	}
+	return false
+}
+
+func (x *Meter) GetNoAppSKey() bool {
+	if x != nil {
+		return x.NoAppSKey
+	}
+	return false
+}
+
+func (x *Meter) GetAppSKeyFingerprint() []byte {
+	if x != nil {
+		return x.AppSKeyFingerprint
+	}
+	return nil
+}
+
+type ConfigureMetersResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Configured uint32                 `protobuf:"varint,1,opt,name=configured,proto3" json:"configured,omitempty"`
+	// Those that have no live session. Nothing of theirs was changed, but for an external id that was to be taken away.
+	UnknownDevEuis []uint64 `protobuf:"fixed64,2,rep,packed,name=unknown_dev_euis,json=unknownDevEuis,proto3" json:"unknown_dev_euis,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ConfigureMetersResponse) Reset() {
+	*x = ConfigureMetersResponse{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureMetersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureMetersResponse) ProtoMessage() {}
+
+func (x *ConfigureMetersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureMetersResponse.ProtoReflect.Descriptor instead.
+func (*ConfigureMetersResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ConfigureMetersResponse) GetConfigured() uint32 {
+	if x != nil {
+		return x.Configured
+	}
+	return 0
+}
+
+func (x *ConfigureMetersResponse) GetUnknownDevEuis() []uint64 {
+	if x != nil {
+		return x.UnknownDevEuis
+	}
+	return nil
+}
+
+type FindMetersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExternalIds   []string               `protobuf:"bytes,1,rep,name=external_ids,json=externalIds,proto3" json:"external_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindMetersRequest) Reset() {
+	*x = FindMetersRequest{}
+	mi := &file_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMetersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMetersRequest) ProtoMessage() {}
+
+func (x *FindMetersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMetersRequest.ProtoReflect.Descriptor instead.
+func (*FindMetersRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindMetersRequest) GetExternalIds() []string {
+	if x != nil {
+		return x.ExternalIds
+	}
+	return nil
+}
+
+type FoundMeters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without their sessions. Some may have been removed, and several may have one id.
+	Meters        []*MeterInfo `protobuf:"bytes,1,rep,name=meters,proto3" json:"meters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundMeters) Reset() {
+	*x = FoundMeters{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundMeters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundMeters) ProtoMessage() {}
+
+func (x *FoundMeters) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundMeters.ProtoReflect.Descriptor instead.
+func (*FoundMeters) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FoundMeters) GetMeters() []*MeterInfo {
+	if x != nil {
+		return x.Meters
+	}
+	return nil
+}
+
 // UplinkFormat is a header and a length, which a meter's frames may leave out.
 type UplinkFormat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +529,7 @@ type UplinkFormat struct {
 
 func (x *UplinkFormat) Reset() {
 	*x = UplinkFormat{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +541,7 @@ func (x *UplinkFormat) String() string {
 func (*UplinkFormat) ProtoMessage() {}
 
 func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +554,7 @@ func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkFormat.ProtoReflect.Descriptor instead.
 func (*UplinkFormat) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UplinkFormat) GetReadingBytes() uint32 {
@@ -428,7 +607,7 @@ type GetTicketRequest struct {
 
 func (x *GetTicketRequest) Reset() {
 	*x = GetTicketRequest{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +619,7 @@ func (x *GetTicketRequest) String() string {
 func (*GetTicketRequest) ProtoMessage() {}
 
 func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +632,7 @@ func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetTicketRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type Ticket struct {
@@ -466,7 +645,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +657,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +670,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ticket) GetTicket() []byte {
@@ -511,7 +690,7 @@ type PutMetersRequest struct {
 
 func (x *PutMetersRequest) Reset() {
 	*x = PutMetersRequest{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +702,7 @@ func (x *PutMetersRequest) String() string {
 func (*PutMetersRequest) ProtoMessage() {}
 
 func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +715,7 @@ func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersRequest.ProtoReflect.Descriptor instead.
 func (*PutMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutMetersRequest) GetMeters() []*Meter {
@@ -583,7 +762,7 @@ type PutMetersResponse struct {
 
 func (x *PutMetersResponse) Reset() {
 	*x = PutMetersResponse{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +774,7 @@ func (x *PutMetersResponse) String() string {
 func (*PutMetersResponse) ProtoMessage() {}
 
 func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +787,7 @@ func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersResponse.ProtoReflect.Descriptor instead.
 func (*PutMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutMetersResponse) GetAdded() uint32 {
@@ -700,7 +879,7 @@ type MixedKeys struct {
 
 func (x *MixedKeys) Reset() {
 	*x = MixedKeys{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +891,7 @@ func (x *MixedKeys) String() string {
 func (*MixedKeys) ProtoMessage() {}
 
 func (x *MixedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +904,7 @@ func (x *MixedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixedKeys.ProtoReflect.Descriptor instead.
 func (*MixedKeys) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MixedKeys) GetDevEui() uint64 {
@@ -754,7 +933,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +945,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +958,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyConflict) GetDevEui() uint64 {
@@ -811,14 +990,17 @@ type RemoveMetersRequest struct {
 	KeepSettings bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
 	// With keep_settings: the sessions that their network server has now. They are not stored.
 	// A stored one with another AppSKey is suspended, as under Meter.keys_change_together.
-	Sessions      []*Meter `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions []*Meter `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// After a restore: when the lost cluster removed or erased these meters. What was heard before then is treated as it was there,
+	// and so is what was heard afterwards. A call without keep_settings needs it until a restore of level 5 has been opened.
+	AtUnixMs      int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1012,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1025,7 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
@@ -874,6 +1056,13 @@ func (x *RemoveMetersRequest) GetSessions() []*Meter {
 	return nil
 }
 
+func (x *RemoveMetersRequest) GetAtUnixMs() int64 {
+	if x != nil {
+		return x.AtUnixMs
+	}
+	return 0
+}
+
 type RemoveMetersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Removed uint32                 `protobuf:"varint,1,opt,name=removed,proto3" json:"removed,omitempty"`
@@ -888,7 +1077,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1089,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1102,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -950,7 +1139,7 @@ type ListKeptRequest struct {
 
 func (x *ListKeptRequest) Reset() {
 	*x = ListKeptRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1151,7 @@ func (x *ListKeptRequest) String() string {
 func (*ListKeptRequest) ProtoMessage() {}
 
 func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1164,7 @@ func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeptRequest.ProtoReflect.Descriptor instead.
 func (*ListKeptRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListKeptRequest) GetShard() uint32 {
@@ -1012,7 +1201,7 @@ type KeptPage struct {
 
 func (x *KeptPage) Reset() {
 	*x = KeptPage{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1213,7 @@ func (x *KeptPage) String() string {
 func (*KeptPage) ProtoMessage() {}
 
 func (x *KeptPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1226,7 @@ func (x *KeptPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPage.ProtoReflect.Descriptor instead.
 func (*KeptPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeptPage) GetAddresses() []*KeptAddress {
@@ -1076,7 +1265,7 @@ type KeptAddress struct {
 
 func (x *KeptAddress) Reset() {
 	*x = KeptAddress{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1277,7 @@ func (x *KeptAddress) String() string {
 func (*KeptAddress) ProtoMessage() {}
 
 func (x *KeptAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1290,7 @@ func (x *KeptAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptAddress.ProtoReflect.Descriptor instead.
 func (*KeptAddress) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeptAddress) GetDevAddr() uint32 {
@@ -1148,7 +1337,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1349,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1362,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -1188,13 +1377,14 @@ type MeterInfo struct {
 	DevEui uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
 	// Oldest first.
 	Sessions      []*SessionInfo `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	ExternalId    string         `protobuf:"bytes,3,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1396,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1409,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -1234,6 +1424,13 @@ func (x *MeterInfo) GetSessions() []*SessionInfo {
 		return x.Sessions
 	}
 	return nil
+}
+
+func (x *MeterInfo) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
 }
 
 type SessionInfo struct {
@@ -1271,15 +1468,19 @@ type SessionInfo struct {
 	FirstExpectedFcnt uint32 `protobuf:"varint,95,opt,name=first_expected_fcnt,json=firstExpectedFcnt,proto3" json:"first_expected_fcnt,omitempty"`
 	// That of its latest frame with a tag, or else the one that it was registered with. 0 stands for 1.
 	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
+	// As in a Meter. Only for a live session.
+	NoAppSKey bool `protobuf:"varint,202,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
 	// Only between nodes, which hand it to the session that replaces this one.
-	Trouble       *MeterTrouble `protobuf:"bytes,80,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble *MeterTrouble `protobuf:"bytes,80,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Likewise.
+	Arrears       []*Arrears `protobuf:"bytes,81,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1492,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1505,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -1461,11 +1662,113 @@ func (x *SessionInfo) GetFrameVersion() uint32 {
 	return 0
 }
 
+func (x *SessionInfo) GetNoAppSKey() bool {
+	if x != nil {
+		return x.NoAppSKey
+	}
+	return false
+}
+
 func (x *SessionInfo) GetTrouble() *MeterTrouble {
 	if x != nil {
 		return x.Trouble
 	}
 	return nil
+}
+
+func (x *SessionInfo) GetArrears() []*Arrears {
+	if x != nil {
+		return x.Arrears
+	}
+	return nil
+}
+
+// Arrears are readings that a session has counted as unheard for good: one for each interval since a time.
+// Those that were due once the meter had moved on to its next session were never owed. Only nodes exchange them.
+type Arrears struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SinceUnixMs int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	IntervalS   uint32                 `protobuf:"varint,2,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	LastStation uint64                 `protobuf:"fixed64,3,opt,name=last_station,json=lastStation,proto3" json:"last_station,omitempty"`
+	Type        string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
+	// Without this, they are all that are overdue now.
+	Count *uint32 `protobuf:"varint,5,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	// This stands for no readings, and tells a session that it may be given some later.
+	MayFollow     bool `protobuf:"varint,6,opt,name=may_follow,json=mayFollow,proto3" json:"may_follow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrears) Reset() {
+	*x = Arrears{}
+	mi := &file_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrears) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrears) ProtoMessage() {}
+
+func (x *Arrears) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrears.ProtoReflect.Descriptor instead.
+func (*Arrears) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Arrears) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *Arrears) GetIntervalS() uint32 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
+}
+
+func (x *Arrears) GetLastStation() uint64 {
+	if x != nil {
+		return x.LastStation
+	}
+	return 0
+}
+
+func (x *Arrears) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Arrears) GetCount() uint32 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
+}
+
+func (x *Arrears) GetMayFollow() bool {
+	if x != nil {
+		return x.MayFollow
+	}
+	return false
 }
 
 // Silence is the time since a meter with an interval was last heard.
@@ -1485,7 +1788,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1800,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1813,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Silence) GetSinceUnixMs() int64 {
@@ -1553,7 +1856,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1868,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1881,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -1625,7 +1928,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1940,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1953,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -1714,7 +2017,7 @@ type MeterHistoryRequest struct {
 
 func (x *MeterHistoryRequest) Reset() {
 	*x = MeterHistoryRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +2029,7 @@ func (x *MeterHistoryRequest) String() string {
 func (*MeterHistoryRequest) ProtoMessage() {}
 
 func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +2042,7 @@ func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MeterHistoryRequest) GetDevEui() uint64 {
@@ -1778,7 +2081,7 @@ type MeterHistory struct {
 	// Readings that were left out, mostly for being after the period, whose counters are the nearest to those of the
 	// listed ones. They show where a gap ends. Only the session, the counter and the time are set.
 	Later []*Reading `protobuf:"bytes,7,rep,name=later,proto3" json:"later,omitempty"`
-	// When the search began. 0 if a node of an earlier release took part, which gives no later readings.
+	// When the search began.
 	AsOfUnixMs int64 `protobuf:"varint,8,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
 	// As in an Explanation.
 	Erased        bool         `protobuf:"varint,9,opt,name=erased,proto3" json:"erased,omitempty"`
@@ -1789,7 +2092,7 @@ type MeterHistory struct {
 
 func (x *MeterHistory) Reset() {
 	*x = MeterHistory{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2104,7 @@ func (x *MeterHistory) String() string {
 func (*MeterHistory) ProtoMessage() {}
 
 func (x *MeterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2117,7 @@ func (x *MeterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
 func (*MeterHistory) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MeterHistory) GetMeter() *MeterInfo {
@@ -1902,14 +2205,16 @@ type ListMetersRequest struct {
 	// silent if its last two readings are missing, whatever the day.
 	NowUnixMs int64 `protobuf:"varint,30,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// List none, and count only the meters at the shard's most crowded address.
-	MostCrowded   bool `protobuf:"varint,71,opt,name=most_crowded,json=mostCrowded,proto3" json:"most_crowded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MostCrowded bool `protobuf:"varint,71,opt,name=most_crowded,json=mostCrowded,proto3" json:"most_crowded,omitempty"`
+	// Leave out the sessions that have been replaced. Release 0.5 ignores this.
+	UnlessSuperseded bool `protobuf:"varint,210,opt,name=unless_superseded,json=unlessSuperseded,proto3" json:"unless_superseded,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListMetersRequest) Reset() {
 	*x = ListMetersRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2226,7 @@ func (x *ListMetersRequest) String() string {
 func (*ListMetersRequest) ProtoMessage() {}
 
 func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2239,7 @@ func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
 func (*ListMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListMetersRequest) GetShard() uint32 {
@@ -1986,6 +2291,13 @@ func (x *ListMetersRequest) GetMostCrowded() bool {
 	return false
 }
 
+func (x *ListMetersRequest) GetUnlessSuperseded() bool {
+	if x != nil {
+		return x.UnlessSuperseded
+	}
+	return false
+}
+
 type MeterPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*ListedSession       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -2002,7 +2314,7 @@ type MeterPage struct {
 
 func (x *MeterPage) Reset() {
 	*x = MeterPage{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2326,7 @@ func (x *MeterPage) String() string {
 func (*MeterPage) ProtoMessage() {}
 
 func (x *MeterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2339,7 @@ func (x *MeterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
 func (*MeterPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MeterPage) GetSessions() []*ListedSession {
@@ -2083,7 +2395,7 @@ type ListedSession struct {
 
 func (x *ListedSession) Reset() {
 	*x = ListedSession{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2407,7 @@ func (x *ListedSession) String() string {
 func (*ListedSession) ProtoMessage() {}
 
 func (x *ListedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2420,7 @@ func (x *ListedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
 func (*ListedSession) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListedSession) GetInfo() *SessionInfo {
@@ -2168,7 +2480,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2492,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2505,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2228,7 +2540,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2552,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2565,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -2276,9 +2588,11 @@ type NodeStatus struct {
 	// Why the node did not answer. If set, the fields below are not.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Every replica placed here is a trusted, caught-up voter.
-	Ready          bool    `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	Version        string  `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
-	UptimeS        float64 `protobuf:"fixed64,5,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`
+	Ready   bool    `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Version string  `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	UptimeS float64 `protobuf:"fixed64,5,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`
+	// Its time of day. Release 0.5 gives none.
+	NowUnixMs      int64   `protobuf:"varint,210,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	CpuS           float64 `protobuf:"fixed64,6,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`
 	ResidentBytes  uint64  `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	DiskFreeBytes  uint64  `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
@@ -2330,13 +2644,15 @@ type NodeStatus struct {
 	SecondPass *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
 	// How long all stations may be silent before that is a problem. 0 stands for 30.
 	SilenceAfterS float64 `protobuf:"fixed64,180,opt,name=silence_after_s,json=silenceAfterS,proto3" json:"silence_after_s,omitempty"`
+	// Those that it hears through Feed.Attend.
+	Forwarders    []*Forwarder `protobuf:"bytes,141,rep,name=forwarders,proto3" json:"forwarders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2664,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2677,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2395,6 +2711,13 @@ func (x *NodeStatus) GetVersion() string {
 func (x *NodeStatus) GetUptimeS() float64 {
 	if x != nil {
 		return x.UptimeS
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
 	}
 	return 0
 }
@@ -2616,6 +2939,13 @@ func (x *NodeStatus) GetSilenceAfterS() float64 {
 	return 0
 }
 
+func (x *NodeStatus) GetForwarders() []*Forwarder {
+	if x != nil {
+		return x.Forwarders
+	}
+	return nil
+}
+
 // SecondPassStatus describes a node's part in searching reports again, after their keys or their siblings have come.
 type SecondPassStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2631,7 +2961,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2973,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2986,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -2697,7 +3027,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +3039,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +3052,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -2764,7 +3094,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +3106,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +3119,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -2825,7 +3155,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3167,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3180,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -2899,7 +3229,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3241,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3254,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3009,7 +3339,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3351,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3364,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -3197,7 +3527,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3539,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3552,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -3342,7 +3672,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3684,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3697,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -3629,7 +3959,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3971,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3984,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -3700,13 +4030,18 @@ type StationStatus struct {
 	LastReportUnixMs int64 `protobuf:"varint,20,opt,name=last_report_unix_ms,json=lastReportUnixMs,proto3" json:"last_report_unix_ms,omitempty"`
 	// When it last offered backlog here.
 	LastBacklogUnixMs int64 `protobuf:"varint,21,opt,name=last_backlog_unix_ms,json=lastBacklogUnixMs,proto3" json:"last_backlog_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As it last told this node, if it has, and when.
+	Spool       *Spool `protobuf:"bytes,25,opt,name=spool,proto3" json:"spool,omitempty"`
+	SpoolUnixMs int64  `protobuf:"varint,26,opt,name=spool_unix_ms,json=spoolUnixMs,proto3" json:"spool_unix_ms,omitempty"`
+	// Its answer to the cluster's last restore, if it has given one.
+	Resending     *Resending `protobuf:"bytes,30,opt,name=resending,proto3" json:"resending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +4053,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +4066,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -3790,6 +4125,27 @@ func (x *StationStatus) GetLastBacklogUnixMs() int64 {
 	return 0
 }
 
+func (x *StationStatus) GetSpool() *Spool {
+	if x != nil {
+		return x.Spool
+	}
+	return nil
+}
+
+func (x *StationStatus) GetSpoolUnixMs() int64 {
+	if x != nil {
+		return x.SpoolUnixMs
+	}
+	return 0
+}
+
+func (x *StationStatus) GetResending() *Resending {
+	if x != nil {
+		return x.Resending
+	}
+	return nil
+}
+
 // MeterTrouble counts, roughly, a meter's recent transmissions that no station
 // heard cleanly.
 type MeterTrouble struct {
@@ -3807,7 +4163,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +4175,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +4188,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -3888,7 +4244,10 @@ type TopologyChange struct {
 	//	*TopologyChange_Revoke
 	//	*TopologyChange_Finalize
 	//	*TopologyChange_Split
+	//	*TopologyChange_Replicas
 	//	*TopologyChange_Recover
+	//	*TopologyChange_SetBackups
+	//	*TopologyChange_BackedUp
 	Change        isTopologyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3896,7 +4255,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +4267,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4280,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -3994,10 +4353,37 @@ func (x *TopologyChange) GetSplit() *Split {
 	return nil
 }
 
+func (x *TopologyChange) GetReplicas() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_Replicas); ok {
+			return x.Replicas
+		}
+	}
+	return 0
+}
+
 func (x *TopologyChange) GetRecover() *RecoveryStep {
 	if x != nil {
 		if x, ok := x.Change.(*TopologyChange_Recover); ok {
 			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *TopologyChange) GetSetBackups() *Backups {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_SetBackups); ok {
+			return x.SetBackups
+		}
+	}
+	return nil
+}
+
+func (x *TopologyChange) GetBackedUp() *Backups {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_BackedUp); ok {
+			return x.BackedUp
 		}
 	}
 	return nil
@@ -4038,8 +4424,24 @@ type TopologyChange_Split struct {
 	Split *Split `protobuf:"bytes,7,opt,name=split,proto3,oneof"`
 }
 
+type TopologyChange_Replicas struct {
+	// Gives every group this many replicas: 3 or 5. The call returns once that is recorded, and the replicas then follow.
+	// It fails with FAILED_PRECONDITION while an upgrade is not final, or if the nodes are too few or lack the memory.
+	Replicas uint32 `protobuf:"varint,8,opt,name=replicas,proto3,oneof"`
+}
+
 type TopologyChange_Recover struct {
 	Recover *RecoveryStep `protobuf:"bytes,20,opt,name=recover,proto3,oneof"`
+}
+
+type TopologyChange_SetBackups struct {
+	// With no place, it ends the scheduled backups. Any other fails with PERMISSION_DENIED, since a backup's key needs the authority.
+	SetBackups *Backups `protobuf:"bytes,30,opt,name=set_backups,json=setBackups,proto3,oneof"`
+}
+
+type TopologyChange_BackedUp struct {
+	// Notes a last_unix, if the place and the recipient are still the cluster's. Only the nodes may, for the scheduler.
+	BackedUp *Backups `protobuf:"bytes,31,opt,name=backed_up,json=backedUp,proto3,oneof"`
 }
 
 func (*TopologyChange_Add) isTopologyChange_Change() {}
@@ -4056,7 +4458,13 @@ func (*TopologyChange_Finalize) isTopologyChange_Change() {}
 
 func (*TopologyChange_Split) isTopologyChange_Change() {}
 
+func (*TopologyChange_Replicas) isTopologyChange_Change() {}
+
 func (*TopologyChange_Recover) isTopologyChange_Change() {}
+
+func (*TopologyChange_SetBackups) isTopologyChange_Change() {}
+
+func (*TopologyChange_BackedUp) isTopologyChange_Change() {}
 
 // RecoveryStep tells a cluster some of what it has forgotten.
 type RecoveryStep struct {
@@ -4077,7 +4485,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4497,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4510,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -4153,7 +4561,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4573,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4586,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -4199,7 +4607,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4619,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4632,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -4250,7 +4658,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4670,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4683,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -4293,7 +4701,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4713,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4726,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type DiscardSetAsideRequest struct {
@@ -4330,7 +4738,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4750,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4763,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -4373,7 +4781,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4793,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4806,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type AcceptLossRequest struct {
@@ -4413,7 +4821,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4833,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4846,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -4465,7 +4873,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4885,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4898,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -4507,7 +4915,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xc1\x06\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xf2\a\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -4535,9 +4943,24 @@ const file_admin_proto_rawDesc = "" +
 	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
 	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x12\x1a\n" +
 	"\bhandover\x18F \x01(\bR\bhandover\x12#\n" +
-	"\rframe_version\x18G \x01(\rR\fframeVersionB\a\n" +
+	"\rframe_version\x18G \x01(\rR\fframeVersion\x12%\n" +
+	"\vexternal_id\x18\xc8\x01 \x01(\tH\x02R\n" +
+	"externalId\x88\x01\x01\x12\"\n" +
+	"\fkeep_profile\x18\xc9\x01 \x01(\bR\vkeepProfile\x12 \n" +
+	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
+	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprintB\a\n" +
 	"\x05_typeB\r\n" +
-	"\v_interval_s\"\xbf\x01\n" +
+	"\v_interval_sB\x0e\n" +
+	"\f_external_id\"c\n" +
+	"\x17ConfigureMetersResponse\x12\x1e\n" +
+	"\n" +
+	"configured\x18\x01 \x01(\rR\n" +
+	"configured\x12(\n" +
+	"\x10unknown_dev_euis\x18\x02 \x03(\x06R\x0eunknownDevEuis\"6\n" +
+	"\x11FindMetersRequest\x12!\n" +
+	"\fexternal_ids\x18\x01 \x03(\tR\vexternalIds\"<\n" +
+	"\vFoundMeters\x12-\n" +
+	"\x06meters\x18\x01 \x03(\v2\x15.reweave.v1.MeterInfoR\x06meters\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
 	"\rreading_bytes\x18\x01 \x01(\rR\freadingBytes\x12\x14\n" +
 	"\x05fport\x18\x02 \x01(\rR\x05fport\x12\x1c\n" +
@@ -4574,12 +4997,14 @@ const file_admin_proto_rawDesc = "" +
 	"\vKeyConflict\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\"\n" +
-	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"\x9c\x01\n" +
+	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"\xba\x01\n" +
 	"\x13RemoveMetersRequest\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12#\n" +
 	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\x12-\n" +
-	"\bsessions\x18\x04 \x03(\v2\x11.reweave.v1.MeterR\bsessions\"|\n" +
+	"\bsessions\x18\x04 \x03(\v2\x11.reweave.v1.MeterR\bsessions\x12\x1c\n" +
+	"\n" +
+	"at_unix_ms\x18\x05 \x01(\x03R\batUnixMs\"|\n" +
 	"\x14RemoveMetersResponse\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\rR\aremoved\x12'\n" +
 	"\x0funreached_nodes\x18\x02 \x03(\rR\x0eunreachedNodes\x12!\n" +
@@ -4600,10 +5025,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x12last_heard_unix_ms\x18\x04 \x01(\x03R\x0flastHeardUnixMs\x12\x18\n" +
 	"\astation\x18\x05 \x01(\x06R\astation\"*\n" +
 	"\x0fGetMeterRequest\x12\x17\n" +
-	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"z\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xc6\x06\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x1f\n" +
+	"\vexternal_id\x18\x03 \x01(\tR\n" +
+	"externalId\"\x97\a\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -4629,8 +5056,20 @@ const file_admin_proto_rawDesc = "" +
 	"\blast_day\x18) \x01(\rR\alastDay\x12-\n" +
 	"\asilence\x18* \x01(\v2\x13.reweave.v1.SilenceR\asilence\x12.\n" +
 	"\x13first_expected_fcnt\x18_ \x01(\rR\x11firstExpectedFcnt\x12#\n" +
-	"\rframe_version\x18G \x01(\rR\fframeVersion\x122\n" +
-	"\atrouble\x18P \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"\xa0\x01\n" +
+	"\rframe_version\x18G \x01(\rR\fframeVersion\x12 \n" +
+	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
+	"\atrouble\x18P \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x12-\n" +
+	"\aarrears\x18Q \x03(\v2\x13.reweave.v1.ArrearsR\aarrears\"\xc7\x01\n" +
+	"\aArrears\x12\"\n" +
+	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
+	"\n" +
+	"interval_s\x18\x02 \x01(\rR\tintervalS\x12!\n" +
+	"\flast_station\x18\x03 \x01(\x06R\vlastStation\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\tR\x04type\x12\x19\n" +
+	"\x05count\x18\x05 \x01(\rH\x00R\x05count\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"may_follow\x18\x06 \x01(\bR\tmayFollowB\b\n" +
+	"\x06_count\"\xa0\x01\n" +
 	"\aSilence\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12!\n" +
 	"\flast_station\x18\x02 \x01(\x06R\vlastStation\x12\x1c\n" +
@@ -4665,7 +5104,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ras_of_unix_ms\x18\b \x01(\x03R\n" +
 	"asOfUnixMs\x12\x16\n" +
 	"\x06erased\x18\t \x01(\bR\x06erased\x123\n" +
-	"\tforgotten\x18P \x03(\v2\x15.reweave.v1.ForgottenR\tforgotten\"\x82\x02\n" +
+	"\tforgotten\x18P \x03(\v2\x15.reweave.v1.ForgottenR\tforgotten\"\xb0\x02\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
@@ -4675,7 +5114,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x05 \x01(\bR\tcountOnly\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\x12!\n" +
-	"\fmost_crowded\x18G \x01(\bR\vmostCrowded\"\xb2\x01\n" +
+	"\fmost_crowded\x18G \x01(\bR\vmostCrowded\x12,\n" +
+	"\x11unless_superseded\x18\xd2\x01 \x01(\bR\x10unlessSuperseded\"\xb2\x01\n" +
 	"\tMeterPage\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x14\n" +
@@ -4695,14 +5135,15 @@ const file_admin_proto_rawDesc = "" +
 	"\fwhole_roster\x18\x1f \x01(\bR\vwholeRoster\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xfd\v\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xd6\f\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x19\n" +
-	"\buptime_s\x18\x05 \x01(\x01R\auptimeS\x12\x13\n" +
+	"\buptime_s\x18\x05 \x01(\x01R\auptimeS\x12\x1f\n" +
+	"\vnow_unix_ms\x18\xd2\x01 \x01(\x03R\tnowUnixMs\x12\x13\n" +
 	"\x05cpu_s\x18\x06 \x01(\x01R\x04cpuS\x12%\n" +
 	"\x0eresident_bytes\x18\a \x01(\x04R\rresidentBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12(\n" +
@@ -4735,7 +5176,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ftroubled_meters\x18F \x03(\v2\x19.reweave.v1.TroubledMeterR\x0etroubledMeters\x12=\n" +
 	"\vsecond_pass\x18K \x01(\v2\x1c.reweave.v1.SecondPassStatusR\n" +
 	"secondPass\x12'\n" +
-	"\x0fsilence_after_s\x18\xb4\x01 \x01(\x01R\rsilenceAfterSB\x15\n" +
+	"\x0fsilence_after_s\x18\xb4\x01 \x01(\x01R\rsilenceAfterS\x126\n" +
+	"\n" +
+	"forwarders\x18\x8d\x01 \x03(\v2\x15.reweave.v1.ForwarderR\n" +
+	"forwardersB\x15\n" +
 	"\x13_spare_memory_bytes\"Y\n" +
 	"\x10SecondPassStatus\x12\x17\n" +
 	"\areach_s\x18\x01 \x01(\x01R\x06reachS\x12\x12\n" +
@@ -4841,7 +5285,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\x12\x19\n" +
-	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\"\xa7\x02\n" +
+	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\"\xa9\x03\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
@@ -4850,14 +5294,17 @@ const file_admin_proto_rawDesc = "" +
 	"\adamaged\x18\x05 \x01(\x04R\adamaged\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\x04R\arefused\x12-\n" +
 	"\x13last_report_unix_ms\x18\x14 \x01(\x03R\x10lastReportUnixMs\x12/\n" +
-	"\x14last_backlog_unix_ms\x18\x15 \x01(\x03R\x11lastBacklogUnixMs\"\xbf\x01\n" +
+	"\x14last_backlog_unix_ms\x18\x15 \x01(\x03R\x11lastBacklogUnixMs\x12'\n" +
+	"\x05spool\x18\x19 \x01(\v2\x11.reweave.v1.SpoolR\x05spool\x12\"\n" +
+	"\rspool_unix_ms\x18\x1a \x01(\x03R\vspoolUnixMs\x123\n" +
+	"\tresending\x18\x1e \x01(\v2\x15.reweave.v1.ResendingR\tresending\"\xbf\x01\n" +
 	"\fMeterTrouble\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
 	"\aprofile\x18\x03 \x01(\x0e2\x13.reweave.v1.ProfileR\aprofile\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\rR\trecovered\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\rR\x04lost\x12\x1a\n" +
-	"\bcounters\x18\x06 \x01(\rR\bcounters\"\xd8\x02\n" +
+	"\bcounters\x18\x06 \x01(\rR\bcounters\"\xe2\x03\n" +
 	"\x0eTopologyChange\x12$\n" +
 	"\x03add\x18\x01 \x01(\v2\x10.reweave.v1.NodeH\x00R\x03add\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\rH\x00R\x05drain\x12\x18\n" +
@@ -4865,8 +5312,12 @@ const file_admin_proto_rawDesc = "" +
 	"\areplace\x18\x04 \x01(\v2\x17.reweave.v1.ReplacementH\x00R\areplace\x120\n" +
 	"\x06revoke\x18\x05 \x01(\v2\x16.reweave.v1.RevocationH\x00R\x06revoke\x12\x1c\n" +
 	"\bfinalize\x18\x06 \x01(\rH\x00R\bfinalize\x12)\n" +
-	"\x05split\x18\a \x01(\v2\x11.reweave.v1.SplitH\x00R\x05split\x124\n" +
-	"\arecover\x18\x14 \x01(\v2\x18.reweave.v1.RecoveryStepH\x00R\arecoverB\b\n" +
+	"\x05split\x18\a \x01(\v2\x11.reweave.v1.SplitH\x00R\x05split\x12\x1c\n" +
+	"\breplicas\x18\b \x01(\rH\x00R\breplicas\x124\n" +
+	"\arecover\x18\x14 \x01(\v2\x18.reweave.v1.RecoveryStepH\x00R\arecover\x126\n" +
+	"\vset_backups\x18\x1e \x01(\v2\x13.reweave.v1.BackupsH\x00R\n" +
+	"setBackups\x122\n" +
+	"\tbacked_up\x18\x1f \x01(\v2\x13.reweave.v1.BackupsH\x00R\bbackedUpB\b\n" +
 	"\x06change\"\xa2\x01\n" +
 	"\fRecoveryStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x14\n" +
@@ -4896,13 +5347,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\x86\t\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\xa2\n" +
+	"\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
-	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
+	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12T\n" +
+	"\x0fConfigureMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a#.reweave.v1.ConfigureMetersResponse\x12Q\n" +
 	"\fRemoveMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12P\n" +
 	"\vEraseMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
-	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12>\n" +
+	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12D\n" +
+	"\n" +
+	"FindMeters\x12\x1d.reweave.v1.FindMetersRequest\x1a\x17.reweave.v1.FoundMeters\x12>\n" +
 	"\aExplain\x12\x1a.reweave.v1.ExplainRequest\x1a\x17.reweave.v1.Explanation\x12L\n" +
 	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12N\n" +
 	"\x0fCorrectReadings\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12B\n" +
@@ -4930,166 +5385,185 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(*Meter)(nil),                   // 1: reweave.v1.Meter
-	(*UplinkFormat)(nil),            // 2: reweave.v1.UplinkFormat
-	(*GetTicketRequest)(nil),        // 3: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),                  // 4: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),        // 5: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),       // 6: reweave.v1.PutMetersResponse
-	(*MixedKeys)(nil),               // 7: reweave.v1.MixedKeys
-	(*KeyConflict)(nil),             // 8: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),     // 9: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil),    // 10: reweave.v1.RemoveMetersResponse
-	(*ListKeptRequest)(nil),         // 11: reweave.v1.ListKeptRequest
-	(*KeptPage)(nil),                // 12: reweave.v1.KeptPage
-	(*KeptAddress)(nil),             // 13: reweave.v1.KeptAddress
-	(*GetMeterRequest)(nil),         // 14: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),               // 15: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),             // 16: reweave.v1.SessionInfo
-	(*Silence)(nil),                 // 17: reweave.v1.Silence
-	(*ExplainRequest)(nil),          // 18: reweave.v1.ExplainRequest
-	(*Explanation)(nil),             // 19: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),     // 20: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),            // 21: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),       // 22: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),               // 23: reweave.v1.MeterPage
-	(*ListedSession)(nil),           // 24: reweave.v1.ListedSession
-	(*StatusRequest)(nil),           // 25: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),           // 26: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 27: reweave.v1.NodeStatus
-	(*SecondPassStatus)(nil),        // 28: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 29: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 30: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 31: reweave.v1.Credentials
-	(*Holder)(nil),                  // 32: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 33: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 34: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 35: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 36: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 37: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 38: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 39: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 40: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 41: reweave.v1.Split
-	(*Replacement)(nil),             // 42: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 43: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 44: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 45: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 46: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 47: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 48: reweave.v1.AcceptLossResponse
-	nil,                             // 49: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 50: reweave.v1.Profile
-	(*Reading)(nil),                 // 51: reweave.v1.Reading
-	(*Verdict)(nil),                 // 52: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 53: reweave.v1.Forgotten
-	(*Topology)(nil),                // 54: reweave.v1.Topology
-	(Reason)(0),                     // 55: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 56: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 57: reweave.v1.Position
-	(*Node)(nil),                    // 58: reweave.v1.Node
-	(*Revocation)(nil),              // 59: reweave.v1.Revocation
-	(*NamedCount)(nil),              // 60: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 61: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 62: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 63: reweave.v1.Corrections
-	(*Accounts)(nil),                // 64: reweave.v1.Accounts
+	(*ConfigureMetersResponse)(nil), // 2: reweave.v1.ConfigureMetersResponse
+	(*FindMetersRequest)(nil),       // 3: reweave.v1.FindMetersRequest
+	(*FoundMeters)(nil),             // 4: reweave.v1.FoundMeters
+	(*UplinkFormat)(nil),            // 5: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),        // 6: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),                  // 7: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),        // 8: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),       // 9: reweave.v1.PutMetersResponse
+	(*MixedKeys)(nil),               // 10: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),             // 11: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),     // 12: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil),    // 13: reweave.v1.RemoveMetersResponse
+	(*ListKeptRequest)(nil),         // 14: reweave.v1.ListKeptRequest
+	(*KeptPage)(nil),                // 15: reweave.v1.KeptPage
+	(*KeptAddress)(nil),             // 16: reweave.v1.KeptAddress
+	(*GetMeterRequest)(nil),         // 17: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),               // 18: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),             // 19: reweave.v1.SessionInfo
+	(*Arrears)(nil),                 // 20: reweave.v1.Arrears
+	(*Silence)(nil),                 // 21: reweave.v1.Silence
+	(*ExplainRequest)(nil),          // 22: reweave.v1.ExplainRequest
+	(*Explanation)(nil),             // 23: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),     // 24: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),            // 25: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),       // 26: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),               // 27: reweave.v1.MeterPage
+	(*ListedSession)(nil),           // 28: reweave.v1.ListedSession
+	(*StatusRequest)(nil),           // 29: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),           // 30: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 31: reweave.v1.NodeStatus
+	(*SecondPassStatus)(nil),        // 32: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 33: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 34: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 35: reweave.v1.Credentials
+	(*Holder)(nil),                  // 36: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 37: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 38: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 39: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 40: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 41: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 42: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 43: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 44: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 45: reweave.v1.Split
+	(*Replacement)(nil),             // 46: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 47: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 48: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 49: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 50: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 51: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 52: reweave.v1.AcceptLossResponse
+	nil,                             // 53: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 54: reweave.v1.Profile
+	(*Reading)(nil),                 // 55: reweave.v1.Reading
+	(*Verdict)(nil),                 // 56: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 57: reweave.v1.Forgotten
+	(*Topology)(nil),                // 58: reweave.v1.Topology
+	(*Forwarder)(nil),               // 59: reweave.v1.Forwarder
+	(Reason)(0),                     // 60: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 61: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 62: reweave.v1.Position
+	(*Spool)(nil),                   // 63: reweave.v1.Spool
+	(*Resending)(nil),               // 64: reweave.v1.Resending
+	(*Node)(nil),                    // 65: reweave.v1.Node
+	(*Revocation)(nil),              // 66: reweave.v1.Revocation
+	(*Backups)(nil),                 // 67: reweave.v1.Backups
+	(*NamedCount)(nil),              // 68: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 69: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 70: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 71: reweave.v1.Corrections
+	(*Accounts)(nil),                // 72: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	50, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
-	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
-	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
-	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	1,  // 5: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
-	13, // 6: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
-	16, // 7: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	50, // 8: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 9: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	2,  // 10: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	50, // 11: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	17, // 12: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	38, // 13: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
-	15, // 14: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	51, // 15: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	52, // 16: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	51, // 17: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	15, // 18: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	51, // 19: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	52, // 20: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	51, // 21: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	53, // 22: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	38, // 23: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	24, // 24: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	16, // 25: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	38, // 26: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	54, // 27: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	27, // 28: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	33, // 29: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	37, // 30: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	38, // 31: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	51, // 32: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	31, // 33: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	30, // 34: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	29, // 35: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	28, // 36: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	55, // 37: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	32, // 38: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	35, // 39: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	36, // 40: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	34, // 41: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	56, // 42: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	49, // 43: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 44: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	57, // 45: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	50, // 46: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	58, // 47: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	42, // 48: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	59, // 49: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	41, // 50: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	40, // 51: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	60, // 52: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	58, // 53: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 54: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 55: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 56: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 57: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	14, // 58: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	18, // 59: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	20, // 60: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	61, // 61: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	22, // 62: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	11, // 63: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	62, // 64: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	25, // 65: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	39, // 66: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	47, // 67: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	43, // 68: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	45, // 69: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	4,  // 70: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 71: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 72: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 73: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	15, // 74: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	19, // 75: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	21, // 76: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	63, // 77: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	23, // 78: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	12, // 79: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	64, // 80: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	26, // 81: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	54, // 82: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	48, // 83: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	44, // 84: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	46, // 85: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	70, // [70:86] is the sub-list for method output_type
-	54, // [54:70] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	54, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	5,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
+	18, // 2: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
+	1,  // 3: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
+	11, // 4: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
+	10, // 5: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
+	1,  // 6: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
+	16, // 7: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
+	19, // 8: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	54, // 9: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 10: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	5,  // 11: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	54, // 12: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	21, // 13: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	42, // 14: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	20, // 15: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
+	18, // 16: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	55, // 17: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	56, // 18: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	55, // 19: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	18, // 20: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	55, // 21: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	56, // 22: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	55, // 23: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	57, // 24: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	42, // 25: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	28, // 26: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	19, // 27: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	42, // 28: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	58, // 29: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	31, // 30: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	37, // 31: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	41, // 32: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	42, // 33: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	55, // 34: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	35, // 35: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	34, // 36: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	33, // 37: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	32, // 38: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	59, // 39: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	60, // 40: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	36, // 41: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	39, // 42: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	40, // 43: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	38, // 44: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	61, // 45: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	53, // 46: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	11, // 47: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	62, // 48: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	63, // 49: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	64, // 50: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	54, // 51: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	65, // 52: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	46, // 53: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	66, // 54: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	45, // 55: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	44, // 56: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	67, // 57: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	67, // 58: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	68, // 59: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	65, // 60: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	6,  // 61: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	8,  // 62: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 63: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	12, // 64: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	12, // 65: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	17, // 66: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	3,  // 67: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	22, // 68: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	24, // 69: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	69, // 70: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	26, // 71: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	14, // 72: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	70, // 73: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	29, // 74: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	43, // 75: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	51, // 76: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	47, // 77: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	49, // 78: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	7,  // 79: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	9,  // 80: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	2,  // 81: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	13, // 82: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	13, // 83: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	18, // 84: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	4,  // 85: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	23, // 86: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	25, // 87: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	71, // 88: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	27, // 89: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	15, // 90: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	72, // 91: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	30, // 92: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	58, // 93: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	52, // 94: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	48, // 95: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	50, // 96: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	79, // [79:97] is the sub-list for method output_type
+	61, // [61:79] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -5100,12 +5574,14 @@ func file_admin_proto_init() {
 	file_feed_proto_init()
 	file_keys_proto_init()
 	file_report_proto_init()
+	file_resend_proto_init()
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[26].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[33].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[38].OneofWrappers = []any{
+	file_admin_proto_msgTypes[19].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[37].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[42].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -5113,7 +5589,10 @@ func file_admin_proto_init() {
 		(*TopologyChange_Revoke)(nil),
 		(*TopologyChange_Finalize)(nil),
 		(*TopologyChange_Split)(nil),
+		(*TopologyChange_Replicas)(nil),
 		(*TopologyChange_Recover)(nil),
+		(*TopologyChange_SetBackups)(nil),
+		(*TopologyChange_BackedUp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5121,7 +5600,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

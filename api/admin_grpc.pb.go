@@ -21,9 +21,11 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Admin_GetTicket_FullMethodName       = "/reweave.v1.Admin/GetTicket"
 	Admin_PutMeters_FullMethodName       = "/reweave.v1.Admin/PutMeters"
+	Admin_ConfigureMeters_FullMethodName = "/reweave.v1.Admin/ConfigureMeters"
 	Admin_RemoveMeters_FullMethodName    = "/reweave.v1.Admin/RemoveMeters"
 	Admin_EraseMeters_FullMethodName     = "/reweave.v1.Admin/EraseMeters"
 	Admin_GetMeter_FullMethodName        = "/reweave.v1.Admin/GetMeter"
+	Admin_FindMeters_FullMethodName      = "/reweave.v1.Admin/FindMeters"
 	Admin_Explain_FullMethodName         = "/reweave.v1.Admin/Explain"
 	Admin_GetMeterHistory_FullMethodName = "/reweave.v1.Admin/GetMeterHistory"
 	Admin_CorrectReadings_FullMethodName = "/reweave.v1.Admin/CorrectReadings"
@@ -41,10 +43,10 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Admin serves holders of an admin credential, on any node. Every call is safe
-// to repeat, and should be repeated after UNAVAILABLE.
+// Admin serves holders of an admin credential, on any node. A viewer may make the calls that only
+// look. Every call is safe to repeat, and should be repeated after UNAVAILABLE.
 type AdminClient interface {
-	// GetTicket dates the PutMeters, RemoveMeters or EraseMeters that follows. If that
+	// GetTicket dates the PutMeters, ConfigureMeters, RemoveMeters or EraseMeters that follows. If that
 	// call is held up until a later one has changed one of its meters, it changes nothing more
 	// and fails with ABORTED: repeat it with a new ticket. From format level 5 on,
 	// a call without one fails with INVALID_ARGUMENT.
@@ -53,12 +55,18 @@ type AdminClient interface {
 	// start a new session; the one before it is accepted for seven days more.
 	// Putting a known session again never reopens a delivered counter.
 	PutMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*PutMetersResponse, error)
+	// ConfigureMeters changes the settings and external ids of up to 50,000 known meters, as PutMeters with their
+	// current sessions would. It ignores addresses, keys and counters, and needs format level 5.
+	ConfigureMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*ConfigureMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
 	// EraseMeters removes meters, and once it returns no call gives their readings or
-	// reports so far. The erasure is incomplete if the response names any node.
+	// reports so far. The erasure is incomplete if the response names any node. If backups are scheduled, it
+	// is also incomplete until it is recorded beside them, and fails with FAILED_PRECONDITION if that cannot be done.
 	EraseMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
 	GetMeter(ctx context.Context, in *GetMeterRequest, opts ...grpc.CallOption) (*MeterInfo, error)
+	// FindMeters returns the meters that have any of up to 50,000 external ids, whatever the case of their ASCII letters.
+	FindMeters(ctx context.Context, in *FindMetersRequest, opts ...grpc.CallOption) (*FoundMeters, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*Explanation, error)
 	GetMeterHistory(ctx context.Context, in *MeterHistoryRequest, opts ...grpc.CallOption) (*MeterHistory, error)
 	// CorrectReadings decrypts readings again, with their sessions' present AppSKeys.
@@ -114,6 +122,16 @@ func (c *adminClient) PutMeters(ctx context.Context, in *PutMetersRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) ConfigureMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*ConfigureMetersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfigureMetersResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfigureMeters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) RemoveMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RemoveMetersResponse)
@@ -138,6 +156,16 @@ func (c *adminClient) GetMeter(ctx context.Context, in *GetMeterRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MeterInfo)
 	err := c.cc.Invoke(ctx, Admin_GetMeter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) FindMeters(ctx context.Context, in *FindMetersRequest, opts ...grpc.CallOption) (*FoundMeters, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundMeters)
+	err := c.cc.Invoke(ctx, Admin_FindMeters_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -258,10 +286,10 @@ func (c *adminClient) DiscardSetAside(ctx context.Context, in *DiscardSetAsideRe
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
 //
-// Admin serves holders of an admin credential, on any node. Every call is safe
-// to repeat, and should be repeated after UNAVAILABLE.
+// Admin serves holders of an admin credential, on any node. A viewer may make the calls that only
+// look. Every call is safe to repeat, and should be repeated after UNAVAILABLE.
 type AdminServer interface {
-	// GetTicket dates the PutMeters, RemoveMeters or EraseMeters that follows. If that
+	// GetTicket dates the PutMeters, ConfigureMeters, RemoveMeters or EraseMeters that follows. If that
 	// call is held up until a later one has changed one of its meters, it changes nothing more
 	// and fails with ABORTED: repeat it with a new ticket. From format level 5 on,
 	// a call without one fails with INVALID_ARGUMENT.
@@ -270,12 +298,18 @@ type AdminServer interface {
 	// start a new session; the one before it is accepted for seven days more.
 	// Putting a known session again never reopens a delivered counter.
 	PutMeters(context.Context, *PutMetersRequest) (*PutMetersResponse, error)
+	// ConfigureMeters changes the settings and external ids of up to 50,000 known meters, as PutMeters with their
+	// current sessions would. It ignores addresses, keys and counters, and needs format level 5.
+	ConfigureMeters(context.Context, *PutMetersRequest) (*ConfigureMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
 	// EraseMeters removes meters, and once it returns no call gives their readings or
-	// reports so far. The erasure is incomplete if the response names any node.
+	// reports so far. The erasure is incomplete if the response names any node. If backups are scheduled, it
+	// is also incomplete until it is recorded beside them, and fails with FAILED_PRECONDITION if that cannot be done.
 	EraseMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
 	GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error)
+	// FindMeters returns the meters that have any of up to 50,000 external ids, whatever the case of their ASCII letters.
+	FindMeters(context.Context, *FindMetersRequest) (*FoundMeters, error)
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
 	GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error)
 	// CorrectReadings decrypts readings again, with their sessions' present AppSKeys.
@@ -317,6 +351,9 @@ func (UnimplementedAdminServer) GetTicket(context.Context, *GetTicketRequest) (*
 func (UnimplementedAdminServer) PutMeters(context.Context, *PutMetersRequest) (*PutMetersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutMeters not implemented")
 }
+func (UnimplementedAdminServer) ConfigureMeters(context.Context, *PutMetersRequest) (*ConfigureMetersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfigureMeters not implemented")
+}
 func (UnimplementedAdminServer) RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMeters not implemented")
 }
@@ -325,6 +362,9 @@ func (UnimplementedAdminServer) EraseMeters(context.Context, *RemoveMetersReques
 }
 func (UnimplementedAdminServer) GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMeter not implemented")
+}
+func (UnimplementedAdminServer) FindMeters(context.Context, *FindMetersRequest) (*FoundMeters, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindMeters not implemented")
 }
 func (UnimplementedAdminServer) Explain(context.Context, *ExplainRequest) (*Explanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
@@ -416,6 +456,24 @@ func _Admin_PutMeters_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfigureMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutMetersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfigureMeters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfigureMeters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfigureMeters(ctx, req.(*PutMetersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_RemoveMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveMetersRequest)
 	if err := dec(in); err != nil {
@@ -466,6 +524,24 @@ func _Admin_GetMeter_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetMeter(ctx, req.(*GetMeterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_FindMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindMetersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FindMeters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FindMeters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FindMeters(ctx, req.(*FindMetersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -684,6 +760,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_PutMeters_Handler,
 		},
 		{
+			MethodName: "ConfigureMeters",
+			Handler:    _Admin_ConfigureMeters_Handler,
+		},
+		{
 			MethodName: "RemoveMeters",
 			Handler:    _Admin_RemoveMeters_Handler,
 		},
@@ -694,6 +774,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMeter",
 			Handler:    _Admin_GetMeter_Handler,
+		},
+		{
+			MethodName: "FindMeters",
+			Handler:    _Admin_FindMeters_Handler,
 		},
 		{
 			MethodName: "Explain",

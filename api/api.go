@@ -9,6 +9,7 @@ package api
 
 // Limits on what a client may send.
 const (
+	MaxLateAnswers    = 256
 	MaxFrameBytes     = 255
 	MaxBatchReports   = 1024
 	MaxBatchBytes     = 512 << 10

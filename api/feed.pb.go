@@ -160,7 +160,7 @@ const (
 	Reason_REASON_COUNTER_USED Reason = 9
 	// Intact, but two registered meters have its address and network key.
 	Reason_REASON_SHARED_KEYS Reason = 10
-	// A plain frame whose MIC matched, which is too little to deliver it on. It is
+	// Intact, but one frame cannot prove its counter. For a plain frame, that says nothing of its MIC. It is
 	// kept, as are those of reasons 3, 4, 7, 8 and 10, until a second frame settles it.
 	Reason_REASON_UNCONFIRMED Reason = 11
 	// Intact, but the session at its address is suspended. It is kept too.
@@ -338,7 +338,11 @@ type Span struct {
 	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// In Consumer.unconfirmed: how many of them were jumped over, and name no reading.
-	Gap           uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
+	// In a sparse span: how many of them, at least, it leaves out.
+	Gap uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
+	// It names only those of its readings that have in_doubt set. Keep this flag for Replay, which gives
+	// the others as erased, and for Settle, which takes such a span off the list only with it.
+	Sparse        bool `protobuf:"varint,30,opt,name=sparse,proto3" json:"sparse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +405,13 @@ func (x *Span) GetGap() uint64 {
 	return 0
 }
 
+func (x *Span) GetSparse() bool {
+	if x != nil {
+		return x.Sparse
+	}
+	return false
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each shard appears at most once in the three lists together.
@@ -420,7 +431,13 @@ type ReadRequest struct {
 	// A replica's own end may be a second behind.
 	LeadersEnd bool `protobuf:"varint,8,opt,name=leaders_end,json=leadersEnd,proto3" json:"leaders_end,omitempty"`
 	// The reader's consumer name, if a restore may have had its store as a Witness.
-	Consumer      string `protobuf:"bytes,60,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	// Such a reader gets as erased just the readings that its store had.
+	Consumer string `protobuf:"bytes,60,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	// The caller heeds Reading.in_doubt, and gets all such readings. Any other gets
+	// as erased those that a restore found in some table or topic.
+	TakesInDoubt bool `protobuf:"varint,61,opt,name=takes_in_doubt,json=takesInDoubt,proto3" json:"takes_in_doubt,omitempty"`
+	// If set, the node leaves out most records that it does not select. Check those that come, since a node of release 0.5 leaves out none.
+	Selection     *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +535,83 @@ func (x *ReadRequest) GetConsumer() string {
 	return ""
 }
 
+func (x *ReadRequest) GetTakesInDoubt() bool {
+	if x != nil {
+		return x.TakesInDoubt
+	}
+	return false
+}
+
+func (x *ReadRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+// Selection asks for the records of some meters, or of some period, or both. The node may still have to read past the others.
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 32,768. A verdict has a meter only if its frame was verified.
+	DevEuis []uint64 `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	// The first and the last time_unix_ms. 0 is for none.
+	SinceUnixMs   int64 `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	UntilUnixMs   int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Selection) GetDevEuis() []uint64 {
+	if x != nil {
+		return x.DevEuis
+	}
+	return nil
+}
+
+func (x *Selection) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *Selection) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // ReadingBatch holds readings of one shard: consecutive ones, unless filtered.
 type ReadingBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +645,7 @@ type ReadingBatch struct {
 
 func (x *ReadingBatch) Reset() {
 	*x = ReadingBatch{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +657,7 @@ func (x *ReadingBatch) String() string {
 func (*ReadingBatch) ProtoMessage() {}
 
 func (x *ReadingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +670,7 @@ func (x *ReadingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadingBatch.ProtoReflect.Descriptor instead.
 func (*ReadingBatch) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadingBatch) GetShard() uint32 {
@@ -676,7 +770,7 @@ type Reading struct {
 	Confirmed bool    `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Adr       bool    `protobuf:"varint,8,opt,name=adr,proto3" json:"adr,omitempty"`
 	// Decrypted. Its ciphertext is in phy_payload, between the port and the MIC.
-	// Empty if `relayed` is set.
+	// Empty if `relayed` or `no_app_s_key` is set.
 	Payload   []byte  `protobuf:"bytes,9,opt,name=payload,proto3" json:"payload,omitempty"`
 	Recovered bool    `protobuf:"varint,10,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	Profile   Profile `protobuf:"varint,11,opt,name=profile,proto3,enum=reweave.v1.Profile" json:"profile,omitempty"`
@@ -714,14 +808,19 @@ type Reading struct {
 	// station could not measure the report's wait. Never set before format level 5.
 	TimeUncertain bool `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
 	// Set if readings were due before this one, and its counter does not show them. Never set before format level 5.
-	Pause         *Pause `protobuf:"bytes,31,opt,name=pause,proto3" json:"pause,omitempty"`
+	Pause *Pause `protobuf:"bytes,31,opt,name=pause,proto3" json:"pause,omitempty"`
+	// It was heard before a restore, so the cluster that was lost may have delivered it too.
+	// A subscription gets only its offset, with erased set as well, and has it listed in a sparse span.
+	InDoubt bool `protobuf:"varint,40,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Its meter was registered with no AppSKey, so it was not decrypted. The ciphertext in phy_payload is all that there is.
+	NoAppSKey     bool `protobuf:"varint,41,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +832,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +845,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reading) GetOffset() uint64 {
@@ -917,6 +1016,20 @@ func (x *Reading) GetPause() *Pause {
 	return nil
 }
 
+func (x *Reading) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Reading) GetNoAppSKey() bool {
+	if x != nil {
+		return x.NoAppSKey
+	}
+	return false
+}
+
 // Pause is a time in which a meter was to send a reading at each interval, and used too few counters for that.
 type Pause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +1041,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1053,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1066,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pause) GetSinceUnix() uint32 {
@@ -981,7 +1094,7 @@ type Reception struct {
 
 func (x *Reception) Reset() {
 	*x = Reception{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1106,7 @@ func (x *Reception) String() string {
 func (*Reception) ProtoMessage() {}
 
 func (x *Reception) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1119,7 @@ func (x *Reception) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reception.ProtoReflect.Descriptor instead.
 func (*Reception) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reception) GetStation() uint64 {
@@ -1041,7 +1154,7 @@ type VerdictBatch struct {
 
 func (x *VerdictBatch) Reset() {
 	*x = VerdictBatch{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1166,7 @@ func (x *VerdictBatch) String() string {
 func (*VerdictBatch) ProtoMessage() {}
 
 func (x *VerdictBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1179,7 @@ func (x *VerdictBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictBatch.ProtoReflect.Descriptor instead.
 func (*VerdictBatch) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerdictBatch) GetShard() uint32 {
@@ -1166,7 +1279,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1291,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1304,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdict) GetOffset() uint64 {
@@ -1305,7 +1418,7 @@ type FindCopiesRequest struct {
 
 func (x *FindCopiesRequest) Reset() {
 	*x = FindCopiesRequest{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1430,7 @@ func (x *FindCopiesRequest) String() string {
 func (*FindCopiesRequest) ProtoMessage() {}
 
 func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1443,7 @@ func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopiesRequest.ProtoReflect.Descriptor instead.
 func (*FindCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindCopiesRequest) GetShard() uint32 {
@@ -1365,7 +1478,7 @@ type FindCopiesResponse struct {
 
 func (x *FindCopiesResponse) Reset() {
 	*x = FindCopiesResponse{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1490,7 @@ func (x *FindCopiesResponse) String() string {
 func (*FindCopiesResponse) ProtoMessage() {}
 
 func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1503,7 @@ func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopiesResponse.ProtoReflect.Descriptor instead.
 func (*FindCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindCopiesResponse) GetVerdicts() []*Verdict {
@@ -1410,7 +1523,7 @@ type ReadingName struct {
 
 func (x *ReadingName) Reset() {
 	*x = ReadingName{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1535,7 @@ func (x *ReadingName) String() string {
 func (*ReadingName) ProtoMessage() {}
 
 func (x *ReadingName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1548,7 @@ func (x *ReadingName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadingName.ProtoReflect.Descriptor instead.
 func (*ReadingName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadingName) GetSession() uint64 {
@@ -1460,7 +1573,7 @@ type GetConsumerTicketRequest struct {
 
 func (x *GetConsumerTicketRequest) Reset() {
 	*x = GetConsumerTicketRequest{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1585,7 @@ func (x *GetConsumerTicketRequest) String() string {
 func (*GetConsumerTicketRequest) ProtoMessage() {}
 
 func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1598,7 @@ func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsumerTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetConsumerTicketRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 type ConsumerTicket struct {
@@ -1498,7 +1611,7 @@ type ConsumerTicket struct {
 
 func (x *ConsumerTicket) Reset() {
 	*x = ConsumerTicket{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1623,7 @@ func (x *ConsumerTicket) String() string {
 func (*ConsumerTicket) ProtoMessage() {}
 
 func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1636,7 @@ func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerTicket.ProtoReflect.Descriptor instead.
 func (*ConsumerTicket) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConsumerTicket) GetTicket() []byte {
@@ -1549,7 +1662,7 @@ type ConsumerRequest struct {
 
 func (x *ConsumerRequest) Reset() {
 	*x = ConsumerRequest{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1674,7 @@ func (x *ConsumerRequest) String() string {
 func (*ConsumerRequest) ProtoMessage() {}
 
 func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1687,7 @@ func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConsumerRequest) GetName() string {
@@ -1633,7 +1746,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1758,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1771,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Consumer) GetName() string {
@@ -1738,7 +1851,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1863,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1876,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmRequest) GetName() string {
@@ -1802,7 +1915,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1927,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1940,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 type SubscribeRequest struct {
@@ -1856,7 +1969,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1981,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1994,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -1937,7 +2050,6 @@ type ReplayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The caller passes over readings that have `erased` set, as every caller must.
-	// Release 0.5's client does so without saying it, so only a later release can require this.
 	PassesErased  bool `protobuf:"varint,2,opt,name=passes_erased,json=passesErased,proto3" json:"passes_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1945,7 +2057,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2069,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2082,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplayRequest) GetSpan() *Span {
@@ -2001,7 +2113,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2125,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2138,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleRequest) GetName() string {
@@ -2065,7 +2177,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2189,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2202,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{22}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 type ReleaseRequest struct {
@@ -2104,7 +2216,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2228,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2241,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{23}
+	return file_feed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseRequest) GetName() string {
@@ -2161,7 +2273,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_feed_proto_msgTypes[24]
+	mi := &file_feed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2285,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[24]
+	mi := &file_feed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2298,168 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{24}
+	return file_feed_proto_rawDescGZIP(), []int{25}
+}
+
+// Forwarder is what one process says of itself.
+type Forwarder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its consumer's.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Random for each process.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// For the operator: its host and process id.
+	Process string `protobuf:"bytes,3,opt,name=process,proto3" json:"process,omitempty"`
+	// It has the first shards whose numbers leave this remainder, and their descendants. A count of 0 stands for 1.
+	ShareIndex uint32 `protobuf:"varint,4,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
+	ShareCount uint32 `protobuf:"varint,5,opt,name=share_count,json=shareCount,proto3" json:"share_count,omitempty"`
+	// It stands by, and forwards nothing.
+	Waiting bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Its number from Register, once it has reached its target and begun to forward.
+	Holder uint64 `protobuf:"fixed64,7,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Why it cannot reach its target, if it cannot.
+	Problem string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
+	// It was started with --standby.
+	Standby       bool `protobuf:"varint,9,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarder) Reset() {
+	*x = Forwarder{}
+	mi := &file_feed_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarder) ProtoMessage() {}
+
+func (x *Forwarder) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarder.ProtoReflect.Descriptor instead.
+func (*Forwarder) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Forwarder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Forwarder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Forwarder) GetProcess() string {
+	if x != nil {
+		return x.Process
+	}
+	return ""
+}
+
+func (x *Forwarder) GetShareIndex() uint32 {
+	if x != nil {
+		return x.ShareIndex
+	}
+	return 0
+}
+
+func (x *Forwarder) GetShareCount() uint32 {
+	if x != nil {
+		return x.ShareCount
+	}
+	return 0
+}
+
+func (x *Forwarder) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *Forwarder) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Forwarder) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *Forwarder) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
+type Forwarders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Others        []*Forwarder           `protobuf:"bytes,1,rep,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarders) Reset() {
+	*x = Forwarders{}
+	mi := &file_feed_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarders) ProtoMessage() {}
+
+func (x *Forwarders) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarders.ProtoReflect.Descriptor instead.
+func (*Forwarders) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Forwarders) GetOthers() []*Forwarder {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -2200,12 +2473,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\x06R\ahistory\"R\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"j\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xec\x02\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\x12\x16\n" +
+	"\x06sparse\x18\x1e \x01(\bR\x06sparse\"\xc7\x03\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +
@@ -2217,7 +2491,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x0efollows_splits\x18\a \x01(\bR\rfollowsSplits\x12\x1f\n" +
 	"\vleaders_end\x18\b \x01(\bR\n" +
 	"leadersEnd\x12\x1a\n" +
-	"\bconsumer\x18< \x01(\tR\bconsumer\"\xa6\x03\n" +
+	"\bconsumer\x18< \x01(\tR\bconsumer\x12$\n" +
+	"\x0etakes_in_doubt\x18= \x01(\bR\ftakesInDoubt\x123\n" +
+	"\tselection\x18> \x01(\v2\x15.reweave.v1.SelectionR\tselection\"n\n" +
+	"\tSelection\x12\x19\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\"\n" +
+	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xa6\x03\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -2234,7 +2514,7 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
 	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
-	"\x0f_earlier_cursor\"\xac\x06\n" +
+	"\x0f_earlier_cursor\"\xe8\x06\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2266,7 +2546,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x06erased\x18\x18 \x01(\bR\x06erased\x12\x19\n" +
 	"\x05shard\x18\x19 \x01(\rH\x01R\x05shard\x88\x01\x01\x12%\n" +
 	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\x12'\n" +
-	"\x05pause\x18\x1f \x01(\v2\x11.reweave.v1.PauseR\x05pauseB\b\n" +
+	"\x05pause\x18\x1f \x01(\v2\x11.reweave.v1.PauseR\x05pause\x12\x19\n" +
+	"\bin_doubt\x18( \x01(\bR\ainDoubt\x12\x1f\n" +
+	"\fno_app_s_key\x18) \x01(\bR\tnoAppSKeyB\b\n" +
 	"\x06_fportB\b\n" +
 	"\x06_shard\"E\n" +
 	"\x05Pause\x12\x1d\n" +
@@ -2364,7 +2646,22 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12,\n" +
 	"\acursors\x18\x03 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fReleaseResponse*\x81\x01\n" +
+	"\x0fReleaseResponse\"\xf1\x01\n" +
+	"\tForwarder\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
+	"\aprocess\x18\x03 \x01(\tR\aprocess\x12\x1f\n" +
+	"\vshare_index\x18\x04 \x01(\rR\n" +
+	"shareIndex\x12\x1f\n" +
+	"\vshare_count\x18\x05 \x01(\rR\n" +
+	"shareCount\x12\x18\n" +
+	"\awaiting\x18\x06 \x01(\bR\awaiting\x12\x16\n" +
+	"\x06holder\x18\a \x01(\x06R\x06holder\x12\x18\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\x12\x18\n" +
+	"\astandby\x18\t \x01(\bR\astandby\";\n" +
+	"\n" +
+	"Forwarders\x12-\n" +
+	"\x06others\x18\x01 \x03(\v2\x15.reweave.v1.ForwarderR\x06others*\x81\x01\n" +
 	"\aProfile\x12\x17\n" +
 	"\x13PROFILE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPROFILE_PLAIN\x10\x01\x12\x10\n" +
@@ -2392,7 +2689,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
 	"\x13REASON_KEY_IN_DOUBT\x10\f\x12\x17\n" +
-	"\x13REASON_ONLY_IF_KEPT\x10\r2\x8c\a\n" +
+	"\x13REASON_ONLY_IF_KEPT\x10\r2\xc9\a\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +
@@ -2408,7 +2705,8 @@ const file_feed_proto_rawDesc = "" +
 	"\tSubscribe\x12\x1c.reweave.v1.SubscribeRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12?\n" +
 	"\x06Replay\x12\x19.reweave.v1.ReplayRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12?\n" +
 	"\x06Settle\x12\x19.reweave.v1.SettleRequest\x1a\x1a.reweave.v1.SettleResponse\x12B\n" +
-	"\aRelease\x12\x1a.reweave.v1.ReleaseRequest\x1a\x1b.reweave.v1.ReleaseResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
+	"\aRelease\x12\x1a.reweave.v1.ReleaseRequest\x1a\x1b.reweave.v1.ReleaseResponse\x12;\n" +
+	"\x06Attend\x12\x15.reweave.v1.Forwarder\x1a\x16.reweave.v1.Forwarders(\x010\x01B\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -2423,7 +2721,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),                     // 0: reweave.v1.Profile
 	(Outcome)(0),                     // 1: reweave.v1.Outcome
@@ -2432,86 +2730,93 @@ var file_feed_proto_goTypes = []any{
 	(*Cursor)(nil),                   // 4: reweave.v1.Cursor
 	(*Span)(nil),                     // 5: reweave.v1.Span
 	(*ReadRequest)(nil),              // 6: reweave.v1.ReadRequest
-	(*ReadingBatch)(nil),             // 7: reweave.v1.ReadingBatch
-	(*Reading)(nil),                  // 8: reweave.v1.Reading
-	(*Pause)(nil),                    // 9: reweave.v1.Pause
-	(*Reception)(nil),                // 10: reweave.v1.Reception
-	(*VerdictBatch)(nil),             // 11: reweave.v1.VerdictBatch
-	(*Verdict)(nil),                  // 12: reweave.v1.Verdict
-	(*FindCopiesRequest)(nil),        // 13: reweave.v1.FindCopiesRequest
-	(*FindCopiesResponse)(nil),       // 14: reweave.v1.FindCopiesResponse
-	(*ReadingName)(nil),              // 15: reweave.v1.ReadingName
-	(*GetConsumerTicketRequest)(nil), // 16: reweave.v1.GetConsumerTicketRequest
-	(*ConsumerTicket)(nil),           // 17: reweave.v1.ConsumerTicket
-	(*ConsumerRequest)(nil),          // 18: reweave.v1.ConsumerRequest
-	(*Consumer)(nil),                 // 19: reweave.v1.Consumer
-	(*ConfirmRequest)(nil),           // 20: reweave.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),          // 21: reweave.v1.ConfirmResponse
-	(*SubscribeRequest)(nil),         // 22: reweave.v1.SubscribeRequest
-	(*ReplayRequest)(nil),            // 23: reweave.v1.ReplayRequest
-	(*SettleRequest)(nil),            // 24: reweave.v1.SettleRequest
-	(*SettleResponse)(nil),           // 25: reweave.v1.SettleResponse
-	(*ReleaseRequest)(nil),           // 26: reweave.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 27: reweave.v1.ReleaseResponse
-	(*Report)(nil),                   // 28: reweave.v1.Report
-	(*Forgotten)(nil),                // 29: reweave.v1.Forgotten
-	(*Topology)(nil),                 // 30: reweave.v1.Topology
+	(*Selection)(nil),                // 7: reweave.v1.Selection
+	(*ReadingBatch)(nil),             // 8: reweave.v1.ReadingBatch
+	(*Reading)(nil),                  // 9: reweave.v1.Reading
+	(*Pause)(nil),                    // 10: reweave.v1.Pause
+	(*Reception)(nil),                // 11: reweave.v1.Reception
+	(*VerdictBatch)(nil),             // 12: reweave.v1.VerdictBatch
+	(*Verdict)(nil),                  // 13: reweave.v1.Verdict
+	(*FindCopiesRequest)(nil),        // 14: reweave.v1.FindCopiesRequest
+	(*FindCopiesResponse)(nil),       // 15: reweave.v1.FindCopiesResponse
+	(*ReadingName)(nil),              // 16: reweave.v1.ReadingName
+	(*GetConsumerTicketRequest)(nil), // 17: reweave.v1.GetConsumerTicketRequest
+	(*ConsumerTicket)(nil),           // 18: reweave.v1.ConsumerTicket
+	(*ConsumerRequest)(nil),          // 19: reweave.v1.ConsumerRequest
+	(*Consumer)(nil),                 // 20: reweave.v1.Consumer
+	(*ConfirmRequest)(nil),           // 21: reweave.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),          // 22: reweave.v1.ConfirmResponse
+	(*SubscribeRequest)(nil),         // 23: reweave.v1.SubscribeRequest
+	(*ReplayRequest)(nil),            // 24: reweave.v1.ReplayRequest
+	(*SettleRequest)(nil),            // 25: reweave.v1.SettleRequest
+	(*SettleResponse)(nil),           // 26: reweave.v1.SettleResponse
+	(*ReleaseRequest)(nil),           // 27: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 28: reweave.v1.ReleaseResponse
+	(*Forwarder)(nil),                // 29: reweave.v1.Forwarder
+	(*Forwarders)(nil),               // 30: reweave.v1.Forwarders
+	(*Report)(nil),                   // 31: reweave.v1.Report
+	(*Forgotten)(nil),                // 32: reweave.v1.Forgotten
+	(*Topology)(nil),                 // 33: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
-	8,  // 1: reweave.v1.ReadingBatch.readings:type_name -> reweave.v1.Reading
-	5,  // 2: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
-	0,  // 3: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
-	10, // 4: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
-	9,  // 5: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
-	28, // 6: reweave.v1.Reception.report:type_name -> reweave.v1.Report
-	12, // 7: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	28, // 8: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
-	1,  // 9: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
-	2,  // 10: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
-	15, // 11: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
-	12, // 12: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
-	5,  // 13: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
-	5,  // 14: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
-	5,  // 15: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	29, // 16: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
-	4,  // 17: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 18: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 19: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 20: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 21: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 22: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	3,  // 23: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 24: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 25: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	13, // 26: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	16, // 27: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	18, // 28: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	18, // 29: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	18, // 30: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	20, // 31: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	22, // 32: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	23, // 33: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	24, // 34: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	26, // 35: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	30, // 36: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 37: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	11, // 38: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	14, // 39: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	17, // 40: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	19, // 41: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	19, // 42: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	19, // 43: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	21, // 44: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 45: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 46: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	25, // 47: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	27, // 48: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 1: reweave.v1.ReadRequest.selection:type_name -> reweave.v1.Selection
+	9,  // 2: reweave.v1.ReadingBatch.readings:type_name -> reweave.v1.Reading
+	5,  // 3: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
+	0,  // 4: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
+	11, // 5: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
+	10, // 6: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
+	31, // 7: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	13, // 8: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
+	31, // 9: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	1,  // 10: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
+	2,  // 11: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
+	16, // 12: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
+	13, // 13: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
+	5,  // 14: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
+	5,  // 15: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
+	5,  // 16: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
+	32, // 17: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	4,  // 18: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 19: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 20: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 21: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 22: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 23: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	29, // 24: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
+	3,  // 25: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 26: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 27: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	14, // 28: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	17, // 29: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	19, // 30: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	19, // 31: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	19, // 32: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	21, // 33: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	23, // 34: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	24, // 35: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	25, // 36: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	27, // 37: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	29, // 38: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
+	33, // 39: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	8,  // 40: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	12, // 41: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	15, // 42: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	18, // 43: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	20, // 44: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	20, // 45: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	20, // 46: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	22, // 47: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	8,  // 48: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	8,  // 49: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	26, // 50: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	28, // 51: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	30, // 52: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2521,16 +2826,16 @@ func file_feed_proto_init() {
 	}
 	file_station_proto_init()
 	file_topology_proto_init()
-	file_feed_proto_msgTypes[4].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[5].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[8].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[6].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Feed_Replay_FullMethodName            = "/reweave.v1.Feed/Replay"
 	Feed_Settle_FullMethodName            = "/reweave.v1.Feed/Settle"
 	Feed_Release_FullMethodName           = "/reweave.v1.Feed/Release"
+	Feed_Attend_FullMethodName            = "/reweave.v1.Feed/Attend"
 )
 
 // FeedClient is the client API for Feed service.
@@ -69,6 +70,8 @@ type FeedClient interface {
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
 	// So does any call after a change of leader: repeat it with a new ticket.
 	// A call without one is dated when a shard's leader reads it, which may be late.
+	// From format level 5 on, Unregister fails with INVALID_ARGUMENT without one.
+	// So do Confirm and Settle, for a name that has been removed and registered again.
 	GetConsumerTicket(ctx context.Context, in *GetConsumerTicketRequest, opts ...grpc.CallOption) (*ConsumerTicket, error)
 	// Register makes retention wait for a consumer. A new one starts at the
 	// oldest reading that some registered consumer has yet to confirm. It also
@@ -94,6 +97,9 @@ type FeedClient interface {
 	// readings from each cursor on, which it has not used and never will. They
 	// are not in doubt, and go to the next holder.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
+	// Attend lets the forwarders of one name see each other. The node answers each message with
+	// the others that it hears. It stores nothing, and asks no other node, so attend at every node.
+	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarder, Forwarders], error)
 }
 
 type feedClient struct {
@@ -270,6 +276,19 @@ func (c *feedClient) Release(ctx context.Context, in *ReleaseRequest, opts ...gr
 	return out, nil
 }
 
+func (c *feedClient) Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarder, Forwarders], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Feed_ServiceDesc.Streams[4], Feed_Attend_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Forwarder, Forwarders]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Feed_AttendClient = grpc.BidiStreamingClient[Forwarder, Forwarders]
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -305,6 +324,8 @@ type FeedServer interface {
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
 	// So does any call after a change of leader: repeat it with a new ticket.
 	// A call without one is dated when a shard's leader reads it, which may be late.
+	// From format level 5 on, Unregister fails with INVALID_ARGUMENT without one.
+	// So do Confirm and Settle, for a name that has been removed and registered again.
 	GetConsumerTicket(context.Context, *GetConsumerTicketRequest) (*ConsumerTicket, error)
 	// Register makes retention wait for a consumer. A new one starts at the
 	// oldest reading that some registered consumer has yet to confirm. It also
@@ -330,6 +351,9 @@ type FeedServer interface {
 	// readings from each cursor on, which it has not used and never will. They
 	// are not in doubt, and go to the next holder.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// Attend lets the forwarders of one name see each other. The node answers each message with
+	// the others that it hears. It stores nothing, and asks no other node, so attend at every node.
+	Attend(grpc.BidiStreamingServer[Forwarder, Forwarders]) error
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -378,6 +402,9 @@ func (UnimplementedFeedServer) Settle(context.Context, *SettleRequest) (*SettleR
 }
 func (UnimplementedFeedServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedFeedServer) Attend(grpc.BidiStreamingServer[Forwarder, Forwarders]) error {
+	return status.Error(codes.Unimplemented, "method Attend not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -606,6 +633,13 @@ func _Feed_Release_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(FeedServer).Attend(&grpc.GenericServerStream[Forwarder, Forwarders]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Feed_AttendServer = grpc.BidiStreamingServer[Forwarder, Forwarders]
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -670,6 +704,12 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Replay",
 			Handler:       _Feed_Replay_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Attend",
+			Handler:       _Feed_Attend_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "feed.proto",

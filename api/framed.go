@@ -12,6 +12,9 @@ import (
 // length-prefixed messages, without HTTP/2.
 const StationProtocol = "reweave-station/1"
 
+// GatewayMetadata is the gRPC metadata in which a shared agent gives a stream's gateway, as 16 hexadecimal digits.
+const GatewayMetadata = "reweave-gateway"
+
 // ErrTooLarge reports a message over a limit, such as MaxBatchBytes.
 var ErrTooLarge = errors.New("message too large")
 

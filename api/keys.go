@@ -16,6 +16,14 @@ func (x *Reading) Ciphertext() []byte {
 	return phy[min(afterPort+int(phy[ctrlAt]&0x0f), end):end:end]
 }
 
+// PayloadLen is the length of what the meter sent, also if that has not been decrypted.
+func (x *Reading) PayloadLen() int {
+	if x.GetNoAppSKey() {
+		return len(x.Ciphertext())
+	}
+	return len(x.GetPayload())
+}
+
 // OwnReadings leaves out the frames in which relays pass on other devices' uplinks, and the places of erased readings. It does not change its argument.
 func OwnReadings(all []*Reading) []*Reading {
 	other := func(r *Reading) bool { return r.GetRelayed() || r.GetErased() }

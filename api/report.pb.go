@@ -43,8 +43,16 @@ type Tally struct {
 	Witnessed uint64 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// Clean copies that came too late to tell whether their readings had been rescued. Summed over all shards, rescued is too high by at most so many.
 	UncheckedCopies uint64 `protobuf:"varint,9,opt,name=unchecked_copies,json=uncheckedCopies,proto3" json:"unchecked_copies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rest are counted from format level 5 on, and only Accounts has them.
+	// Transmissions of confirmed readings that were heard after the one that was delivered.
+	RetriesHeard uint64 `protobuf:"varint,20,opt,name=retries_heard,json=retriesHeard,proto3" json:"retries_heard,omitempty"`
+	// Confirmed readings that were rebuilt, and of which neither a clean copy nor a repeat was heard.
+	RetriesSaved   uint64 `protobuf:"varint,21,opt,name=retries_saved,json=retriesSaved,proto3" json:"retries_saved,omitempty"`
+	AirtimeSavedUs uint64 `protobuf:"varint,22,opt,name=airtime_saved_us,json=airtimeSavedUs,proto3" json:"airtime_saved_us,omitempty"`
+	// Downlinks that gateways refused because their time had passed.
+	LateAnswers   uint64 `protobuf:"varint,23,opt,name=late_answers,json=lateAnswers,proto3" json:"late_answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -140,6 +148,34 @@ func (x *Tally) GetUncheckedCopies() uint64 {
 	return 0
 }
 
+func (x *Tally) GetRetriesHeard() uint64 {
+	if x != nil {
+		return x.RetriesHeard
+	}
+	return 0
+}
+
+func (x *Tally) GetRetriesSaved() uint64 {
+	if x != nil {
+		return x.RetriesSaved
+	}
+	return 0
+}
+
+func (x *Tally) GetAirtimeSavedUs() uint64 {
+	if x != nil {
+		return x.AirtimeSavedUs
+	}
+	return 0
+}
+
+func (x *Tally) GetLateAnswers() uint64 {
+	if x != nil {
+		return x.LateAnswers
+	}
+	return 0
+}
+
 type AccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first day, counted from 1 January 1970 in UTC. 0 is for all.
@@ -214,12 +250,12 @@ type Accounts struct {
 	// If since_day is earlier but not 0, the accounts start here. 0 if none is merged.
 	DaysFrom     uint32 `protobuf:"varint,4,opt,name=days_from,json=daysFrom,proto3" json:"days_from,omitempty"`
 	StationsFrom uint32 `protobuf:"varint,5,opt,name=stations_from,json=stationsFrom,proto3" json:"stations_from,omitempty"`
-	// The request's. A node of an earlier release leaves it 0, and counts the later days too.
+	// The request's.
 	UntilDay uint32 `protobuf:"varint,6,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
 	// If set, the days and types, or the stations, start on this day, which is later than was asked for.
 	DaysSince     uint32 `protobuf:"varint,7,opt,name=days_since,json=daysSince,proto3" json:"days_since,omitempty"`
 	StationsSince uint32 `protobuf:"varint,8,opt,name=stations_since,json=stationsSince,proto3" json:"stations_since,omitempty"`
-	// Absent unless it was asked for, and every node runs a release that counts them here.
+	// Absent unless it was asked for.
 	SilentMeters  *uint64 `protobuf:"varint,9,opt,name=silent_meters,json=silentMeters,proto3,oneof" json:"silent_meters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -499,7 +535,7 @@ var File_report_proto protoreflect.FileDescriptor
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\n" +
-	"reweave.v1\"\x9d\x02\n" +
+	"reweave.v1\"\xb4\x03\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\tdelivered\x18\x01 \x01(\x04R\tdelivered\x12\x18\n" +
 	"\arescued\x18\x02 \x01(\x04R\arescued\x12\x12\n" +
@@ -510,7 +546,11 @@ const file_report_proto_rawDesc = "" +
 	"\aunheard\x18\x06 \x01(\x04R\aunheard\x12\x18\n" +
 	"\abelated\x18\a \x01(\x04R\abelated\x12\x1c\n" +
 	"\twitnessed\x18\b \x01(\x04R\twitnessed\x12)\n" +
-	"\x10unchecked_copies\x18\t \x01(\x04R\x0funcheckedCopies\"u\n" +
+	"\x10unchecked_copies\x18\t \x01(\x04R\x0funcheckedCopies\x12#\n" +
+	"\rretries_heard\x18\x14 \x01(\x04R\fretriesHeard\x12#\n" +
+	"\rretries_saved\x18\x15 \x01(\x04R\fretriesSaved\x12(\n" +
+	"\x10airtime_saved_us\x18\x16 \x01(\x04R\x0eairtimeSavedUs\x12!\n" +
+	"\flate_answers\x18\x17 \x01(\x04R\vlateAnswers\"u\n" +
 	"\x0fAccountsRequest\x12\x1b\n" +
 	"\tsince_day\x18\x01 \x01(\rR\bsinceDay\x12\x1b\n" +
 	"\tuntil_day\x18\x02 \x01(\rR\buntilDay\x12(\n" +

@@ -49,6 +49,34 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LateAnswers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateAnswers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.AirtimeSavedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AirtimeSavedUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.RetriesSaved != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetriesSaved))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RetriesHeard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetriesHeard))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UncheckedCopies != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedCopies))
 		i--
@@ -434,6 +462,18 @@ func (m *Tally) SizeVT() (n int) {
 	if m.UncheckedCopies != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncheckedCopies))
 	}
+	if m.RetriesHeard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetriesHeard))
+	}
+	if m.RetriesSaved != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetriesSaved))
+	}
+	if m.AirtimeSavedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AirtimeSavedUs))
+	}
+	if m.LateAnswers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateAnswers))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -757,6 +797,82 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UncheckedCopies |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetriesHeard", wireType)
+			}
+			m.RetriesHeard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetriesHeard |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetriesSaved", wireType)
+			}
+			m.RetriesSaved = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetriesSaved |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AirtimeSavedUs", wireType)
+			}
+			m.AirtimeSavedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AirtimeSavedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateAnswers", wireType)
+			}
+			m.LateAnswers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateAnswers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -163,6 +163,16 @@ type ReportBatch struct {
 	// The wait is only a guess, as for reports that were stored before the station
 	// rebooted. Their readings and verdicts get time_uncertain.
 	WaitUncertain bool `protobuf:"varint,7,opt,name=wait_uncertain,json=waitUncertain,proto3" json:"wait_uncertain,omitempty"`
+	// For `reweave status`. Once a stream and once a minute is enough.
+	Spool *Spool `protobuf:"bytes,12,opt,name=spool,proto3" json:"spool,omitempty"`
+	// Asks for turns. Send it whenever it changes, in a batch with no reports if need be.
+	Backlog *Backlog `protobuf:"bytes,13,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The address in each downlink that the gateway has refused as late since the last batch, or 0 if that is not known. At most 256.
+	LateAnswers []uint32 `protobuf:"fixed32,40,rep,packed,name=late_answers,json=lateAnswers,proto3" json:"late_answers,omitempty"`
+	// These reports answer a Recall, so they were heard before the restore, whatever their wait says.
+	Recalled bool `protobuf:"varint,30,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// Send it on each stream that began with a Recall, and when it changes, in a batch with no reports if need be.
+	Resending     *Resending `protobuf:"bytes,31,opt,name=resending,proto3" json:"resending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +256,249 @@ func (x *ReportBatch) GetWaitUncertain() bool {
 	return false
 }
 
+func (x *ReportBatch) GetSpool() *Spool {
+	if x != nil {
+		return x.Spool
+	}
+	return nil
+}
+
+func (x *ReportBatch) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+func (x *ReportBatch) GetLateAnswers() []uint32 {
+	if x != nil {
+		return x.LateAnswers
+	}
+	return nil
+}
+
+func (x *ReportBatch) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
+func (x *ReportBatch) GetResending() *Resending {
+	if x != nil {
+		return x.Resending
+	}
+	return nil
+}
+
+// Backlog describes the oldest reports that a station has yet to send.
+type Backlog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many it has at hand. With 0 it wants no more turns.
+	Reports uint32 `protobuf:"varint,1,opt,name=reports,proto3" json:"reports,omitempty"`
+	// How long the first has waited.
+	WaitedMs uint64 `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// The mean time between one's being heard and the next's.
+	ApartUs uint64 `protobuf:"varint,3,opt,name=apart_us,json=apartUs,proto3" json:"apart_us,omitempty"`
+	// Any clock of the station's.
+	ClockMs       uint32 `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_station_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_station_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backlog) GetReports() uint32 {
+	if x != nil {
+		return x.Reports
+	}
+	return 0
+}
+
+func (x *Backlog) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Backlog) GetApartUs() uint64 {
+	if x != nil {
+		return x.ApartUs
+	}
+	return 0
+}
+
+func (x *Backlog) GetClockMs() uint32 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+// Turn says which backlog the cluster has room for. Turns take all stations through the same minutes
+// together, so that the copies of a transmission meet. A station that ignores them still works.
+type Turn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Send the reports that have waited at least so long.
+	WaitedMs uint64 `protobuf:"varint,1,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// The last Backlog's clock_ms, plus the time since the node read it. The station's clock is ahead of it by a round trip.
+	ClockMs       uint32 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turn) Reset() {
+	*x = Turn{}
+	mi := &file_station_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turn) ProtoMessage() {}
+
+func (x *Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_station_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
+func (*Turn) Descriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Turn) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Turn) GetClockMs() uint32 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+// Spool describes a station's queue on disk.
+type Spool struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UsedBytes  uint64                 `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	LimitBytes uint64                 `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	// How long an outage it holds, at the rate at which the station hears reports. Absent until that is known.
+	HoldsS *uint32 `protobuf:"varint,3,opt,name=holds_s,json=holdsS,proto3,oneof" json:"holds_s,omitempty"`
+	// The reports that the station has given up since it started, and how long ago the last was.
+	LostReports   uint64 `protobuf:"varint,4,opt,name=lost_reports,json=lostReports,proto3" json:"lost_reports,omitempty"`
+	LostAgoS      uint32 `protobuf:"varint,5,opt,name=lost_ago_s,json=lostAgoS,proto3" json:"lost_ago_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spool) Reset() {
+	*x = Spool{}
+	mi := &file_station_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spool) ProtoMessage() {}
+
+func (x *Spool) ProtoReflect() protoreflect.Message {
+	mi := &file_station_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spool.ProtoReflect.Descriptor instead.
+func (*Spool) Descriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Spool) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *Spool) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *Spool) GetHoldsS() uint32 {
+	if x != nil && x.HoldsS != nil {
+		return *x.HoldsS
+	}
+	return 0
+}
+
+func (x *Spool) GetLostReports() uint64 {
+	if x != nil {
+		return x.LostReports
+	}
+	return 0
+}
+
+func (x *Spool) GetLostAgoS() uint32 {
+	if x != nil {
+		return x.LostAgoS
+	}
+	return 0
+}
+
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Latitude      float64                `protobuf:"fixed64,1,opt,name=latitude,proto3" json:"latitude,omitempty"`
@@ -256,7 +509,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_station_proto_msgTypes[1]
+	mi := &file_station_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +521,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[1]
+	mi := &file_station_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +534,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{1}
+	return file_station_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetLatitude() float64 {
@@ -317,8 +570,7 @@ type Report struct {
 	SnrQuarterDb int32  `protobuf:"zigzag32,8,opt,name=snr_quarter_db,json=snrQuarterDb,proto3" json:"snr_quarter_db,omitempty"`
 	// The concentrator's counter, which only a downlink needs.
 	Tmst uint32 `protobuf:"fixed32,9,opt,name=tmst,proto3" json:"tmst,omitempty"`
-	// An encoded Radio of up to 255 bytes, which nodes pass on unread. A cluster
-	// drops it while it still has a node of the first release.
+	// An encoded Radio of up to 255 bytes, of which nodes read only the crc.
 	Radio         []byte `protobuf:"bytes,10,opt,name=radio,proto3" json:"radio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -326,7 +578,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_station_proto_msgTypes[2]
+	mi := &file_station_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +590,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[2]
+	mi := &file_station_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +603,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{2}
+	return file_station_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetId() uint64 {
@@ -442,14 +694,16 @@ type Radio struct {
 	Jver  *uint32 `protobuf:"varint,10,opt,name=jver,proto3,oneof" json:"jver,omitempty"`
 	// All else, as the members of a JSON object without its braces. That includes
 	// modu, datr and codr unless they are the report's data_rate at 4/5.
-	Other         string `protobuf:"bytes,11,opt,name=other,proto3" json:"other,omitempty"`
+	Other string `protobuf:"bytes,11,opt,name=other,proto3" json:"other,omitempty"`
+	// The 16 bits that the radio received as the frame's CRC, whether or not they fit the frame.
+	Crc           *uint32 `protobuf:"varint,12,opt,name=crc,proto3,oneof" json:"crc,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Radio) Reset() {
 	*x = Radio{}
-	mi := &file_station_proto_msgTypes[3]
+	mi := &file_station_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +715,7 @@ func (x *Radio) String() string {
 func (*Radio) ProtoMessage() {}
 
 func (x *Radio) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[3]
+	mi := &file_station_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +728,7 @@ func (x *Radio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Radio.ProtoReflect.Descriptor instead.
 func (*Radio) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{3}
+	return file_station_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Radio) GetChan() uint32 {
@@ -554,6 +808,13 @@ func (x *Radio) GetOther() string {
 	return ""
 }
 
+func (x *Radio) GetCrc() uint32 {
+	if x != nil && x.Crc != nil {
+		return *x.Crc
+	}
+	return 0
+}
+
 // Receipt answers reports. While any is unanswered, a node sends a Receipt,
 // empty if need be, at least every 400 ms: longer silence means it has failed.
 type Receipt struct {
@@ -580,14 +841,29 @@ type Receipt struct {
 	// cluster is overloaded, and refuses so many of the highest lots. Hold back their
 	// reports, and any that have waited over a second, until a receipt says
 	// otherwise. If the node owes no answer, wait a second at most.
-	ClosedLots    uint32 `protobuf:"varint,9,opt,name=closed_lots,json=closedLots,proto3" json:"closed_lots,omitempty"`
+	ClosedLots uint32 `protobuf:"varint,9,opt,name=closed_lots,json=closedLots,proto3" json:"closed_lots,omitempty"`
+	// The node reads its stations once in pulse_us, and next in next_pulse_us after it
+	// sent this. A batch that comes earlier gains nothing, so a station may hold its
+	// reports back until then. That saves packets, and the node's CPU.
+	PulseUs     uint32 `protobuf:"varint,10,opt,name=pulse_us,json=pulseUs,proto3" json:"pulse_us,omitempty"`
+	NextPulseUs uint32 `protobuf:"varint,11,opt,name=next_pulse_us,json=nextPulseUs,proto3" json:"next_pulse_us,omitempty"`
+	// In the first receipt: the node answers a Backlog with turns.
+	GivesTurns bool  `protobuf:"varint,12,opt,name=gives_turns,json=givesTurns,proto3" json:"gives_turns,omitempty"`
+	Turn       *Turn `protobuf:"bytes,13,opt,name=turn,proto3" json:"turn,omitempty"`
+	// In the first receipt of a restored cluster.
+	Recall *Recall `protobuf:"bytes,30,opt,name=recall,proto3" json:"recall,omitempty"`
+	// The node's time of day in Unix seconds, for a later Recall. It comes with acknowledgements, and holds until the next.
+	ClockS uint32 `protobuf:"varint,31,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"`
+	// In the first receipt: those of the servers that are in this node's zone, and so may fail with it.
+	// A station should look for its next node among the others first.
+	SameZone      []string `protobuf:"bytes,20,rep,name=same_zone,json=sameZone,proto3" json:"same_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_station_proto_msgTypes[4]
+	mi := &file_station_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +875,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[4]
+	mi := &file_station_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +888,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{4}
+	return file_station_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetAcked() []uint64 {
@@ -678,6 +954,55 @@ func (x *Receipt) GetClosedLots() uint32 {
 	return 0
 }
 
+func (x *Receipt) GetPulseUs() uint32 {
+	if x != nil {
+		return x.PulseUs
+	}
+	return 0
+}
+
+func (x *Receipt) GetNextPulseUs() uint32 {
+	if x != nil {
+		return x.NextPulseUs
+	}
+	return 0
+}
+
+func (x *Receipt) GetGivesTurns() bool {
+	if x != nil {
+		return x.GivesTurns
+	}
+	return false
+}
+
+func (x *Receipt) GetTurn() *Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
+func (x *Receipt) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+func (x *Receipt) GetClockS() uint32 {
+	if x != nil {
+		return x.ClockS
+	}
+	return 0
+}
+
+func (x *Receipt) GetSameZone() []string {
+	if x != nil {
+		return x.SameZone
+	}
+	return nil
+}
+
 type Peers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that have fallen silent. A station whose own node is among them,
@@ -689,7 +1014,7 @@ type Peers struct {
 
 func (x *Peers) Reset() {
 	*x = Peers{}
-	mi := &file_station_proto_msgTypes[5]
+	mi := &file_station_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +1026,7 @@ func (x *Peers) String() string {
 func (*Peers) ProtoMessage() {}
 
 func (x *Peers) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[5]
+	mi := &file_station_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +1039,7 @@ func (x *Peers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peers.ProtoReflect.Descriptor instead.
 func (*Peers) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{5}
+	return file_station_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Peers) GetLost() []uint32 {
@@ -737,7 +1062,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_station_proto_msgTypes[6]
+	mi := &file_station_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +1074,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[6]
+	mi := &file_station_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +1087,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{6}
+	return file_station_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetIds() []uint64 {
@@ -798,7 +1123,7 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\x0etopology.proto\"\x92\x02\n" +
+	"reweave.v1\x1a\fresend.proto\x1a\x0etopology.proto\"\xde\x03\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
@@ -807,7 +1132,31 @@ const file_station_proto_rawDesc = "" +
 	"\n" +
 	"heard_more\x18\x05 \x01(\x11R\theardMore\x12&\n" +
 	"\x0fwaited_longer_s\x18\x06 \x01(\rR\rwaitedLongerS\x12%\n" +
-	"\x0ewait_uncertain\x18\a \x01(\bR\rwaitUncertain\"D\n" +
+	"\x0ewait_uncertain\x18\a \x01(\bR\rwaitUncertain\x12'\n" +
+	"\x05spool\x18\f \x01(\v2\x11.reweave.v1.SpoolR\x05spool\x12-\n" +
+	"\abacklog\x18\r \x01(\v2\x13.reweave.v1.BacklogR\abacklog\x12!\n" +
+	"\flate_answers\x18( \x03(\aR\vlateAnswers\x12\x1a\n" +
+	"\brecalled\x18\x1e \x01(\bR\brecalled\x123\n" +
+	"\tresending\x18\x1f \x01(\v2\x15.reweave.v1.ResendingR\tresending\"v\n" +
+	"\aBacklog\x12\x18\n" +
+	"\areports\x18\x01 \x01(\rR\areports\x12\x1b\n" +
+	"\twaited_ms\x18\x02 \x01(\x04R\bwaitedMs\x12\x19\n" +
+	"\bapart_us\x18\x03 \x01(\x04R\aapartUs\x12\x19\n" +
+	"\bclock_ms\x18\x04 \x01(\rR\aclockMs\">\n" +
+	"\x04Turn\x12\x1b\n" +
+	"\twaited_ms\x18\x01 \x01(\x04R\bwaitedMs\x12\x19\n" +
+	"\bclock_ms\x18\x02 \x01(\rR\aclockMs\"\xb2\x01\n" +
+	"\x05Spool\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12\x1f\n" +
+	"\vlimit_bytes\x18\x02 \x01(\x04R\n" +
+	"limitBytes\x12\x1c\n" +
+	"\aholds_s\x18\x03 \x01(\rH\x00R\x06holdsS\x88\x01\x01\x12!\n" +
+	"\flost_reports\x18\x04 \x01(\x04R\vlostReports\x12\x1c\n" +
+	"\n" +
+	"lost_ago_s\x18\x05 \x01(\rR\blostAgoSB\n" +
+	"\n" +
+	"\b_holds_s\"D\n" +
 	"\bPosition\x12\x1a\n" +
 	"\blatitude\x18\x01 \x01(\x01R\blatitude\x12\x1c\n" +
 	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x97\x02\n" +
@@ -822,7 +1171,7 @@ const file_station_proto_rawDesc = "" +
 	"\x0esnr_quarter_db\x18\b \x01(\x11R\fsnrQuarterDb\x12\x12\n" +
 	"\x04tmst\x18\t \x01(\aR\x04tmst\x12\x14\n" +
 	"\x05radio\x18\n" +
-	" \x01(\fR\x05radio\"\xc3\x02\n" +
+	" \x01(\fR\x05radio\"\xe8\x02\n" +
 	"\x05Radio\x12\x12\n" +
 	"\x04chan\x18\x01 \x01(\rR\x04chan\x12\x12\n" +
 	"\x04rfch\x18\x02 \x01(\rR\x04rfch\x12\x15\n" +
@@ -835,13 +1184,15 @@ const file_station_proto_rawDesc = "" +
 	"\x05ftime\x18\t \x01(\rH\x04R\x05ftime\x88\x01\x01\x12\x17\n" +
 	"\x04jver\x18\n" +
 	" \x01(\rH\x05R\x04jver\x88\x01\x01\x12\x14\n" +
-	"\x05other\x18\v \x01(\tR\x05otherB\x06\n" +
+	"\x05other\x18\v \x01(\tR\x05other\x12\x15\n" +
+	"\x03crc\x18\f \x01(\rH\x06R\x03crc\x88\x01\x01B\x06\n" +
 	"\x04_midB\b\n" +
 	"\x06_rssisB\a\n" +
 	"\x05_foffB\a\n" +
 	"\x05_tmmsB\b\n" +
 	"\x06_ftimeB\a\n" +
-	"\x05_jver\"\xb1\x02\n" +
+	"\x05_jverB\x06\n" +
+	"\x04_crcJ\x04\b\r\x10\x0e\"\x99\x04\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
@@ -852,7 +1203,16 @@ const file_station_proto_rawDesc = "" +
 	"\rreading_bytes\x18\a \x03(\rR\freadingBytes\x12'\n" +
 	"\x05peers\x18\b \x01(\v2\x11.reweave.v1.PeersR\x05peers\x12\x1f\n" +
 	"\vclosed_lots\x18\t \x01(\rR\n" +
-	"closedLots\"\x1b\n" +
+	"closedLots\x12\x19\n" +
+	"\bpulse_us\x18\n" +
+	" \x01(\rR\apulseUs\x12\"\n" +
+	"\rnext_pulse_us\x18\v \x01(\rR\vnextPulseUs\x12\x1f\n" +
+	"\vgives_turns\x18\f \x01(\bR\n" +
+	"givesTurns\x12$\n" +
+	"\x04turn\x18\r \x01(\v2\x10.reweave.v1.TurnR\x04turn\x12*\n" +
+	"\x06recall\x18\x1e \x01(\v2\x12.reweave.v1.RecallR\x06recall\x12\x17\n" +
+	"\aclock_s\x18\x1f \x01(\rR\x06clockS\x12\x1b\n" +
+	"\tsame_zone\x18\x14 \x03(\tR\bsameZone\"\x1b\n" +
 	"\x05Peers\x12\x12\n" +
 	"\x04lost\x18\x01 \x03(\rR\x04lost\"\x8c\x01\n" +
 	"\aRefusal\x12\x10\n" +
@@ -889,34 +1249,44 @@ func file_station_proto_rawDescGZIP() []byte {
 }
 
 var file_station_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_station_proto_goTypes = []any{
 	(RadioCRC)(0),       // 0: reweave.v1.RadioCRC
 	(RefusalReason)(0),  // 1: reweave.v1.RefusalReason
 	(*ReportBatch)(nil), // 2: reweave.v1.ReportBatch
-	(*Position)(nil),    // 3: reweave.v1.Position
-	(*Report)(nil),      // 4: reweave.v1.Report
-	(*Radio)(nil),       // 5: reweave.v1.Radio
-	(*Receipt)(nil),     // 6: reweave.v1.Receipt
-	(*Peers)(nil),       // 7: reweave.v1.Peers
-	(*Refusal)(nil),     // 8: reweave.v1.Refusal
-	(*Revocation)(nil),  // 9: reweave.v1.Revocation
+	(*Backlog)(nil),     // 3: reweave.v1.Backlog
+	(*Turn)(nil),        // 4: reweave.v1.Turn
+	(*Spool)(nil),       // 5: reweave.v1.Spool
+	(*Position)(nil),    // 6: reweave.v1.Position
+	(*Report)(nil),      // 7: reweave.v1.Report
+	(*Radio)(nil),       // 8: reweave.v1.Radio
+	(*Receipt)(nil),     // 9: reweave.v1.Receipt
+	(*Peers)(nil),       // 10: reweave.v1.Peers
+	(*Refusal)(nil),     // 11: reweave.v1.Refusal
+	(*Resending)(nil),   // 12: reweave.v1.Resending
+	(*Revocation)(nil),  // 13: reweave.v1.Revocation
+	(*Recall)(nil),      // 14: reweave.v1.Recall
 }
 var file_station_proto_depIdxs = []int32{
-	4, // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
-	3, // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
-	0, // 2: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
-	8, // 3: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
-	9, // 4: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
-	7, // 5: reweave.v1.Receipt.peers:type_name -> reweave.v1.Peers
-	1, // 6: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
-	2, // 7: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
-	6, // 8: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
+	6,  // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
+	5,  // 2: reweave.v1.ReportBatch.spool:type_name -> reweave.v1.Spool
+	3,  // 3: reweave.v1.ReportBatch.backlog:type_name -> reweave.v1.Backlog
+	12, // 4: reweave.v1.ReportBatch.resending:type_name -> reweave.v1.Resending
+	0,  // 5: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
+	11, // 6: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
+	13, // 7: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
+	10, // 8: reweave.v1.Receipt.peers:type_name -> reweave.v1.Peers
+	4,  // 9: reweave.v1.Receipt.turn:type_name -> reweave.v1.Turn
+	14, // 10: reweave.v1.Receipt.recall:type_name -> reweave.v1.Recall
+	1,  // 11: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
+	2,  // 12: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
+	9,  // 13: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_station_proto_init() }
@@ -924,15 +1294,17 @@ func file_station_proto_init() {
 	if File_station_proto != nil {
 		return
 	}
+	file_resend_proto_init()
 	file_topology_proto_init()
 	file_station_proto_msgTypes[3].OneofWrappers = []any{}
+	file_station_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_station_proto_rawDesc), len(file_station_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

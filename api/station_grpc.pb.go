@@ -27,11 +27,13 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Station takes reports from a holder of a station credential. The credential
-// names the station; no message does.
+// names the station; no message does. A shared agent opens a stream for each of
+// its gateways, whose EUI it gives in the metadata "reweave-gateway".
 //
 // The same exchange also runs without HTTP/2, on the same port, for less CPU:
 // negotiate the ALPN protocol "reweave-station/1", and send each message after
-// its length as 4 big-endian bytes.
+// its length as 4 big-endian bytes. A shared agent first sends its gateway's EUI,
+// as 8 big-endian bytes.
 type StationClient interface {
 	// The node sends one empty Receipt when it is ready for reports. It then
 	// answers each report once, in any order.
@@ -64,11 +66,13 @@ type Station_OfferClient = grpc.BidiStreamingClient[ReportBatch, Receipt]
 // for forward compatibility.
 //
 // Station takes reports from a holder of a station credential. The credential
-// names the station; no message does.
+// names the station; no message does. A shared agent opens a stream for each of
+// its gateways, whose EUI it gives in the metadata "reweave-gateway".
 //
 // The same exchange also runs without HTTP/2, on the same port, for less CPU:
 // negotiate the ALPN protocol "reweave-station/1", and send each message after
-// its length as 4 big-endian bytes.
+// its length as 4 big-endian bytes. A shared agent first sends its gateway's EUI,
+// as 8 big-endian bytes.
 type StationServer interface {
 	// The node sends one empty Receipt when it is ready for reports. It then
 	// answers each report once, in any order.

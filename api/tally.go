@@ -11,6 +11,10 @@ func (t *Tally) Add(other *Tally) {
 	t.Belated += other.GetBelated()
 	t.Witnessed += other.GetWitnessed()
 	t.UncheckedCopies += other.GetUncheckedCopies()
+	t.RetriesHeard += other.GetRetriesHeard()
+	t.RetriesSaved += other.GetRetriesSaved()
+	t.LateAnswers += other.GetLateAnswers()
+	t.AirtimeSavedUs += other.GetAirtimeSavedUs()
 	t.AirtimeUs += other.GetAirtimeUs()
 	t.AirtimeWithoutUs += other.GetAirtimeWithoutUs()
 }

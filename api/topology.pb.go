@@ -168,7 +168,9 @@ type Topology struct {
 	// The one that it began with is not listed, and has the name 0.
 	Histories []*History `protobuf:"bytes,12,rep,name=histories,proto3" json:"histories,omitempty"`
 	// Oldest first. That of an accepted loss is only in its history until it first changes. Consumers do not get them.
-	Recoveries    []*Recovery `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries []*Recovery `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// Absent unless backups are scheduled. Consumers do not get it.
+	Backups       *Backups `protobuf:"bytes,30,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,111 @@ func (x *Topology) GetRecoveries() []*Recovery {
 	return nil
 }
 
+func (x *Topology) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+// Backups is what a cluster knows of its scheduled backups, from format level 5 on.
+type Backups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and never 0. It names the directory or bucket, which has it too.
+	Place uint64 `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
+	// The age public key to which the nodes encrypt all that they give to the scheduler.
+	Recipient string `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	EveryS    uint32 `protobuf:"varint,3,opt,name=every_s,json=everyS,proto3" json:"every_s,omitempty"`
+	// The authority's file, encrypted to that key, and the step of rotation that it has reached.
+	SealedAuthority []byte `protobuf:"bytes,4,opt,name=sealed_authority,json=sealedAuthority,proto3" json:"sealed_authority,omitempty"`
+	AuthorityStep   uint32 `protobuf:"varint,5,opt,name=authority_step,json=authorityStep,proto3" json:"authority_step,omitempty"`
+	// When they were set up, or the cluster was restored.
+	SinceUnix int64 `protobuf:"varint,6,opt,name=since_unix,json=sinceUnix,proto3" json:"since_unix,omitempty"`
+	// When the last backup in this place and under this key began, or 0.
+	LastUnix      int64 `protobuf:"varint,7,opt,name=last_unix,json=lastUnix,proto3" json:"last_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backups) Reset() {
+	*x = Backups{}
+	mi := &file_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backups) ProtoMessage() {}
+
+func (x *Backups) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backups.ProtoReflect.Descriptor instead.
+func (*Backups) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backups) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Backups) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *Backups) GetEveryS() uint32 {
+	if x != nil {
+		return x.EveryS
+	}
+	return 0
+}
+
+func (x *Backups) GetSealedAuthority() []byte {
+	if x != nil {
+		return x.SealedAuthority
+	}
+	return nil
+}
+
+func (x *Backups) GetAuthorityStep() uint32 {
+	if x != nil {
+		return x.AuthorityStep
+	}
+	return 0
+}
+
+func (x *Backups) GetSinceUnix() int64 {
+	if x != nil {
+		return x.SinceUnix
+	}
+	return 0
+}
+
+func (x *Backups) GetLastUnix() int64 {
+	if x != nil {
+		return x.LastUnix
+	}
+	return 0
+}
+
 // History is what a cluster stores from a restore or an accepted loss on. Two that began from
 // the same one may use the same ids, versions and offsets, so only their names tell them apart.
 type History struct {
@@ -311,6 +418,8 @@ type History struct {
 	FromVersion uint64 `protobuf:"varint,5,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
 	// The forwarders whose tables and topics a restore has read.
 	Witnesses []*Witness `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Where that restore has placed those of their cursors that a cluster which it replaced had given.
+	Foreign []*ForeignOffsets `protobuf:"bytes,7,rep,name=foreign,proto3" json:"foreign,omitempty"`
 	// That of an accepted loss, as it began.
 	Recovery      *Recovery `protobuf:"bytes,20,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -319,7 +428,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_topology_proto_msgTypes[1]
+	mi := &file_topology_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +440,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[1]
+	mi := &file_topology_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +453,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{1}
+	return file_topology_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *History) GetName() uint64 {
@@ -389,11 +498,79 @@ func (x *History) GetWitnesses() []*Witness {
 	return nil
 }
 
+func (x *History) GetForeign() []*ForeignOffsets {
+	if x != nil {
+		return x.Foreign
+	}
+	return nil
+}
+
 func (x *History) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
 	}
 	return nil
+}
+
+// ForeignOffsets are those of a shard from `from` up to, but not including, `to`. None names a record of this cluster.
+type ForeignOffsets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForeignOffsets) Reset() {
+	*x = ForeignOffsets{}
+	mi := &file_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForeignOffsets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForeignOffsets) ProtoMessage() {}
+
+func (x *ForeignOffsets) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForeignOffsets.ProtoReflect.Descriptor instead.
+func (*ForeignOffsets) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForeignOffsets) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ForeignOffsets) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ForeignOffsets) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
 }
 
 // Recovery is what a cluster has been told since a restore or an accepted loss made it forget.
@@ -410,20 +587,24 @@ type Recovery struct {
 	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
 	// How many meters each import or round of sync has had.
 	Imports []*NamedCount `protobuf:"bytes,6,rep,name=imports,proto3" json:"imports,omitempty"`
-	// If it concerns the metadata group, it may have undone revocations. Of the consumers' and admins' credentials
-	// that were issued up to began_unix, only these work: each is a serial number, role:name, or * for all.
+	// If it concerns the metadata group, it may have undone revocations. Of the credentials
+	// that were issued up to began_unix, only these work: each is a serial number, role:name, or * for all. They are sorted.
 	Admitted []string `protobuf:"bytes,7,rep,name=admitted,proto3" json:"admitted,omitempty"`
 	// How many readings from after the backup a restore found in each forwarder's store.
 	Stored []*NamedCount `protobuf:"bytes,8,rep,name=stored,proto3" json:"stored,omitempty"`
 	// Those that were registered when it finished, up to 1,024.
-	Consumers     []string `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	Consumers []string `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	// The restore asks stations for the reports that its backup lacks. That needs a backup of level 5.
+	Recalls bool `protobuf:"varint,30,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	// If it does: the offset of the first reading that the backup lacks, by shard. It is 0 for a shard that the backup lacks.
+	BackupEnds    []uint64 `protobuf:"varint,31,rep,packed,name=backup_ends,json=backupEnds,proto3" json:"backup_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +616,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +629,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{2}
+	return file_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recovery) GetName() uint64 {
@@ -514,6 +695,20 @@ func (x *Recovery) GetConsumers() []string {
 	return nil
 }
 
+func (x *Recovery) GetRecalls() bool {
+	if x != nil {
+		return x.Recalls
+	}
+	return false
+}
+
+func (x *Recovery) GetBackupEnds() []uint64 {
+	if x != nil {
+		return x.BackupEnds
+	}
+	return nil
+}
+
 type NamedCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -524,7 +719,7 @@ type NamedCount struct {
 
 func (x *NamedCount) Reset() {
 	*x = NamedCount{}
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +731,7 @@ func (x *NamedCount) String() string {
 func (*NamedCount) ProtoMessage() {}
 
 func (x *NamedCount) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +744,7 @@ func (x *NamedCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedCount.ProtoReflect.Descriptor instead.
 func (*NamedCount) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{3}
+	return file_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NamedCount) GetName() string {
@@ -576,14 +771,16 @@ type Forgotten struct {
 	// In a Consumer: how many of the readings some other forwarder has stored, if the restore found any.
 	Readings uint64 `protobuf:"varint,4,opt,name=readings,proto3" json:"readings,omitempty"`
 	// The consumer's own store lacks so many. Otherwise it may have read some of them in time.
-	Certain       bool `protobuf:"varint,5,opt,name=certain,proto3" json:"certain,omitempty"`
+	Certain bool `protobuf:"varint,5,opt,name=certain,proto3" json:"certain,omitempty"`
+	// The restore asks stations to send those readings' reports again.
+	Recalled      bool `protobuf:"varint,6,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +792,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +805,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{4}
+	return file_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forgotten) GetFromUnixMs() int64 {
@@ -646,6 +843,13 @@ func (x *Forgotten) GetCertain() bool {
 	return false
 }
 
+func (x *Forgotten) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
 // Witness lets one consumer go on from its cursors, though they are of other histories.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +861,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_topology_proto_msgTypes[5]
+	mi := &file_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +873,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[5]
+	mi := &file_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +886,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{5}
+	return file_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Witness) GetConsumer() string {
@@ -713,7 +917,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_topology_proto_msgTypes[6]
+	mi := &file_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +929,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[6]
+	mi := &file_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +942,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{6}
+	return file_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetId() uint32 {
@@ -780,14 +984,16 @@ type Placement struct {
 	Range  *HashRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	Parent *uint32    `protobuf:"varint,4,opt,name=parent,proto3,oneof" json:"parent,omitempty"`
 	// None, or two: those with the lower and the upper half of its range.
-	Children      []uint32 `protobuf:"varint,5,rep,packed,name=children,proto3" json:"children,omitempty"`
+	Children []uint32 `protobuf:"varint,5,rep,packed,name=children,proto3" json:"children,omitempty"`
+	// How many replicas the group should have, which is 3 or 5. It is absent for 3. The metadata group has one too.
+	Size          uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_topology_proto_msgTypes[7]
+	mi := &file_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1005,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[7]
+	mi := &file_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1018,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{7}
+	return file_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Placement) GetNodes() []uint32 {
@@ -850,6 +1056,13 @@ func (x *Placement) GetChildren() []uint32 {
 	return nil
 }
 
+func (x *Placement) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // HashRange is one of some equal parts of all hashes, counted from 0.
 type HashRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -861,7 +1074,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_topology_proto_msgTypes[8]
+	mi := &file_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1086,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[8]
+	mi := &file_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1099,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{8}
+	return file_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HashRange) GetPart() uint32 {
@@ -918,7 +1131,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_topology_proto_msgTypes[9]
+	mi := &file_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1143,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[9]
+	mi := &file_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1156,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{9}
+	return file_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -972,7 +1185,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\x9d\x04\n" +
+	"reweave.v1\"\xcc\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -990,15 +1203,30 @@ const file_topology_proto_rawDesc = "" +
 	"\thistories\x18\f \x03(\v2\x13.reweave.v1.HistoryR\thistories\x124\n" +
 	"\n" +
 	"recoveries\x18\x14 \x03(\v2\x14.reweave.v1.RecoveryR\n" +
-	"recoveries\"\xed\x01\n" +
+	"recoveries\x12-\n" +
+	"\abackups\x18\x1e \x01(\v2\x13.reweave.v1.BackupsR\abackups\"\xe4\x01\n" +
+	"\aBackups\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x1c\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x17\n" +
+	"\aevery_s\x18\x03 \x01(\rR\x06everyS\x12)\n" +
+	"\x10sealed_authority\x18\x04 \x01(\fR\x0fsealedAuthority\x12%\n" +
+	"\x0eauthority_step\x18\x05 \x01(\rR\rauthorityStep\x12\x1d\n" +
+	"\n" +
+	"since_unix\x18\x06 \x01(\x03R\tsinceUnix\x12\x1b\n" +
+	"\tlast_unix\x18\a \x01(\x03R\blastUnix\"\xa3\x02\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1c\n" +
 	"\tsurvivors\x18\x03 \x03(\rR\tsurvivors\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12!\n" +
 	"\ffrom_version\x18\x05 \x01(\x04R\vfromVersion\x121\n" +
-	"\twitnesses\x18\x06 \x03(\v2\x13.reweave.v1.WitnessR\twitnesses\x120\n" +
-	"\brecovery\x18\x14 \x01(\v2\x14.reweave.v1.RecoveryR\brecovery\"\xae\x02\n" +
+	"\twitnesses\x18\x06 \x03(\v2\x13.reweave.v1.WitnessR\twitnesses\x124\n" +
+	"\aforeign\x18\a \x03(\v2\x1a.reweave.v1.ForeignOffsetsR\aforeign\x120\n" +
+	"\brecovery\x18\x14 \x01(\v2\x14.reweave.v1.RecoveryR\brecovery\"J\n" +
+	"\x0eForeignOffsets\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\"\xe9\x02\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x1d\n" +
 	"\n" +
@@ -1010,11 +1238,14 @@ const file_topology_proto_rawDesc = "" +
 	"\aimports\x18\x06 \x03(\v2\x16.reweave.v1.NamedCountR\aimports\x12\x1a\n" +
 	"\badmitted\x18\a \x03(\tR\badmitted\x12.\n" +
 	"\x06stored\x18\b \x03(\v2\x16.reweave.v1.NamedCountR\x06stored\x12\x1c\n" +
-	"\tconsumers\x18\t \x03(\tR\tconsumers\"6\n" +
+	"\tconsumers\x18\t \x03(\tR\tconsumers\x12\x18\n" +
+	"\arecalls\x18\x1e \x01(\bR\arecalls\x12\x1f\n" +
+	"\vbackup_ends\x18\x1f \x03(\x04R\n" +
+	"backupEnds\"6\n" +
 	"\n" +
 	"NamedCount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa6\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc2\x01\n" +
 	"\tForgotten\x12 \n" +
 	"\ffrom_unix_ms\x18\x01 \x01(\x03R\n" +
 	"fromUnixMs\x12\"\n" +
@@ -1022,7 +1253,8 @@ const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"by_restore\x18\x03 \x01(\bR\tbyRestore\x12\x1a\n" +
 	"\breadings\x18\x04 \x01(\x04R\breadings\x12\x18\n" +
-	"\acertain\x18\x05 \x01(\bR\acertain\"C\n" +
+	"\acertain\x18\x05 \x01(\bR\acertain\x12\x1a\n" +
+	"\brecalled\x18\x06 \x01(\bR\brecalled\"C\n" +
 	"\aWitness\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x1c\n" +
 	"\thistories\x18\x02 \x03(\x06R\thistories\"q\n" +
@@ -1030,13 +1262,14 @@ const file_topology_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x15.reweave.v1.NodeStateR\x05state\"\xc0\x01\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x15.reweave.v1.NodeStateR\x05state\"\xd4\x01\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.reweave.v1.ShardStateR\x05state\x12+\n" +
 	"\x05range\x18\x03 \x01(\v2\x15.reweave.v1.HashRangeR\x05range\x12\x1b\n" +
 	"\x06parent\x18\x04 \x01(\rH\x00R\x06parent\x88\x01\x01\x12\x1a\n" +
-	"\bchildren\x18\x05 \x03(\rR\bchildrenB\t\n" +
+	"\bchildren\x18\x05 \x03(\rR\bchildren\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\rR\x04sizeB\t\n" +
 	"\a_parent\"/\n" +
 	"\tHashRange\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x0e\n" +
@@ -1073,40 +1306,44 @@ func file_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_topology_proto_goTypes = []any{
-	(NodeState)(0),     // 0: reweave.v1.NodeState
-	(ShardState)(0),    // 1: reweave.v1.ShardState
-	(*Topology)(nil),   // 2: reweave.v1.Topology
-	(*History)(nil),    // 3: reweave.v1.History
-	(*Recovery)(nil),   // 4: reweave.v1.Recovery
-	(*NamedCount)(nil), // 5: reweave.v1.NamedCount
-	(*Forgotten)(nil),  // 6: reweave.v1.Forgotten
-	(*Witness)(nil),    // 7: reweave.v1.Witness
-	(*Node)(nil),       // 8: reweave.v1.Node
-	(*Placement)(nil),  // 9: reweave.v1.Placement
-	(*HashRange)(nil),  // 10: reweave.v1.HashRange
-	(*Revocation)(nil), // 11: reweave.v1.Revocation
+	(NodeState)(0),         // 0: reweave.v1.NodeState
+	(ShardState)(0),        // 1: reweave.v1.ShardState
+	(*Topology)(nil),       // 2: reweave.v1.Topology
+	(*Backups)(nil),        // 3: reweave.v1.Backups
+	(*History)(nil),        // 4: reweave.v1.History
+	(*ForeignOffsets)(nil), // 5: reweave.v1.ForeignOffsets
+	(*Recovery)(nil),       // 6: reweave.v1.Recovery
+	(*NamedCount)(nil),     // 7: reweave.v1.NamedCount
+	(*Forgotten)(nil),      // 8: reweave.v1.Forgotten
+	(*Witness)(nil),        // 9: reweave.v1.Witness
+	(*Node)(nil),           // 10: reweave.v1.Node
+	(*Placement)(nil),      // 11: reweave.v1.Placement
+	(*HashRange)(nil),      // 12: reweave.v1.HashRange
+	(*Revocation)(nil),     // 13: reweave.v1.Revocation
 }
 var file_topology_proto_depIdxs = []int32{
-	8,  // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
-	9,  // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
-	9,  // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
-	11, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
-	3,  // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
-	4,  // 5: reweave.v1.Topology.recoveries:type_name -> reweave.v1.Recovery
-	7,  // 6: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
-	4,  // 7: reweave.v1.History.recovery:type_name -> reweave.v1.Recovery
-	5,  // 8: reweave.v1.Recovery.imports:type_name -> reweave.v1.NamedCount
-	5,  // 9: reweave.v1.Recovery.stored:type_name -> reweave.v1.NamedCount
-	0,  // 10: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
-	1,  // 11: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
-	10, // 12: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
+	11, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
+	11, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
+	13, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
+	4,  // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
+	6,  // 5: reweave.v1.Topology.recoveries:type_name -> reweave.v1.Recovery
+	3,  // 6: reweave.v1.Topology.backups:type_name -> reweave.v1.Backups
+	9,  // 7: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
+	5,  // 8: reweave.v1.History.foreign:type_name -> reweave.v1.ForeignOffsets
+	6,  // 9: reweave.v1.History.recovery:type_name -> reweave.v1.Recovery
+	7,  // 10: reweave.v1.Recovery.imports:type_name -> reweave.v1.NamedCount
+	7,  // 11: reweave.v1.Recovery.stored:type_name -> reweave.v1.NamedCount
+	0,  // 12: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
+	1,  // 13: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
+	12, // 14: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_topology_proto_init() }
@@ -1114,14 +1351,14 @@ func file_topology_proto_init() {
 	if File_topology_proto != nil {
 		return
 	}
-	file_topology_proto_msgTypes[7].OneofWrappers = []any{}
+	file_topology_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_topology_proto_rawDesc), len(file_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,9 @@ import (
 // metersPerCall keeps a call near 1 MB, so that it holds up no shard's log for long.
 const metersPerCall = 20_000
 
+// bytesPerCall keeps meters with long types and ids within the size that a node takes.
+const bytesPerCall = 3 << 20
+
 // callInOrder makes a call that changes meters under a ticket, so that a try
 // which it has given up on cannot undo a later call. A change of leader voids the
 // tickets in flight, so a repeat runs alone among the calls that share turns: it
@@ -112,7 +115,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	count, sized := 0, false
 	for m := range meters {
 		// A pending session travels with the current one before it.
-		if count < metersPerCall || m.Pending && count == metersPerCall {
+		if count < metersPerCall && len(request) < bytesPerCall || m.Pending && count <= metersPerCall && len(request) < bytesPerCall+1024 {
 			request, count = request.withElement(m), count+1
 			continue
 		}
@@ -197,6 +200,23 @@ func (c *Client) DisableDevices(ctx context.Context, devEUIs []uint64, sessions 
 // That is so after ErrErasureIncomplete too.
 func (c *Client) EraseMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
 	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs, nil)
+}
+
+// RemoveMetersAt repeats a removal that a restore has undone. What was heard before its time is still delivered. The zero time is for a usual removal.
+func (c *Client) RemoveMetersAt(ctx context.Context, at time.Time, devEUIs ...uint64) (removed int, err error) {
+	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs, dated(at))
+}
+
+// EraseMetersAt does the same for an erasure. What was heard after its time is spared.
+func (c *Client) EraseMetersAt(ctx context.Context, at time.Time, devEUIs ...uint64) (removed int, err error) {
+	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs, dated(at))
+}
+
+func dated(at time.Time) func(*api.RemoveMetersRequest) {
+	if at.IsZero() {
+		return nil
+	}
+	return func(r *api.RemoveMetersRequest) { r.AtUnixMs = at.UnixMilli() }
 }
 
 func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64, amend func(*api.RemoveMetersRequest)) (removed int, err error) {

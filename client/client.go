@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -214,6 +215,8 @@ func (c *Client) on(ctx context.Context, server string, use func(context.Context
 		fallthrough
 	case code == codes.Canceled, code == codes.DeadlineExceeded:
 		answer = status.New(codes.Unavailable, answer.Message())
+	case errors.Is(err, io.EOF): // gRPC gives that with no status, if it repeats a request itself and the write fails
+		answer = status.New(codes.Unavailable, "the connection broke")
 	case code == codes.Unimplemented:
 		return refusal{status.Newf(code, "the cluster cannot do this yet: upgrade every node, and make the upgrade final (node %s: %s)", server, answer.Message())}
 	case code != codes.Unavailable:

@@ -9,23 +9,26 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
+// AnyShard makes FindCopies search all shards, for readings of any.
+const AnyShard = math.MaxUint32
+
 // FindCopies says which stations heard some readings of one shard, as far as the cluster still has the
-// verdicts. It looks in that shard and its descendants, so it misses a copy whose address was damaged.
+// verdicts. It looks in that shard and its descendants. A copy whose address was damaged may lie elsewhere, and needs AnyShard.
 // With an error, it returns what it did find.
 func (c *Client) FindCopies(ctx context.Context, shard uint32, readings []*api.Reading) (verdicts []*api.Verdict, failed error) {
-	if _, err := c.Topology(ctx); err != nil { // to learn of any split
-		return nil, err
-	}
-	shards, err := c.shardMap(ctx, shard)
+	topology, err := c.Topology(ctx) // afresh, to learn of any split
 	if err != nil {
 		return nil, err
-	} else if !shards.Has(int(shard)) {
+	}
+	shards := shardmap.Of(topology)
+	if shard != AnyShard && !shards.Has(int(shard)) {
 		return nil, fmt.Errorf("the cluster has no shard %d", shard)
 	}
 	for _, number := range shards.All() {
-		if !slices.Contains(shards.Lineage(number), int(shard)) {
+		if shard != AnyShard && !slices.Contains(shards.Lineage(number), int(shard)) {
 			continue
 		}
 		for some := range slices.Chunk(readings, api.MaxReadingsFound) {

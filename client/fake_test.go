@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -52,6 +53,7 @@ func credentialFor(identity string, nodes ...*fakeNode) *Credential {
 // fakeNode is a socket that can die or freeze, as a process can. It answers as
 // a test tells it to, which a real node cannot be made to do on cue.
 type fakeNode struct {
+	hello *api.Receipt // its first to a station, if not an empty one
 	net.Listener
 	paused atomic.Bool
 	dead   context.Context
@@ -101,6 +103,7 @@ func (n *fakeNode) serveGRPCAs(identity string, register func(*grpc.Server)) {
 type intake struct {
 	api.UnimplementedStationServer
 	answer func(*api.ReportBatch) *api.Receipt
+	hello  *api.Receipt
 }
 
 func (in intake) Offer(stream api.Station_OfferServer) error {
@@ -108,7 +111,7 @@ func (in intake) Offer(stream api.Station_OfferServer) error {
 }
 
 func (in intake) converse(receive func() (*api.ReportBatch, error), send func(*api.Receipt) error) error {
-	for receipt := new(api.Receipt); ; {
+	for receipt := cmp.Or(in.hello, new(api.Receipt)); ; {
 		if receipt != nil {
 			if err := send(receipt); err != nil {
 				return err
@@ -125,7 +128,7 @@ func (in intake) converse(receive func() (*api.ReportBatch, error), send func(*a
 }
 
 func (n *fakeNode) serveStations(transport Transport, answer func(*api.ReportBatch) *api.Receipt) *fakeNode {
-	in := intake{answer: answer}
+	in := intake{answer: answer, hello: n.hello}
 	if transport == GRPC {
 		n.serveGRPC(func(s *grpc.Server) { api.RegisterStationServer(s, in) })
 		return n

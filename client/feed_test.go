@@ -22,7 +22,7 @@ const fakeShards = 6
 
 // fakeFeed serves endless feeds, three readings a batch, on three nodes.
 type fakeFeed struct {
-	api.UnimplementedFeedServer
+	blankTickets
 	nodes    []*fakeNode
 	topology *api.Topology
 	tamper   func(*api.ReadingBatch) error

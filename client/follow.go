@@ -75,7 +75,7 @@ func (s stream[Batch]) follow(ctx context.Context, c *Client) error {
 			}
 		}
 		stalled := time.Since(servedAt) > stalledAfter
-		if len(expired) >= min(topology.Replicas, max(len(servers), 1)) || len(expired) > 0 && stalled {
+		if len(expired) >= min(c.replicasOf(s.shard), max(len(servers), 1)) || len(expired) > 0 && stalled {
 			return expired[0]
 		}
 		if stalled && time.Since(toldAt) > stalledAfter && c.options.OnStall != nil {
@@ -86,6 +86,16 @@ func (s stream[Batch]) follow(ctx context.Context, c *Client) error {
 			sleep(ctx, backoff(failures, 250*time.Millisecond))
 		}
 	}
+}
+
+// replicasOf returns how many nodes should hold a shard.
+func (c *Client) replicasOf(shard uint32) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if shards := c.topology.GetShards(); int(shard) < len(shards) {
+		return topology.SizeOf(shards[shard])
+	}
+	return topology.NodesNeeded(c.topology)
 }
 
 // read keeps take's error apart from the node's, since a handler's own

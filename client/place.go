@@ -76,6 +76,7 @@ func (p *Place) Move(shard uint32, next, history uint64) {
 
 // Adopt takes the cursors that have no history to be of a topology's cluster.
 // It is for those that the cluster has just given, and those that an earlier release stored.
+// The cluster still refuses one that it knows to be of a restore which it replaced.
 func (p *Place) Adopt(t *api.Topology) {
 	for shard, cursor := range p.Cursors {
 		if !p.named(shard) && api.Jumps(0, cursor) {

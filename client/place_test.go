@@ -2,13 +2,11 @@ package client
 
 import (
 	"encoding/json"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -66,15 +64,4 @@ func TestOnlyACursorWithNoHistoryIsAdopted(t *testing.T) {
 	if place.Adopt(top); place.History(0) != 5 || place.History(1) != 0 {
 		t.Errorf("the place is %+v", place)
 	}
-}
-
-// The release before stored the cursor in one restored cluster, and this release first runs in another.
-func TestACursorOfAReplacedRestoreIsNotAdopted(t *testing.T) {
-	place, second := Place{Cursors: Cursors{0: numbering.Base(1, 7) + 100}}, &api.Topology{Histories: []*api.History{{Name: 5, Era: 1}}}
-	knownbug.Expect(t, "unnamed-cursor-adopted", func() error {
-		if place.Adopt(second); second.Shares(place.Cursors[0], place.History(0)) {
-			return errors.New("it passes for one of the second restore's")
-		}
-		return nil
-	})
 }

@@ -52,8 +52,13 @@ type ReadOptions struct {
 	// with a reception from one of them. With either filter, a batch may be
 	// empty and only move the cursor on.
 	Stations []uint64
+	// Selection, if set, has the nodes leave out most other records. A batch may then be empty too.
+	Selection *api.Selection
 	// WithTypes asks for the type of each reading's meter, which the batch's TypeOf gives.
 	WithTypes bool
+	// InDoubt asks for every reading that a lost cluster may have delivered before a restore. The handler must heed
+	// their InDoubt. Otherwise those that the restore found in a table or a topic come as erased, and only the rest with that flag.
+	InDoubt bool
 	// OnStream, if set, is told each time that a node is asked for a shard. The shard's next batches come from that node.
 	OnStream func(shard uint32, server string)
 }
@@ -187,7 +192,7 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 		if over {
 			return l.handOverFirst(shardmap.Numbers(shards.Children(int(l.shard))), func() error { return nil })
 		}
-		at := &position{shard: l.shard, next: next, history: history, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0}
+		at := &position{shard: l.shard, next: next, history: history, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0 || r.Selection != nil}
 		return r.follow(ctx, l, at, int(l.shard) >= shards.First())
 	}}
 	ctx, result := w.untilCaughtUp(ctx, r.ToEnd)
@@ -291,8 +296,8 @@ func (r *reader[Batch]) show(b *Batch, e extent) error {
 }
 
 func (o *ReadOptions) request(at *position) *api.ReadRequest {
-	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, WithTypes: o.WithTypes, FollowsSplits: true, Consumer: o.Consumer}
-	request.LeadersEnd = o.ToEnd && !at.begun
+	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, Selection: o.Selection, WithTypes: o.WithTypes, FollowsSplits: true, Consumer: o.Consumer}
+	request.LeadersEnd, request.TakesInDoubt = o.ToEnd && !at.begun, o.InDoubt
 	switch {
 	case at.known:
 		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next, History: at.history}}
@@ -313,7 +318,7 @@ func (c Cursors) anyBelow(shards *shardmap.Map, shard int) bool {
 }
 
 // Replay gives handle the readings of a span, in batches marked as a replay,
-// and returns nil at its end.
+// and returns nil at its end. Those that a sparse span leaves out come as erased.
 func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
 	shards, err := c.shardMap(ctx, span.Shard)
 	if err != nil {
@@ -329,7 +334,7 @@ func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.Re
 	return unlessComplete(stream[api.ReadingBatch]{
 		shard: span.Shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
-			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To}, PassesErased: true})
+			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To, Sparse: span.Sparse}, PassesErased: true})
 		},
 		take: func(b *api.ReadingBatch) error {
 			if news, err := at.advance(readingsExtent(b)); !news {

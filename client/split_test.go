@@ -27,7 +27,7 @@ const splitOldest, splitEnd = 3, 30
 // splitFeed is two shards, each with the readings from splitOldest up to splitEnd. The first has been split twice.
 // Every seventh batch is lost with its stream.
 type splitFeed struct {
-	api.UnimplementedFeedServer
+	blankTickets
 	topology atomic.Pointer[api.Topology]
 	// sealsLate hides that a shard is sealed until its last batch, as if it were split while it is read.
 	sealsLate bool

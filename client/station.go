@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/recall"
 )
 
 // Transport is how a station's messages travel. Both carry the same exchange.
@@ -45,13 +46,19 @@ type StationOptions struct {
 	// from its credential's, and learns the others from the nodes.
 	Servers   []string
 	Transport Transport
+	// Gateway is the one of a shared agent's gateways whose reports these are. A station's own credential needs none.
+	Gateway frame.EUI64
 	// Linger is how long a report waits for others to share its message. Zero
-	// means DefaultLinger, and a negative value no wait.
+	// means DefaultLinger, and a negative value no wait. On a steady link to a busy node, a report that
+	// may wait goes just before the node next reads, which is as soon as it could be served.
 	Linger time.Duration
 	// MaxPending bounds the unacknowledged reports, at about 200 bytes each.
 	// Backlog may fill three quarters of it. Zero means DefaultMaxPending.
 	MaxPending int
 	Position   *api.Position
+	// Memory, if set, keeps the reports that are acknowledged. The station sends them again by itself
+	// when a restored cluster asks for them. Of the callbacks, only OnSend and OnReceipt see that.
+	Memory *Memory
 
 	// OnAck is told of each report once, when it is on a majority's disks.
 	OnAck func(ids []uint64)
@@ -107,19 +114,26 @@ type Station struct {
 	// From narrowAt on, a new link starts with a small window. It is zero while there is a link.
 	narrowAt time.Time
 	// Until trustUntil no spare link is dialled, since the last was not needed.
-	trustUntil time.Time
-	stalls     int // links lost to silence since the last answer
-	lastErr    error
-	servers    []string // as a node last listed them
-	lengths    frame.Lengths
-	position   *api.Position
-	changed    chan struct{} // closed, if anyone waits, on connecting or draining
+	trustUntil  time.Time
+	stalls      int // links lost to silence since the last answer
+	lastErr     error
+	servers     []string // as a node last listed them
+	sameZone    sync.Map // by server, the []string of others that may fail with it
+	lengths     frame.Lengths
+	position    *api.Position
+	spool       *api.Spool
+	spooled     Backlog
+	recalled    recalling
+	lateAnswers []uint32
+	changed     chan struct{} // closed, if anyone waits, on connecting or draining
 }
 
 // NewStation starts connecting, and returns at once.
 func NewStation(credential *Credential, options StationOptions) (*Station, error) {
-	if id := credential.Identity(); id.Role != pki.Station {
+	if id := credential.Identity(); !id.Role.OffersReports() {
 		return nil, fmt.Errorf("offering reports needs a station's credential, and this is %s", id)
+	} else if (id.Role == pki.Agent) != (options.Gateway != 0) {
+		return nil, fmt.Errorf("a gateway must be named with a shared agent's credential and with no other, and this is %s", id)
 	}
 	if err := usable(credential, options.Servers); err != nil {
 		return nil, err
@@ -145,6 +159,9 @@ func newStation(credential *Credential, options StationOptions) *Station {
 		alarm:           time.NewTimer(0),
 		position:        options.Position,
 		standbyWanted:   make(chan struct{}, 1),
+	}
+	if options.Memory != nil {
+		options.Memory.Rewind() // an earlier station may have had it
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -188,17 +205,12 @@ func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) err
 		return ErrClosed
 	case s.reports[report.Id] != nil:
 		return ErrDuplicateID
-	case len(s.reports) >= room:
+	case len(s.reports)-s.recalled.pending >= room:
 		return ErrFull
 	}
 	s.noteSuspend(now)
-	p := s.spare.tail
-	if p == nil {
-		p = new(pending)
-	}
-	p.id, p.heard, p.refusedSince, p.wire = report.Id, heard, time.Time{}, p.wire[:0].withElement(report)
-	p.lot, p.uncertain = api.LotOf(report.Frame), uncertain
-	s.reports[p.id] = p
+	p := s.newPending(report.Id, heard, uncertain)
+	p.wire, p.lot = p.wire.withElement(report), api.LotOf(report.Frame)
 	if s.withdrawn[p.id] != nil {
 		s.namesakes.push(p)
 	} else {
@@ -208,9 +220,20 @@ func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) err
 		s.heardLive++
 	}
 	if s.link != nil && p.in != &s.withheld {
-		s.wakeBy(later(now.Add(s.options.Linger), s.liveThrottle.hold))
+		s.wakeBy(later(s.link.step.sendAt(now, s.options.Linger), s.liveThrottle.hold))
 	}
 	return nil
+}
+
+// newPending adds a report with no bytes, which the caller must move to a queue. The caller holds mu.
+func (s *Station) newPending(id uint64, heard time.Time, uncertain bool) *pending {
+	p := s.spare.tail
+	if p == nil {
+		p = new(pending)
+	}
+	p.id, p.heard, p.refusedSince, p.wire, p.uncertain = id, heard, time.Time{}, p.wire[:0], uncertain
+	s.reports[id] = p
+	return p
 }
 
 // Withdraw stops offering a report, and says whether it was pending. A node
@@ -220,7 +243,7 @@ func (s *Station) Withdraw(id uint64) bool {
 	defer s.mu.Unlock()
 	defer s.announce()
 	p := s.reports[id]
-	if p == nil {
+	if p == nil || p.isRecalled() {
 		return false
 	}
 	if p.sent {
@@ -246,7 +269,7 @@ func (s *Station) SetPosition(position *api.Position) {
 func (s *Station) Pending() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.reports)
+	return len(s.reports) - s.recalled.pending
 }
 
 // WaitConnected returns once a node is ready for reports. Offer need not wait.
@@ -254,9 +277,9 @@ func (s *Station) WaitConnected(ctx context.Context) error {
 	return s.await(ctx, func() bool { return s.link != nil })
 }
 
-// Flush returns once no report is pending, and OnAck has been told so.
+// Flush returns once no report is pending or recalled, and OnAck has been told so.
 func (s *Station) Flush(ctx context.Context) error {
-	err := s.await(ctx, func() bool { return len(s.reports) == 0 })
+	err := s.await(ctx, func() bool { return len(s.reports) == 0 && (s.options.Memory == nil || !s.options.Memory.Owes()) })
 	s.calling.Lock()
 	defer s.calling.Unlock()
 	return err
@@ -306,7 +329,10 @@ func (s *Station) announce() {
 }
 
 func (s *Station) forget(p *pending) {
-	delete(s.reports, p.id)
+	if delete(s.reports, p.id); p.isRecalled() {
+		s.options.Memory.Settle(p.debt)
+		p.debt, s.recalled.pending = recall.Debt{}, s.recalled.pending-1
+	}
 	s.recycle(p)
 }
 
@@ -354,6 +380,8 @@ const freshFor = time.Second
 // queueFor sorts a report by its age and its lot.
 func (s *Station) queueFor(p *pending, now time.Time) *queue {
 	switch fresh := now.Sub(p.heard) <= freshFor; {
+	case p.isRecalled():
+		return &s.backlog
 	case fresh && p.lot.IsClosed(s.closed.lots):
 		return &s.withheld
 	case fresh:

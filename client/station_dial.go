@@ -62,7 +62,9 @@ func (s *Station) found(h *search, l *link) {
 	case s.search != h:
 		l.hangUp(errRetired)
 	case h.firm:
-		s.adopt(l)
+		if s.adopt(l); s.standby != nil && s.shareZone(l.server, s.standby.server) {
+			s.wantStandby()
+		}
 	default:
 		s.search = nil
 		l.sayStandby() // a few bytes, on a link that has sent nothing yet, never block
@@ -88,8 +90,8 @@ func (s *Station) Lengths() frame.Lengths {
 	return slices.Clone(s.lengths)
 }
 
-// candidates shuffles the servers, so that stations spread evenly. The one to
-// avoid comes last, after those that only the credential still lists.
+// candidates shuffles the servers, so that stations spread evenly. Those that only the credential
+// still lists come later, then those in the zone of the one to avoid, and that one last.
 func (s *Station) candidates(avoid string) (servers []string) {
 	lists := [][]string{s.options.Servers}
 	if len(s.options.Servers) == 0 {
@@ -105,10 +107,23 @@ func (s *Station) candidates(avoid string) (servers []string) {
 			}
 		}
 	}
-	if i := slices.Index(servers, avoid); i >= 0 {
-		servers = append(slices.Delete(servers, i, i+1), avoid)
+	doubt := func(server string) int {
+		switch {
+		case server == avoid:
+			return 2
+		case s.shareZone(avoid, server):
+			return 1
+		}
+		return 0
 	}
+	slices.SortStableFunc(servers, func(a, b string) int { return doubt(a) - doubt(b) })
 	return servers
+}
+
+// shareZone reports whether a server that the station has met named another as being in its zone.
+func (s *Station) shareZone(met, other string) bool {
+	named, ok := s.sameZone.Load(met)
+	return ok && slices.Contains(named.([]string), other)
 }
 
 // race returns the first node to be ready. It brings in one server after
@@ -181,8 +196,12 @@ func (s *Station) pursue(ctx context.Context, server string, ready chan<- *link,
 
 // open returns a link whose node has said that it is ready. The link outlives ctx.
 func (s *Station) open(ctx context.Context, server string) (*link, error) {
-	l, err := s.greet(ctx, server)
+	done, err := s.awaitHandshake(ctx, server)
 	if err != nil {
+		return nil, err
+	}
+	l, err := s.greet(ctx, server)
+	if done(); err != nil {
 		return nil, err
 	}
 	if err := s.dropIfBarred(l); err != nil {
@@ -214,21 +233,27 @@ func (s *Station) greet(ctx context.Context, server string) (_ *link, err error)
 		}
 	}()
 
+	began := time.Now()
 	conn, roundTrip, err := connect(l.ctx, server)
 	if err != nil {
 		return nil, err
 	}
-	l.roundTrip = roundTrip
+	l.roundTrip, l.step = roundTrip, newStep(dial.RoundTrip(conn, time.Since(began)))
 	// Closing the socket itself never blocks, as a TLS goodbye could.
 	context.AfterFunc(l.ctx, func() { conn.Close() })
-	l.wire, err = s.options.Transport.open(l.ctx, conn, s.credential)
+	l.wire, err = s.options.Transport.open(l.ctx, conn, s.credential, s.options.Gateway)
 	if err != nil {
 		return nil, err
 	}
 	if err := nextReceipt(l.wire, &l.hello); err != nil {
+		if l.hello.Error != "" {
+			hear(s.credential, l.wire.node(), l.hello.Barred, s.options.Servers, nil)
+			s.dropBarred()
+		}
 		return nil, err
 	}
 	l.node = nodeOf(l.wire)
+	s.sameZone.Store(server, l.hello.SameZone)
 	hear(s.credential, l.wire.node(), l.hello.Barred, s.options.Servers, l.hello.Servers)
 	// From here on the link's watchdog notices silence, and probes would cost airtime.
 	return l, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})

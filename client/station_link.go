@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -26,13 +28,20 @@ type link struct {
 	roundTrip time.Duration
 	opened    time.Time
 	hello     api.Receipt
-	dismissed bool      // its node has asked the station to move
-	suspected bool      // the standby's node has lost its node
-	ready     sync.Once // tells OnConnection
+	barred    atomic.Pointer[[]*api.Revocation] // its node's list, if that has grown since
+	dismissed bool                              // its node has asked the station to move
+	suspected bool                              // the standby's node has lost its node
+	ready     sync.Once                         // tells OnConnection
 
 	live, backlog queue // in flight
 	answers       pace
+	step          step
 	position      *api.Position
+	spool         *api.Spool
+	turns         turns
+	headroom      headroom
+	clockS        uint32 // its node's, as it last said
+	answered      answering
 
 	// The watchdog is not reset by each receipt: it wakes about twice a second,
 	// and looks at these times.
@@ -124,6 +133,9 @@ func (s *Station) use(l *link) {
 		defer s.mu.Unlock()
 		s.watch(l)
 	})
+	if s.options.Memory != nil {
+		s.options.Memory.Ask(l.hello.Recall)
+	}
 	s.link, s.search, s.lastErr, s.narrowAt = l, nil, nil, time.Time{}
 	s.wakeBy(now)
 	s.announce()
@@ -138,7 +150,7 @@ func (s *Station) watchNow(l *link) {
 	l.lookAt(now, now)
 }
 
-// watch acts on a node's silence in three steps: it dials a standby if it has none, moves to that once
+// watch acts on a node's silence in three steps: it dials a standby if it has none in another zone, moves to that once
 // answers are overdue, and hangs up, which also frees a blocked write. It moves at the first step if
 // the standby's node has lost this one too, or this one has asked it to and answers nothing more.
 func (s *Station) watch(l *link) {
@@ -169,7 +181,7 @@ func (s *Station) watch(l *link) {
 	case now.Before(doubt):
 		l.lookAt(doubt, now)
 	case now.Before(move):
-		if s.standby == nil && now.After(s.trustUntil) {
+		if (s.standby == nil || s.shareZone(l.server, s.standby.server)) && now.After(s.trustUntil) {
 			s.redial(l.server, 0)
 		}
 		l.lookAt(move, now)
@@ -199,6 +211,7 @@ func (s *Station) receive(l *link) {
 			break
 		}
 		if len(receipt.Barred) > 0 {
+			l.barred.Store(new(receipt.Barred))
 			s.credential.Hear(l.wire.node(), receipt.Barred)
 			s.dropBarred()
 		}
@@ -287,20 +300,25 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 
 	s.mu.Lock()
 	now := time.Now()
+	l.step.hear(r, now)
+	l.clockS = cmp.Or(r.ClockS, l.clockS)
 	if l == s.link {
 		s.closeLots(r.ClosedLots, now)
 	}
 	if r.ClosedLots > 0 {
 		l.strainedUntil = now.Add(strainLasts)
 	}
+	s.hearTurn(l, r.Turn, now)
 	acked, inFlight := r.Acked[:0], l.inFlight()
 	// Live reports that are merely lingering have their alarm set already.
 	throttled, waiting := s.liveRoom(l) < s.liveWaiting(), s.liveWaiting()
 	for _, id := range r.Acked {
 		if p := s.land(l, id, now); p != nil {
 			s.relent(l, p, now)
+			if s.remember(l, p, now); !p.isRecalled() {
+				acked = append(acked, id)
+			}
 			s.forget(p)
-			acked = append(acked, id)
 			s.stalls = 0
 		}
 	}

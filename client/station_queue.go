@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/recall"
 )
 
 // pending is a report that has not been acknowledged. It is in exactly one
@@ -16,6 +17,8 @@ type pending struct {
 	sent  bool // and its link owes an answer
 
 	uncertain bool // heard is only a guess
+	// debt is set if a restored cluster has recalled it. The station's caller is told nothing of such a report.
+	debt recall.Debt
 
 	refusedSince, retryAt time.Time
 

@@ -145,12 +145,16 @@ func (s *Station) hasten(from int, now time.Time) {
 }
 
 // refuse sets reports aside, and holds back the others that the node would
-// refuse for the same reason. It leaves in r only the reports that were pending.
+// refuse for the same reason. It leaves in r only the reports that were pending, and are the caller's own.
 func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	liveInFlight, backlogInFlight := l.live.size, l.backlog.size
 	r.Ids = slices.DeleteFunc(r.Ids, func(id uint64) bool { return s.land(l, id, now) == nil })
+	ids := r.Ids
+	if s.recalled.pending > 0 {
+		r.Ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return s.reports[id].isRecalled() })
+	}
 	if r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED {
-		for _, id := range r.Ids {
+		for _, id := range ids {
 			if p := s.reports[id]; p != nil {
 				s.forget(p)
 			}
@@ -161,7 +165,7 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	limited := r.Reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 	overloaded := r.Reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED && l == s.link
 	some, live := false, false
-	for _, id := range r.Ids {
+	for _, id := range ids {
 		switch p := s.reports[id]; {
 		case !l.carries(p): // the node has named it twice
 		case overloaded && p.lot.IsClosed(s.closed.lots): // it waits for its lot, and the others need not

@@ -42,10 +42,10 @@ func (s *Station) send() {
 			l := s.link
 			s.nextBatch(&b, time.Now())
 			s.mu.Unlock()
-			if len(b.ids) == 0 {
+			if len(b.wire) == 0 {
 				break
 			}
-			if s.options.OnSend != nil {
+			if s.options.OnSend != nil && len(b.ids) > 0 {
 				s.calling.Lock()
 				s.options.OnSend(l.server, b.ids)
 				s.calling.Unlock()
@@ -62,12 +62,16 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	s.noteSuspend(now)
 	b.wire, b.ids, b.more = b.wire[:0], b.ids[:0], false
 	if !s.alarmAt.After(now) {
+		if s.link != nil && !s.alarmAt.IsZero() {
+			s.link.step.noteDelay(now.Sub(s.alarmAt))
+		}
 		s.alarmAt = time.Time{}
 	}
 	l := s.link
 	if l == nil {
 		return
 	}
+	s.recall(l, now)
 	if s.closed.lots > 0 && l.inFlight() == 0 && !now.Before(s.closed.until) {
 		s.closeLots(0, now)
 	}
@@ -89,21 +93,27 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	case live > 0:
 		b.fill(&s.late, &l.live, min(live, maxBatch), anyLot, liveSpread, now)
 	case s.backlogRoom(l) > 0 && !now.Before(s.backlogThrottle.hold):
-		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), l.answers.batch(now)), anyLot, backlogSpread, now)
+		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), l.answers.batch(now), l.headroom.batch()), anyLot, backlogSpread, now)
 	}
 	if len(b.ids) > 0 {
-		b.trailer.Position, b.trailer.HeardMore = nil, 0
+		b.trailer.Position, b.trailer.Spool, b.trailer.HeardMore = nil, nil, 0
 		if live > 0 {
 			b.trailer.HeardMore, s.heardLive = int32(min(s.heardLive, math.MaxInt32)-len(b.ids)), 0
 		}
 		if l.position != s.position {
 			l.position, b.trailer.Position = s.position, s.position
 		}
+		if l.spool != s.spool {
+			l.spool, b.trailer.Spool = s.spool, s.spool
+		}
+		b.trailer.LateAnswers, s.lateAnswers = s.lateAnswers, nil
 		b.wire = b.wire.with(&b.trailer)
 		if idle {
 			l.expectAnswer(now)
 		}
 	}
+	s.askTurn(b, l, live <= 0 && len(b.ids) > 0, now)
+	s.answerRecall(b, l, now)
 
 	due := func(at time.Time) {
 		if at.After(now) {
@@ -132,7 +142,7 @@ func (s *Station) backlogRoom(l *link) int {
 	if s.closed.lots > 0 || s.liveRoom(l) < s.liveWaiting() {
 		return 0 // live reports wait for their lots or their window, and go first
 	}
-	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), l.answers.window()-l.backlog.size)
+	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), min(l.answers.window(), l.headroom.window())-l.backlog.size)
 }
 
 // fill takes reports whose lot is at most last, of which from must have one.
@@ -142,8 +152,8 @@ func (b *batch) fill(from, to *queue, limit int, last api.Lot, spread time.Durat
 	waitedMs := now.Sub(first).Milliseconds()
 	b.trailer.WaitedMs = uint32(min(waitedMs, math.MaxUint32))
 	b.trailer.WaitedLongerS = uint32(min(max(0, waitedMs-math.MaxUint32)/1000, math.MaxUint32))
-	b.trailer.WaitUncertain = p.uncertain
-	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread && p.uncertain == b.trailer.WaitUncertain {
+	b.trailer.WaitUncertain, b.trailer.Recalled = p.uncertain, p.isRecalled()
+	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread && p.uncertain == b.trailer.WaitUncertain && p.isRecalled() == b.trailer.Recalled {
 		b.wire, b.ids = append(b.wire, p.wire...), append(b.ids, p.id)
 		next := p.next.drawn(last)
 		to.push(p)

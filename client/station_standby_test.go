@@ -116,3 +116,24 @@ func TestAStandbyOnANodeThatIsLostOrLeavingIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAStandbyInASilentNodesZoneIsNotReliedOn(t *testing.T) {
+	for neighbour, want := range map[bool]string{true: "dialling a spare", false: "staying"} {
+		onSceneWithStandby(t, func(s *scene, standby script) {
+			if neighbour {
+				s.sameZone.Store(s.first.link.server, []string{standby.link.server})
+			}
+			s.expect(510, want)
+		})
+	}
+}
+
+func TestAStationLooksInOtherZonesFirst(t *testing.T) {
+	s := &Station{options: StationOptions{Servers: []string{"a1", "a2", "b1", "b2", "c1"}}}
+	s.sameZone.Store("a1", []string{"a2"})
+	for range 20 {
+		if order := s.candidates("a1"); order[3] != "a2" || order[4] != "a1" {
+			t.Fatalf("to replace a1, it tries %v", order)
+		}
+	}
+}

@@ -16,5 +16,8 @@ func (s *Station) noteSuspend(now time.Time) {
 	for _, p := range s.reports {
 		p.heard = p.heard.Add(min(s.slept-slept, 0))
 	}
+	if s.options.Memory != nil && !s.clockAt.IsZero() {
+		s.options.Memory.Suspended(max(slept-s.slept, 0))
+	}
 	s.clockAt, s.slept = now, slept
 }

@@ -4,14 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // wire is a stream to a node. One goroutine may send while another receives.
@@ -24,8 +27,10 @@ type wire interface {
 
 // nextReceipt overwrites r, and turns a node's last word into an error.
 func nextReceipt(w wire, r *api.Receipt) error {
+	r.Turn = nil
 	r.Acked, r.Refused, r.Move, r.Error, r.Servers, r.Barred = r.Acked[:0], r.Refused[:0], false, "", nil, nil
 	r.ReadingBytes, r.Peers, r.ClosedLots = nil, nil, 0
+	r.PulseUs, r.NextPulseUs, r.ClockS = 0, 0, 0
 	if err := w.receive(r); err != nil {
 		return err
 	}
@@ -36,8 +41,11 @@ func nextReceipt(w wire, r *api.Receipt) error {
 }
 
 // open starts the transport on conn, for as long as ctx lasts.
-func (t Transport) open(ctx context.Context, conn net.Conn, credential *Credential) (wire, error) {
+func (t Transport) open(ctx context.Context, conn net.Conn, credential *Credential, gateway frame.EUI64) (wire, error) {
 	if t == GRPC {
+		if gateway != 0 {
+			ctx = metadata.AppendToOutgoingContext(ctx, api.GatewayMetadata, gateway.String())
+		}
 		return openGRPC(ctx, conn, credential)
 	}
 	secure := tls.Client(conn, credential.ClientTLS(api.StationProtocol))
@@ -46,6 +54,11 @@ func (t Transport) open(ctx context.Context, conn net.Conn, credential *Credenti
 	}
 	if secure.ConnectionState().NegotiatedProtocol != api.StationProtocol {
 		return nil, fmt.Errorf("the node does not speak %s", api.StationProtocol)
+	}
+	if gateway != 0 {
+		if _, err := secure.Write(binary.BigEndian.AppendUint64(nil, uint64(gateway))); err != nil {
+			return nil, err
+		}
 	}
 	return &framedWire{conn: secure}, nil
 }

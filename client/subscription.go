@@ -94,6 +94,9 @@ func (s *Subscription) Register(ctx context.Context) error {
 	return err
 }
 
+// Holder returns this holder's place among the name's others, after Register. A higher number is a later one. Do not call it during a Run.
+func (s *Subscription) Holder() uint64 { return s.holder }
+
 // Run takes the name from any earlier holder, and calls handle as ReadReadings does.
 // A batch is confirmed once handle returns nil. Run ends as ReadReadings does, or with
 // ErrFenced, and sends its last confirmations first. A shard with no leader delays the
@@ -288,7 +291,7 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver 
 			if first < at.next { // an accepted loss has taken the record that these were sent
 				b.Readings = b.Readings[min(at.next, b.NextOffset)-first:]
 			} else if resumed && first > at.next {
-				if err := s.client.Replay(ctx, &api.Span{Shard: shard, From: at.next, To: first}, take); err != nil {
+				if err := s.client.Replay(ctx, &api.Span{Shard: shard, From: at.next, To: first}, withholding(take)); err != nil {
 					return err
 				}
 			}
@@ -296,6 +299,18 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver 
 			return take(b)
 		},
 	}.follow(ctx, s.client))
+}
+
+// withholding makes a replay give what the subscription's stream would have.
+func withholding(take func(*api.ReadingBatch) error) func(*api.ReadingBatch) error {
+	return func(b *api.ReadingBatch) error {
+		for i, r := range b.Readings {
+			if r.InDoubt {
+				b.Readings[i] = &api.Reading{Offset: r.Offset, Erased: true, InDoubt: true}
+			}
+		}
+		return take(b)
+	}
 }
 
 func (s *Subscription) keepConfirming(ctx context.Context, shard uint32, h *holding) error {

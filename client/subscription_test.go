@@ -22,7 +22,7 @@ import (
 
 // oneShard serves an endless feed by a real shard's rules for consumers. It tells a first batch that the feed ends at 100.
 type oneShard struct {
-	api.UnimplementedFeedServer
+	blankTickets
 	topology *api.Topology
 	// lose is how many streams are yet to fail with all that they were granted on its way.
 	lose, streams atomic.Int32

@@ -33,7 +33,7 @@ func callOnName[Response any](ctx context.Context, c *Client, method string, req
 	}
 }
 
-// ticketAfter returns a ticket other than one that was refused. It is nil if the node asked is too old to give any.
+// ticketAfter returns a ticket other than one that was refused.
 func (c *Client) ticketAfter(ctx context.Context, refused *api.ConsumerTicket) (*api.ConsumerTicket, error) {
 	if ticket := c.ticket.Load(); ticket != refused {
 		return ticket, nil
@@ -48,7 +48,7 @@ func (c *Client) ticketAfter(ctx context.Context, refused *api.ConsumerTicket) (
 		return ticket, nil
 	}
 	ticket, err := call[api.ConsumerTicket](ctx, c, api.Feed_GetConsumerTicket_FullMethodName, &api.GetConsumerTicketRequest{})
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	if err != nil {
 		return nil, err
 	}
 	c.ticket.Store(ticket)

@@ -49,3 +49,10 @@ func TestARefusedCallTriesEveryNodesTicket(t *testing.T) {
 		t.Error("nobody was told of the repeated refusals")
 	}
 }
+
+// blankTickets is for the fake feeds that check no ticket.
+type blankTickets struct{ api.UnimplementedFeedServer }
+
+func (blankTickets) GetConsumerTicket(context.Context, *api.GetConsumerTicketRequest) (*api.ConsumerTicket, error) {
+	return new(api.ConsumerTicket), nil
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"maps"
@@ -204,7 +205,7 @@ func (s *Station) secondOpinion(ctx context.Context, l *link, wait time.Duration
 			s.running.Go(func() {
 				other, err := s.greet(ctx, server)
 				if err == nil {
-					if !other.hello.Move && s.credential.Trusts(other.wire.node()) == nil && !kept.Swap(true) {
+					if !other.hello.Move && s.trusts(other) == nil && !kept.Swap(true) {
 						other.sayStandby()
 						s.mu.Lock()
 						s.standBy(other)
@@ -241,8 +242,13 @@ func (s *Station) vet(ctx context.Context, l *link) bool {
 	return s.dropIfBarred(l) == nil
 }
 
+// trusts says why a node's acknowledgements would be worthless, if they would.
+func (s *Station) trusts(l *link) error {
+	return cmp.Or(s.credential.Trusts(l.wire.node()), s.credential.TrustsData(*cmp.Or(l.barred.Load(), &l.hello.Barred)))
+}
+
 func (s *Station) dropIfBarred(l *link) error {
-	err := s.credential.Trusts(l.wire.node())
+	err := s.trusts(l)
 	if err != nil {
 		l.hangUp(err)
 	}

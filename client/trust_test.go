@@ -44,3 +44,28 @@ func TestOnlyNodesRevocationsConcernClients(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASoundNodesLaterHistoryBarsData(t *testing.T) {
+	first, second, other := pki.BarLostData(1), pki.BarLostData(2), pki.BarLostData(3)
+	c := credentialFor("station:00800000a0001234")
+	c.Hear(credentialFor("node:1").Certificate(), []*api.Revocation{first, second})
+	for name, told := range map[string]struct {
+		barred []*api.Revocation
+		want   error
+	}{
+		"no loss":        {barring(7), pki.ErrGivenUp},
+		"the first only": {[]*api.Revocation{first}, pki.ErrGivenUp},
+		"both":           {[]*api.Revocation{first, second}, nil},
+		"one more":       {[]*api.Revocation{first, second, other}, nil},
+		"another":        {[]*api.Revocation{other}, nil},
+		"a restore":      {[]*api.Revocation{pki.BarEarlierNodes(1)}, nil},
+	} {
+		if err := c.TrustsData(told.barred); !errors.Is(err, told.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	c.Hear(credentialFor("node:2").Certificate(), barring(1))
+	if err := c.TrustsData(barring(1)); err != nil {
+		t.Errorf("a removed node's word still counts: %v", err)
+	}
+}

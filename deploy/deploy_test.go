@@ -33,14 +33,14 @@ func TestSystemdUnits(t *testing.T) {
 	if err != nil || len(units) == 0 {
 		t.Fatalf("%d units, error %v", len(units), err)
 	}
-	installed := regexp.MustCompile(`/usr/local/bin/reweave(-station)?`)
+	installed := regexp.MustCompile(`ExecStart=reweave(-station)?`)
 	for _, unit := range units {
 		text, err := os.ReadFile(unit)
 		if err != nil {
 			t.Fatal(err)
 		}
 		path := filepath.Join(t.TempDir(), filepath.Base(unit))
-		if err := os.WriteFile(path, installed.ReplaceAllLiteral(text, []byte(program)), 0o644); err != nil {
+		if err := os.WriteFile(path, installed.ReplaceAllLiteral(text, []byte("ExecStart="+program)), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		// A misspelt setting is only a warning, with an exit code of 0.

@@ -7,7 +7,7 @@ import (
 
 // Marks returns the chunks whose checks fail. Plain has none.
 func (l *Layout) Marks(frame []byte) (m Marks) {
-	if l.profile == Plain {
+	if !l.HasChecks() {
 		return 0
 	}
 	if len(frame) != l.size {

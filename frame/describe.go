@@ -35,7 +35,7 @@ type AirtimeAtSF struct {
 func (f *Format) Describe(p Profile) Description {
 	l := f.Layout(p)
 	d := Description{
-		Profile: p, Version: Version, ReadingBytes: f.readingLen, FrameBytes: l.OnAirSize(), RadioCRC: p == Plain,
+		Profile: p, Version: Version, ReadingBytes: f.readingLen, FrameBytes: l.OnAirSize(), RadioCRC: p.HasRadioCRC(),
 		CounterBits: l.CounterBits(), TagBits: l.TagBits(), Chunks: l.Chunks(), ChunkBytes: []int{},
 	}
 	if p != Plain {

@@ -40,6 +40,9 @@ func (l *Layout) PutCipher(frame, cipher []byte) {
 	copy(frame, whole)
 }
 
+// PutNwkAddr sets those bits of a frame of the right length.
+func (l *Layout) PutNwkAddr(frame []byte, addr NwkAddr) { l.addr.putNumber(frame, uint64(addr)) }
+
 // sized returns frame, or a copy that ends in zeros if it is too short.
 func (l *Layout) sized(frame []byte) []byte {
 	if len(frame) >= l.size {

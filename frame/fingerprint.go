@@ -28,6 +28,9 @@ var fingerprintBlock = block(bytes.Repeat([]byte{1}, len(block{})))
 
 // Fingerprint returns the key's fingerprint.
 func (k *Key) Fingerprint() Fingerprint {
+	if k.IsWithheld() && k.HasFingerprint() {
+		return Fingerprint(k[len(withheldMark)+1:])
+	}
 	var stream KeyStream
 	stream.cipher.SetKey((*block)(k))
 	return stream.Fingerprint()

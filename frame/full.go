@@ -53,7 +53,15 @@ func newCargoCRC(addr NwkAddr, tag uint64) cargoCRC {
 	var start [12]byte
 	binary.LittleEndian.PutUint32(start[:], uint32(addr))
 	binary.LittleEndian.PutUint64(start[4:], tag)
-	return cargoCRC(1).after(start[:11]...)
+	return cargoCRC(1).over(start[:11])
+}
+
+// over is after for many bytes.
+func (c cargoCRC) over(data []byte) cargoCRC {
+	if nativeCRC {
+		return cargoCRC(crc32c(uint32(c), data))
+	}
+	return c.after(data...)
 }
 
 func (c cargoCRC) after(data ...byte) cargoCRC {
@@ -147,7 +155,7 @@ func (l *Layout) residues(frame []byte) (residues uint64) {
 	frame = l.sized(frame)
 	cargo := l.reading.gather(space[:0], frame)
 	from := max(0, l.readingLen-MaxFill-1)
-	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(frame)).after(cargo[:from]...)
+	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(frame)).over(cargo[:from])
 	for _, b := range cargo[from:l.readingLen] {
 		residues, crc = residues<<8|uint64(b^byte(crc)), crc.after(b)
 	}

@@ -131,7 +131,7 @@ func (l *Layout) Size() int { return l.size }
 
 // OnAirSize is Size with the radio CRC, if the profile has it on.
 func (l *Layout) OnAirSize() int {
-	if l.profile == Plain {
+	if l.HasRadioCRC() {
 		return l.size + radioCRCLen
 	}
 	return l.size

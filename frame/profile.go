@@ -11,7 +11,7 @@ import (
 type Profile uint8
 
 const (
-	// Plain is unmodified LoRaWAN 1.0.x, with the radio CRC on. It is never repaired.
+	// Plain is unmodified LoRaWAN 1.0.x, with the radio CRC on.
 	Plain Profile = iota
 	// Lean is as long on the air as Plain.
 	Lean

@@ -61,6 +61,7 @@ func (l *Layout) Syndrome(frame []byte) Syndrome { return Syndrome{l.lo.sum(fram
 type wordTable struct {
 	ofZeros uint64
 	bytes   []byteTable
+	columns [][8]uint64 // by byte; only for sumColumns
 }
 
 type byteTable [2][16]uint64
@@ -68,6 +69,13 @@ type byteTable [2][16]uint64
 func (t *byteTable) of(b byte) uint64 { return t[0][b&15] ^ t[1][b>>4] }
 
 func (w *wordTable) sum(frame []byte) uint64 {
+	if nativeSum {
+		return w.ofZeros ^ sumColumns(w.columns[:len(frame)], frame)
+	}
+	return w.sumPortably(frame)
+}
+
+func (w *wordTable) sumPortably(frame []byte) uint64 {
 	sum, tables := w.ofZeros, w.bytes[:len(frame)]
 	for ; len(frame) >= 8; frame, tables = frame[8:], tables[8:] {
 		t, b := (*[8]byteTable)(tables), (*[8]byte)(frame)
@@ -82,7 +90,13 @@ func (w *wordTable) sum(frame []byte) uint64 {
 
 // newWordTable takes the word of each frame bit's column.
 func newWordTable(ofZeros uint64, size int, column func(bit int) uint64) wordTable {
-	w := wordTable{ofZeros, make([]byteTable, size)}
+	w := wordTable{ofZeros: ofZeros, bytes: make([]byteTable, size)}
+	if nativeSum {
+		w.columns = make([][8]uint64, size)
+		for bit := range 8 * size {
+			w.columns[bit/8][bit%8] = column(bit)
+		}
+	}
 	for i := range 2 * size {
 		nibble := &w.bytes[i/2][i%2]
 		for v := uint(1); v < 16; v++ {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
+	"fernmoor.example/reweave/internal/ops/backup/place"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -153,9 +155,12 @@ func (c *backupCmd) take(ctx context.Context, top *api.Topology, key age.Recipie
 }
 
 type restoreCmd struct {
-	File  *os.File `arg:"" help:"A file from 'backup'; - for standard input."`
+	From  string   `arg:"" help:"The directory or bucket of 'backups run', a file from 'backup', or - for standard input."`
 	Dir   string   `arg:"" help:"A new directory for the cluster's files."`
 	Nodes []string `arg:"" optional:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE. Default: those of the lost nodes."`
+
+	Key    []string `name:"backup-key" type:"path" sep:"none" placeholder:"FILE" help:"The key of the scheduled backups. Give it again for an earlier one."`
+	Backup string   `placeholder:"NAME" help:"One that 'backups list' shows. Default: the newest that is not damaged."`
 
 	Postgres      string   `placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
 	Table         []string `default:"reweave_readings" help:"Its tables of readings."`
@@ -181,11 +186,48 @@ func (c *restoreCmd) checkWitnessFlags(line *kong.Context) error {
 }
 
 func (c *restoreCmd) Run(ctx context.Context, line *kong.Context) error {
-	defer c.File.Close()
 	if err := c.checkWitnessFlags(line); err != nil {
 		return err
 	}
 	c.Table = slices.Compact(slices.Sorted(slices.Values(c.Table)))
+	debug.SetGCPercent(20) // a shard's tables have no pointers, so a collection costs little
+	restore := c.fromFile
+	if info, err := os.Stat(c.From); place.IsURL(c.From) || err == nil && info.IsDir() {
+		restore = c.fromShelf
+	}
+	return restore(ctx)
+}
+
+func (c *restoreCmd) fromShelf(ctx context.Context) error {
+	shelf, err := backup.ShelfAt(c.From)
+	if err != nil {
+		return err
+	}
+	keys, err := loadKeys(c.Key)
+	if err != nil {
+		return err
+	} else if keys == nil {
+		return errors.New("give the backups' private key with --backup-key FILE")
+	}
+	return c.failed(shelf.WithNewest(ctx, backup.Choice{Keys: keys, Name: c.Backup, PassedOver: func(name string, why error) {
+		fmt.Printf("Warning: %s is passed over: %v.\n", name, why)
+	}}, func(name string, from *backup.Backup) error {
+		say("Restoring %s.", name)
+		return c.restore(ctx, from)
+	}))
+}
+
+func (c *restoreCmd) fromFile(ctx context.Context) (err error) {
+	file := os.Stdin
+	if c.From != "-" {
+		if file, err = os.Open(kong.ExpandPath(c.From)); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	if c.Key != nil || c.Backup != "" {
+		return errors.New("a scheduled backup needs the erasures that are recorded beside it: name its directory, and choose it with --backup")
+	}
 	secret, err := passphrase(1)
 	if err != nil {
 		return err
@@ -194,24 +236,34 @@ func (c *restoreCmd) Run(ctx context.Context, line *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	failed := func(err error) error { return fmt.Errorf("nothing was restored from %s: %w", c.File.Name(), err) }
-	from, err := backup.Open(c.File, key)
-	if err != nil {
-		return failed(err)
+	from, err := backup.Open(file, key)
+	if err == nil {
+		err = c.restore(ctx, from)
 	}
+	return c.failed(err)
+}
+
+func (c *restoreCmd) failed(err error) error {
+	if err != nil {
+		return fmt.Errorf("nothing was restored from %s: %w", c.From, err)
+	}
+	return nil
+}
+
+func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 	if c.Postgres == "" && c.Kafka == nil && !c.AcceptRepeats {
-		return failed(errors.New("the backup does not know which readings were delivered after it. " +
-			"Give --postgres URL or --kafka BROKERS to learn that from a forwarder's table or topic, or else --accept-repeats"))
+		return errors.New("the backup does not know which readings were delivered after it. " +
+			"Give --postgres URL or --kafka BROKERS to learn that from a forwarder's table or topic, or else --accept-repeats")
 	}
 	var witnesses []backup.Witness
 	for i := 0; c.Postgres != "" && i < len(c.Table); i++ {
 		table, err := postgres.New(c.Postgres, c.Table[i])
 		if err != nil {
-			return failed(err)
+			return err
 		}
 		stored, err := table.OpenStored(ctx, from.Authority.Cluster())
 		if err != nil {
-			return failed(err)
+			return err
 		}
 		defer stored.Close(ctx)
 		witnesses = append(witnesses, stored)
@@ -219,25 +271,31 @@ func (c *restoreCmd) Run(ctx context.Context, line *kong.Context) error {
 	if c.Kafka != nil {
 		topic, err := c.topicAt(c.Kafka)
 		if err != nil {
-			return failed(err)
+			return err
 		}
 		stored, err := topic.OpenStored(ctx, from.Authority.Cluster(), from.Taken, filepath.Dir(filepath.Clean(c.Dir)))
 		if err != nil {
-			return failed(err)
+			return err
 		}
 		defer stored.Close()
 		witnesses = append(witnesses, stored)
 	}
 	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), backup.Witnesses{All: witnesses, AcceptRepeats: c.AcceptRepeats})
 	if err != nil {
-		return failed(err)
+		return err
 	}
 	fmt.Printf("The backup is of %s, and has %s.\n", from.Taken.UTC().Format(time.RFC3339), english.Plural(int(made.Sessions), "session", ""))
 	if len(witnesses) > 0 {
-		fmt.Printf("The forwarders stored %s, which will not be delivered again.\n", english.Plural(int(made.Witnessed), "later reading", ""))
+		fmt.Printf("The forwarders stored %s, which they will not get again.\n", english.Plural(int(made.Witnessed), "later reading", ""))
+	}
+	if topology.Recovering(made.Topology).GetRecalls() {
+		fmt.Println("Stations will send their reports since the backup again. Subscriptions will have those readings in doubt. The forwarder of a table or topic that you have not named will skip those that it has, unless it is of release 0.5.")
 	}
 	if made.Resent > 0 {
 		fmt.Printf("They lack %s of the backup, which every reader with stored cursors will get, even if it has had them.\n", english.Plural(int(made.Resent), "reading", ""))
+	}
+	if len(made.Erased) > 0 {
+		fmt.Printf("It has repeated the later erasure of %s.\n", english.Plural(len(made.Erased), "meter", ""))
 	}
 	for _, eui := range made.Torn {
 		fmt.Printf("Meter %s was being registered while the backup ran: import it again.\n", frame.EUI64(eui))
@@ -251,6 +309,9 @@ func (c *restoreCmd) Run(ctx context.Context, line *kong.Context) error {
 		}
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
+	if made.Topology.Backups != nil {
+		fmt.Printf("Give %s to 'reweave backups run', unless this is a rehearsal.\n", backup.CredentialIn(provision.Dir(c.Dir)))
+	}
 	printRecovery(made.Topology)
 	return nil
 }

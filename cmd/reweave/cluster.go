@@ -10,18 +10,19 @@ import (
 )
 
 type clusterCmd struct {
-	Init       clusterInitCmd    `cmd:"" help:"Make the files of a new cluster."`
-	Up         clusterUpCmd      `cmd:"" help:"Run a cluster on this machine until interrupted."`
-	Add        clusterAddCmd     `cmd:"" help:"Add a node, and wait until it holds its share."`
-	Drain      clusterDrainCmd   `cmd:"" help:"Move all replicas off a node."`
-	Remove     clusterRemoveCmd  `cmd:"" help:"Take a node out for good, draining it first if it is up."`
-	Replace    clusterReplaceCmd `cmd:"" help:"Put a new node in the place of another."`
-	Split      clusterSplitCmd   `cmd:"" help:"Divide shards in two, under load, so that more nodes can share them."`
-	Finalize   finalizeCmd       `cmd:"" help:"Make an upgrade final. No node can go back to the earlier release afterwards."`
-	Vouch      vouchCmd          `cmd:"" help:"Say that the survivors' disks were not restored, so that waiting groups go on with nothing lost."`
-	AcceptLoss acceptLossCmd     `cmd:"" help:"Give up the nodes that are down, lose what only they held, and restart the groups that wait."`
-	Discard    discardCmd        `cmd:"" help:"Delete what an accepted loss has set aside on some nodes, which no erasure reaches."`
-	Recovered  recoveredCmd      `cmd:"" help:"Open the cluster after a restore or an accepted loss, once it has been told what it forgot."`
+	Init       clusterInitCmd     `cmd:"" help:"Make the files of a new cluster."`
+	Up         clusterUpCmd       `cmd:"" help:"Run a cluster on this machine until interrupted."`
+	Add        clusterAddCmd      `cmd:"" help:"Add a node, and wait until it holds its share."`
+	Drain      clusterDrainCmd    `cmd:"" help:"Move all replicas off a node."`
+	Remove     clusterRemoveCmd   `cmd:"" help:"Take a node out for good, draining it first if it is up."`
+	Replace    clusterReplaceCmd  `cmd:"" help:"Put a new node in the place of another."`
+	Replicas   clusterReplicasCmd `cmd:"" help:"Keep three or five copies of each shard from now on, under load."`
+	Split      clusterSplitCmd    `cmd:"" help:"Divide shards in two, under load, so that more nodes can share them."`
+	Finalize   finalizeCmd        `cmd:"" help:"Make an upgrade final. No node can go back to the earlier release afterwards."`
+	Vouch      vouchCmd           `cmd:"" help:"Say that the survivors' disks were not restored, so that waiting groups go on with nothing lost."`
+	AcceptLoss acceptLossCmd      `cmd:"" help:"Give up the nodes that are down, lose what only they held, and restart the groups that wait."`
+	Discard    discardCmd         `cmd:"" help:"Delete what an accepted loss has set aside on some nodes, which no erasure reaches."`
+	Recovered  recoveredCmd       `cmd:"" help:"Open the cluster after a restore or an accepted loss, once it has been told what it forgot."`
 }
 
 // moving holds what the commands that move replicas share.
@@ -124,6 +125,15 @@ type clusterDrainCmd struct {
 
 func (c *clusterDrainCmd) Run(ctx context.Context) error {
 	return c.operate(ctx, provision.Operator{}, func(o *provision.Operator) error { return o.Drain(ctx, c.Node) })
+}
+
+type clusterReplicasCmd struct {
+	moving
+	Count uint32 `arg:"" enum:"3,5" help:"3 to outlive the loss of any node, or 5 for any two."`
+}
+
+func (c *clusterReplicasCmd) Run(ctx context.Context) error {
+	return c.operate(ctx, provision.Operator{}, func(o *provision.Operator) error { return o.Resize(ctx, c.Count) })
 }
 
 type clusterRemoveCmd struct {

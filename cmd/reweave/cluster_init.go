@@ -17,6 +17,7 @@ type clusterInitCmd struct {
 	Dir          string   `arg:"" help:"A new directory for the cluster's files."`
 	Nodes        []string `arg:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE, as stations and other nodes will reach them."`
 	Shards       int      `placeholder:"N" help:"Number of shards (default: four a node). 'cluster split' adds more later."`
+	Replicas     int      `default:"3" enum:"3,5" help:"Copies of each shard. Three outlive the loss of any node, and five of any two. 'cluster replicas' changes that later."`
 	ReadingBytes int      `default:"40" help:"Length of a reading, for meters that are given none. It cannot change later."`
 }
 
@@ -29,7 +30,7 @@ func (c *clusterInitCmd) Run() error {
 		}
 		return hosted.Bootstrap(loop.System, vfs.System, data, id, genesis, credential.StorageKeys()...)
 	}
-	plan := provision.Plan{Nodes: parseNodes(c.Nodes), Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
+	plan := provision.Plan{Nodes: parseNodes(c.Nodes), Shards: c.Shards, Replicas: c.Replicas, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
 	genesis, err := dir.Init(plan)
 	if err != nil {
 		return err
@@ -48,7 +49,8 @@ func parseNodes(places []string) (nodes []*api.Node) {
 
 func printNextSteps(did string, dir provision.Dir, top *api.Topology) {
 	nodes := topology.Active(top)
-	fmt.Printf("%s a cluster of %d nodes and %d shards. Move each node's directory to its machine, and start it:\n", did, len(nodes), len(topology.LiveShards(top)))
+	fmt.Printf("%s a cluster of %d nodes and %d shards, with %d replicas of each. Move each node's directory to its machine, and start it:\n",
+		did, len(nodes), len(topology.LiveShards(top)), topology.NodesNeeded(top))
 	for _, n := range nodes {
 		fmt.Printf("  %s   # %s\n", serveLine(dir, n.Id), n.Address)
 	}

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/cli"
+	"fernmoor.example/reweave/internal/ops/lookup"
 )
 
 // connection holds the flags of every command that talks to a cluster. Embed it.
@@ -42,4 +45,19 @@ func (c *connection) with(use func(*client.Client) error) error {
 	}
 	defer cluster.Close()
 	return use(cluster)
+}
+
+// meter needs no credential for an EUI.
+func (c *connection) meter(ctx context.Context, name lookup.Name) (eui frame.EUI64, err error) {
+	if eui, is := name.EUI(); is {
+		return eui, nil
+	}
+	if c.Credential == "" {
+		return 0, fmt.Errorf("%q is no EUI of 16 hex digits, and to look it up as an external id takes --credential", name)
+	}
+	err = c.with(func(cluster *client.Client) error {
+		eui, err = lookup.Meter(ctx, cluster, name)
+		return err
+	})
+	return eui, err
 }

@@ -36,7 +36,7 @@ func readingsIn(spans []*api.Span) (n uint64) {
 func readings(n uint64) string { return english.Plural(int(n), "reading", "") }
 
 type consumersListCmd struct {
-	connection
+	reporting
 	Names []string `arg:"" optional:"" name:"name" help:"The default, for admins, is all."`
 }
 
@@ -48,8 +48,7 @@ func (c *consumersListCmd) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tUNCONFIRMED\tIN DOUBT\tSPANS IN DOUBT")
+		list := consumerList{[]consumerRow{}}
 		for _, name := range c.Names {
 			consumer, err := cluster.GetConsumer(ctx, name)
 			if err != nil {
@@ -61,14 +60,37 @@ func (c *consumersListCmd) Run(ctx context.Context) error {
 			for _, period := range consumer.Forgotten {
 				fmt.Fprintf(os.Stderr, "%s %s.\n", name, health.Missed(period))
 			}
-			var spans []string
+			row := consumerRow{name, readingsIn(consumer.Unconfirmed), readingsIn(consumer.InDoubt), []string{}, consumer.Incomplete}
 			for _, span := range consumer.InDoubt {
-				spans = append(spans, tail.FormatSpan(span))
+				row.Spans = append(row.Spans, tail.FormatSpan(span))
 			}
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", name, readingsIn(consumer.Unconfirmed), readingsIn(consumer.InDoubt), strings.Join(spans, " "))
+			list.Consumers = append(list.Consumers, row)
 		}
-		return table.Flush()
+		return c.print(list)
 	})
+}
+
+type consumerList struct {
+	Consumers []consumerRow `json:"consumers"`
+}
+
+type consumerRow struct {
+	Name        string   `json:"name"`
+	Unconfirmed uint64   `json:"unconfirmed"`
+	InDoubt     uint64   `json:"in_doubt"`
+	Spans       []string `json:"spans_in_doubt"`
+	Incomplete  bool     `json:"partly_registered"`
+}
+
+func (l consumerList) String() string {
+	var b strings.Builder
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tUNCONFIRMED\tIN DOUBT\tSPANS IN DOUBT")
+	for _, row := range l.Consumers {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", row.Name, row.Unconfirmed, row.InDoubt, strings.Join(row.Spans, " "))
+	}
+	_ = table.Flush() // a Builder takes all
+	return b.String()
 }
 
 type namedConsumer struct {
@@ -76,18 +98,22 @@ type namedConsumer struct {
 	Name string `arg:"" help:"The consumer's name."`
 }
 
-type consumersRegisterCmd struct{ namedConsumer }
+type consumersRegisterCmd struct {
+	namedConsumer
+	printing
+}
 
 func (c *consumersRegisterCmd) Run(ctx context.Context) error {
 	return c.with(func(cluster *client.Client) error {
 		consumer, err := cluster.RegisterAnyway(ctx, c.Name)
 		if consumer.GetMissed() > 0 {
-			fmt.Printf("It will not get the %s that the other consumers have confirmed since a restore or an accepted loss. `reweave tail` prints those that are still kept.\n", readings(consumer.Missed))
+			c.say("It will not get the %s that the other consumers have confirmed since a restore or an accepted loss. `reweave tail` prints those that are still kept.", readings(consumer.Missed))
 		}
-		if err == nil {
-			fmt.Printf("%s is registered, with %s to confirm.\n", c.Name, readings(readingsIn(consumer.Unconfirmed)))
+		if err != nil {
+			return err
 		}
-		return err
+		c.say("%s is registered, with %s to confirm.", c.Name, readings(readingsIn(consumer.Unconfirmed)))
+		return c.conclude(object{"name": c.Name, "unconfirmed": readingsIn(consumer.Unconfirmed), "missed": consumer.Missed})
 	})
 }
 
@@ -131,6 +157,7 @@ func parseSpans(texts []string) (spans []*api.Span, err error) {
 
 type consumersReplayCmd struct {
 	doubts
+	alwaysJSON
 	Settle bool `help:"Settle each span once it is printed."`
 }
 
@@ -153,6 +180,7 @@ func (c *consumersReplayCmd) Run(ctx context.Context) error {
 
 type consumersSettleCmd struct {
 	doubts
+	printing
 	All bool `help:"Settle all that is in doubt now."`
 }
 
@@ -170,11 +198,11 @@ func (c *consumersSettleCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = cluster.Settle(ctx, c.Name, spans...)
-		if err == nil {
-			fmt.Printf("Settled %s.\n", readings(readingsIn(spans)))
+		if err := cluster.Settle(ctx, c.Name, spans...); err != nil {
+			return err
 		}
-		return err
+		c.say("Settled %s.", readings(readingsIn(spans)))
+		return c.conclude(object{"settled": readingsIn(spans)})
 	})
 }
 

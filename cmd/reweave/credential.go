@@ -12,15 +12,17 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
 
 type credentialCmd struct {
-	Issue  credentialIssueCmd  `cmd:"" help:"Make credential files for stations, consumers or admins."`
+	Issue  credentialIssueCmd  `cmd:"" help:"Make credential files for stations, shared agents, consumers, viewers or admins."`
+	List   credentialListCmd   `cmd:"" help:"List the credentials that have connected in the last 30 days, and the revocations."`
 	Renew  credentialRenewCmd  `cmd:"" help:"Give credential files a new key and term, in place."`
 	Revoke credentialRevokeCmd `cmd:"" help:"Bar credentials, also on connections that are open."`
-	Admit  credentialAdmitCmd  `cmd:"" help:"Let in the consumers and admins that are older than a restore or an accepted loss."`
+	Admit  credentialAdmitCmd  `cmd:"" help:"Let in the credentials that are older than a restore or an accepted loss."`
 	Rotate credentialRotateCmd `cmd:"" help:"Take the next of three steps that replace the authority's key."`
 }
 
@@ -50,7 +52,20 @@ func (a *authorityFlag) loadAuthority(c *connection) (*pki.Authority, provision.
 type issuing struct {
 	connection
 	authorityFlag
-	Days int `default:"730" help:"How long the credentials last."`
+	Days     int    `default:"730" help:"How long the credentials last."`
+	Gateways string `type:"path" placeholder:"FILE" help:"For a shared agent, the list of the gateways that it may speak for. A renewal otherwise keeps them."`
+}
+
+// gateways gives none if no list is named.
+func (c *issuing) gateways() (euis []uint64, _ error) {
+	if c.Gateways == "" {
+		return nil, nil
+	}
+	list, err := meterlist.LoadGateways(c.Gateways, meterlist.MayLackAddresses)
+	for eui := range list {
+		euis = append(euis, uint64(eui))
+	}
+	return euis, err
 }
 
 // issuer lists the servers of --server, or else those of the admin's
@@ -81,7 +96,7 @@ func identities(role pki.Role, names []string) (ids []pki.Identity, err error) {
 
 type credentialIssueCmd struct {
 	issuing
-	Role  pki.Role `arg:"" enum:"station,consumer,admin,node" help:"station, consumer, admin or node."`
+	Role  pki.Role `arg:"" help:"station, agent, consumer, viewer, admin or node."`
 	Names []string `arg:"" name:"name" help:"For a station, its gateway EUI; for a node, its id."`
 	Out   string   `default:"." placeholder:"DIR" help:"Where to write the files, each named ROLE-NAME.pem."`
 
@@ -97,6 +112,13 @@ func (c *credentialIssueCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	gateways, err := c.gateways()
+	if err != nil {
+		return err
+	}
+	if c.Role == pki.Agent && c.Gateways == "" {
+		return errors.New("give the gateways that the agent may speak for, with --gateways FILE")
+	}
 	if c.Role == pki.Node && !c.EmptyDisk && issuer.Authority.LacksOldStorageKeys() {
 		return errors.New("nothing was issued: release 0.4 took the second step of this rotation and kept no old storage key, so a new credential might not open its node's data. " +
 			"Renew the node's own credential instead. If that is lost, add --empty-disk, move the node's data directory aside, and let it fetch its data from the others")
@@ -108,7 +130,7 @@ func (c *credentialIssueCmd) Run() error {
 		}
 	}
 	for _, id := range ids {
-		if err := issuer.Issue(id, path(id)); err != nil {
+		if err := issuer.IssueFor(id, gateways, path(id)); err != nil {
 			return err
 		}
 		fmt.Println(path(id))
@@ -127,6 +149,13 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	gateways, err := c.gateways()
+	if err != nil {
+		return err
+	}
+	if len(gateways) > 0 && len(c.Files) > 1 {
+		return errors.New("--gateways is for one agent's credential at a time")
+	}
 	var top *api.Topology
 	if !c.Offline {
 		if err := c.with(func(admin *client.Client) error {
@@ -141,7 +170,7 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 	}
 	var problems error
 	for _, path := range c.Files {
-		if err := issuer.Renew(path, top); err != nil {
+		if err := issuer.RenewFor(path, gateways, top); err != nil {
 			problems = errors.Join(problems, err)
 		} else {
 			fmt.Println(path)
@@ -152,7 +181,7 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 
 type credentialRevokeCmd struct {
 	connection
-	Role   pki.Role `arg:"" optional:"" help:"station, consumer or admin."`
+	Role   pki.Role `arg:"" optional:"" help:"station, agent, consumer, viewer or admin."`
 	Names  []string `arg:"" optional:"" name:"name" help:"Every credential issued to these so far is revoked."`
 	Serial []string `help:"Revoke just the credentials with these serial numbers, from the first line of their files."`
 }

@@ -8,21 +8,25 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 
 type metersHistoryCmd struct {
 	reporting
-	DevEUI frame.EUI64 `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
-	Since  since       `placeholder:"WHEN" help:"A span such as 24h or 7d, a day such as 2026-11-30 in UTC, or an RFC 3339 time. The default is all that is kept."`
-	Until  until       `placeholder:"WHEN" help:"The end of the history, in the same forms. A day is included."`
+	Meter lookup.Name `arg:"" help:"An EUI or an external id."`
+	Since since       `placeholder:"WHEN" help:"A span such as 24h or 7d, a day such as 2026-11-30 in UTC, or an RFC 3339 time. The default is all that is kept."`
+	Until until       `placeholder:"WHEN" help:"The end of the history, in the same forms. A day is included."`
 }
 
 func (c *metersHistoryCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		request, err := report.HistoryRequest(c.DevEUI, report.Period{Since: c.Since.time, Until: c.Until.time})
+		eui, err := lookup.Meter(ctx, admin, c.Meter)
+		if err != nil {
+			return err
+		}
+		request, err := report.HistoryRequest(eui, report.Period{Since: c.Since.time, Until: c.Until.time})
 		if err != nil {
 			return err
 		}
@@ -35,7 +39,7 @@ func (c *metersHistoryCmd) Run(ctx context.Context) error {
 }
 
 type metersExportCmd struct {
-	connection
+	listing
 	Silent bool `help:"Only the silent meters: those that have missed their last two readings, or that have no interval and had none yesterday or today."`
 }
 
@@ -45,7 +49,7 @@ func (c *metersExportCmd) Run(ctx context.Context) error {
 		request = report.Silent(time.Now())
 	}
 	return c.with(func(admin *client.Client) error {
-		sessions, err := report.Export(ctx, admin, request, os.Stdout)
+		sessions, err := report.Export(ctx, admin, request, c.rows(report.Exported...))
 		if err != nil {
 			return fmt.Errorf("the list is cut short, after %d sessions: %w", sessions, err)
 		}

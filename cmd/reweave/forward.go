@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,6 +26,7 @@ import (
 type forwardCmd struct {
 	NetworkServer forwardNetworkServerCmd `cmd:"" help:"Send standard LoRaWAN frames over Semtech UDP, so that meters get their acknowledgements."`
 	MQTT          forwardMQTTCmd          `cmd:"" name:"mqtt" help:"Publish in ChirpStack's topics and JSON; each reading arrives once or is listed as in doubt."`
+	HTTP          forwardHTTPCmd          `cmd:"" name:"http" help:"Post signed batches of that JSON; each reading arrives once or is listed as in doubt."`
 	Postgres      forwardPostgresCmd      `cmd:"" help:"Store each reading in a table exactly once."`
 	Kafka         forwardKafkaCmd         `cmd:"" help:"Write each reading to a topic exactly once."`
 }
@@ -36,6 +36,8 @@ type sourceFlags struct {
 	cli.Probe
 	Name  string       `placeholder:"NAME" help:"Consumer name; each target needs its own. Default: the credential's name, a slash and this command's."`
 	Share client.Share `placeholder:"I/N" help:"Forward only part I of N of the shards, beside other forwarders of the same name. Kafka does not allow it."`
+
+	Standby bool `xor:"standby" help:"Wait while another forwarder of this name and share does the work, and take over when it fails. Give this to all of them."`
 }
 
 // run gives use a source that waits for the cluster without end.
@@ -54,6 +56,7 @@ func (f *sourceFlags) run(ctx context.Context, target string, use func(context.C
 	defer cluster.Close()
 	name := cmp.Or(f.Name, credential.Identity().Name+"/"+target)
 	source := forward.Source{Client: cluster, Cluster: credential.Cluster(), Name: name, Named: f.Name != "", Share: f.Share, Log: log, Counts: new(forward.Counts)}
+	source.Post = forward.NewPost(name, f.Share, f.Standby)
 	monitor := forward.NewMonitor(source)
 	stopProbes, err := probe.Serve(f.HTTP, monitor)
 	if err != nil {
@@ -63,7 +66,7 @@ func (f *sourceFlags) run(ctx context.Context, target string, use func(context.C
 	if f.HTTP != "" {
 		go monitor.Run(ctx)
 	}
-	err = use(ctx, source)
+	err = explainDrops(use(ctx, source))
 	if errors.Is(err, client.ErrFenced) {
 		return fenced{err}
 	}
@@ -81,7 +84,7 @@ func (fenced) ExitCode() int { return 4 }
 
 type subscriptionFlags struct {
 	sourceFlags
-	Replay bool `help:"Send the readings that are in doubt again, and exit."`
+	Replay bool `xor:"standby" help:"Send the readings that are in doubt again, and exit."`
 }
 
 type forwardNetworkServerCmd struct {
@@ -99,7 +102,11 @@ func (c *forwardNetworkServerCmd) Run(ctx context.Context) error {
 		if c.Replay {
 			return server.Replay(ctx, from)
 		}
-		return server.Run(ctx, from)
+		server.Close()
+		return forward.TakeTurns(ctx, from, func() (forward.Job, error) {
+			server, err := netserver.New(c.Address, from.Log)
+			return forward.Job{Run: server.Run, Reach: func(ctx context.Context) error { return server.Reach(ctx, from) }, Close: server.Close}, err
+		})
 	})
 }
 
@@ -125,12 +132,8 @@ func explainDrops(err error) error {
 	if !is {
 		return err
 	}
-	var spans []string
-	for _, span := range dropped.Spans {
-		spans = append(spans, tail.FormatSpan(span))
-	}
 	return brokerDropped{fmt.Errorf("the broker has dropped messages that it had acknowledged, and its log says for which subscriber. Lift its limit on queued messages. "+
-		"To send the readings that may be missing, run this command with --replay --spans %s", strings.Join(spans, ","))}
+		"To send the readings that may be missing, run this command with --replay --spans %s", dropped.Spans)}
 }
 
 func (c *forwardMQTTCmd) Run(ctx context.Context) error {
@@ -154,11 +157,16 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 		subscriber := &forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}
 		switch {
 		case len(spans) > 0:
-			return explainDrops(subscriber.ReplaySpans(ctx, spans))
+			return subscriber.ReplaySpans(ctx, spans)
 		case c.Replay:
-			return explainDrops(subscriber.Replay(ctx))
+			return subscriber.Replay(ctx)
 		}
-		return explainDrops(subscriber.Run(ctx))
+		return forward.TakeTurns(ctx, from, func() (forward.Job, error) {
+			broker, err := mqtt.New(config)
+			return forward.Job{Reach: broker.Reach, Run: func(ctx context.Context, from forward.Source) error {
+				return (&forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}).Run(ctx)
+			}}, err
+		})
 	})
 }
 
@@ -167,7 +175,7 @@ type storeFlags struct {
 	Skip string `placeholder:"SPAN" help:"Give up these lost readings, as 'consumers skip' does, and move the stored cursor past them."`
 }
 
-func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store) (err error) {
+func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store, reach func(context.Context) error) (err error) {
 	var lost *api.Span
 	if f.Skip != "" {
 		lost, err = tail.ParseSpan(f.Skip)
@@ -175,7 +183,10 @@ func (f *storeFlags) runStore(ctx context.Context, target string, store forward.
 	if err != nil {
 		return err
 	}
-	return f.run(ctx, target, func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, store, lost) })
+	job := forward.Job{Reach: reach, Run: func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, store, lost) }}
+	return f.run(ctx, target, func(ctx context.Context, from forward.Source) error {
+		return forward.TakeTurns(ctx, from, func() (forward.Job, error) { return job, nil })
+	})
 }
 
 type forwardPostgresCmd struct {
@@ -189,5 +200,5 @@ func (c *forwardPostgresCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.runStore(ctx, "postgres", table)
+	return c.runStore(ctx, "postgres", table, table.Reach)
 }

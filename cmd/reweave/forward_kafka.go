@@ -48,5 +48,5 @@ func (c *forwardKafkaCmd) Run(ctx context.Context) error {
 		return err
 	}
 	topic.Replicas = int(c.Replicas)
-	return c.runStore(ctx, "kafka", topic)
+	return c.runStore(ctx, "kafka", topic, topic.Reach)
 }

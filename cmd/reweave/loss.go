@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
 )
 
@@ -95,6 +96,11 @@ func (c *acceptLossCmd) accept(ctx context.Context, admin *client.Client, loss p
 	}
 	if slices.Contains(forced, uint32(topology.MetadataGroup(top))) {
 		fmt.Println("Recent revocations and removals may have been lost. Repeat those that were made with another credential file than this one.")
+		for _, id := range loss.Nodes {
+			if hint := health.NodeNeedsAdmitting(top, id); hint != "" {
+				fmt.Println(hint)
+			}
+		}
 		if err := c.repeatRecordedOrWarn(ctx, admin); err != nil {
 			return err
 		}

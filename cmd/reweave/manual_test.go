@@ -14,7 +14,7 @@ import (
 // Every command and flag that an operator is told to use must exist.
 func TestOperatorsCommandsExist(t *testing.T) {
 	root := kong.Must(&commands{}).Model.Node
-	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|&& |until )reweave ([a-z][^`&;|\n]*)")
+	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|ExecStart=|&& |until )reweave ([a-z][^`&;|\n]*)")
 	expand := strings.NewReplacer("forward %i", "forward mqtt", "sync %i", "sync chirpstack", "reweave-station --", "reweave station --")
 	for _, pattern := range []string{"deploy/systemd/*.service", "docs/*.md", "internal/ops/health/*.go"} {
 		files, _ := filepath.Glob("../../" + pattern)

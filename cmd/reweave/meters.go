@@ -8,7 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -17,7 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/report"
 )
@@ -26,6 +26,7 @@ type metersCmd struct {
 	Import metersImportCmd `cmd:"" help:"Add or re-key the meters in a CSV or JSON file."`
 	Add    metersPutCmd    `cmd:"" help:"Add one meter, with the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Rekey  metersRekeyCmd  `cmd:"" help:"Give a known meter its new address, and the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
+	Set    metersSetCmd    `cmd:"" help:"Change the settings or the external ids of known meters, without their keys."`
 	Remove metersRemoveCmd `cmd:"" help:"End every session of some meters."`
 	Erase  metersEraseCmd  `cmd:"" help:"Remove some meters, and erase their readings and reports. This cannot be undone."`
 	Show   metersShowCmd   `cmd:"" help:"List a meter's sessions, without their keys."`
@@ -105,38 +106,59 @@ func (f *ruleFlags) ruled() (d meterlist.Defaults, err error) {
 	return d, nil
 }
 
+type appKeyFlag struct {
+	NoAppSKey bool `name:"no-app-s-key" help:"Register a meter whose AppSKey is missing or wrapped all the same. Its readings are delivered as ciphertext."`
+}
+
 type handoverFlag struct {
 	Handover bool `help:"Another system has delivered a new meter's readings below its counter, so refuse those that stations still hold."`
 }
 
 type metersPutCmd struct {
-	connection
-	DevEUI   string `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
+	reporting
+	DevEUI   string `arg:"" name:"dev-eui" help:"16 hexadecimal digits. For rekey, an external id will do."`
 	DevAddr  string `arg:"" name:"dev-addr" help:"8 hexadecimal digits."`
 	NextFcnt uint32 `help:"The last counter used, plus 1."`
 	handoverFlag
 	Pending bool `help:"The network server has yet to see this session used, so accept it beside the current one."`
+	appKeyFlag
+	externalIDFlag
 	profileFlags
 }
 
 func (c *metersPutCmd) Run(ctx context.Context) error { return c.put(ctx, false) }
 
 func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
-	if c.Profile == "" && (c.Fport != nil || c.Confirmed != nil || c.ADR != nil || c.OtherFormats != "") {
-		return errors.New("--fport, --confirmed, --adr and --other-formats go with --profile")
+	if c.Profile == "" {
+		if err := cmp.Or(
+			refuse(c.Fport != nil, "--fport needs --profile"), refuse(c.Confirmed != nil, "--confirmed needs --profile"),
+			refuse(c.ADR != nil, "--adr needs --profile"), refuse(c.OtherFormats != "", "--other-formats needs --profile"),
+		); err != nil {
+			return err
+		}
 	}
 	// Keys have no flags, since every user of a machine can read a command line.
 	nwkSKey, appSKey := os.Getenv("REWEAVE_NWK_S_KEY"), os.Getenv("REWEAVE_APP_S_KEY")
-	if nwkSKey == "" || appSKey == "" {
-		return errors.New("put the session keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY")
+	if err := cmp.Or(
+		refuse(nwkSKey == "", "put the network session key in REWEAVE_NWK_S_KEY"),
+		refuse(appSKey == "" && !c.NoAppSKey, "put the application session key in REWEAVE_APP_S_KEY, or add --no-app-s-key if you do not hold it"),
+	); err != nil {
+		return err
 	}
-	sessions, err := meterlist.Device{EUI: c.DevEUI, Current: meterlist.Session{Addr: c.DevAddr, NwkSKey: nwkSKey, AppSKey: appSKey}}.Sessions(c.defaults())
+	defaults := c.defaults()
+	defaults.NoAppSKey = c.NoAppSKey
+	sessions, err := meterlist.Device{EUI: c.DevEUI, ExternalID: c.ExternalID, Current: meterlist.Session{Addr: c.DevAddr, NwkSKey: nwkSKey, AppSKey: appSKey}}.Sessions(defaults)
 	if err != nil {
 		return err
 	}
 	m := sessions[0]
 	m.NextFcnt, m.CounterUnknown, m.Pending, m.Handover = c.NextFcnt, false, c.Pending, c.Handover
 	return c.with(func(admin *client.Client) error {
+		if m.ExternalId != nil {
+			if err := checkStoresIDs(ctx, admin); err != nil {
+				return err
+			}
+		}
 		if mustExist {
 			info, err := admin.GetMeter(ctx, m.DevEui)
 			if err != nil {
@@ -149,45 +171,67 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 		done, err := admin.PutMeters(ctx, m)
 		switch eui := frame.EUI64(m.DevEui); {
 		case err != nil:
+			return err
 		case done.Superseded > 0:
-			err = fmt.Errorf("a later session of %s has replaced this one, so nothing changed: to go back to it, remove the meter first", eui)
+			return fmt.Errorf("a later session of %s has replaced this one, so nothing changed: to go back to it, remove the meter first", eui)
 		case done.Added > 0:
-			fmt.Println("added", eui)
+			c.say("added %s", eui)
 		case done.Pending > 0:
-			fmt.Println("added a pending session to", eui)
+			c.say("added a pending session to %s", eui)
 		case done.AppKeysChanged > 0:
-			fmt.Printf("changed the AppSKey of %s. %s\n", eui, correctAdvice)
+			c.say("changed the AppSKey of %s. %s", eui, correctAdvice)
 		case done.Rekeyed > 0:
-			fmt.Println("re-keyed", eui)
+			c.say("re-keyed %s", eui)
 		case done.PerhapsNew > 0:
-			fmt.Println("stored the session of", eui)
+			c.say("stored the session of %s", eui)
 		default:
-			fmt.Println(eui, "has this session already")
+			c.say("%s has this session already", eui)
 		}
-		return err
+		return c.conclude(countsOf(done))
 	})
+}
+
+func countsOf(done *api.PutMetersResponse) object {
+	return object{
+		"added": done.GetAdded(), "rekeyed": done.GetRekeyed(), "known": done.GetKnown(), "superseded": done.GetSuperseded(), "pending": done.GetPending(),
+		"app_keys_changed": done.GetAppKeysChanged(), "perhaps_new": done.GetPerhapsNew(), "conflicts": len(done.GetConflicts()),
+	}
 }
 
 type metersRekeyCmd metersPutCmd
 
-func (c *metersRekeyCmd) Run(ctx context.Context) error { return (*metersPutCmd)(c).put(ctx, true) }
-
-type metersRemoveCmd struct {
-	connection
-	DevEUIs []frame.EUI64 `arg:"" name:"dev-eui" help:"16 hexadecimal digits each."`
-}
-
-func (c *metersRemoveCmd) Run(ctx context.Context) error {
-	euis := numbersOf(c.DevEUIs)
-	return c.with(func(admin *client.Client) error {
-		removed, err := admin.RemoveMeters(ctx, euis...)
+func (c *metersRekeyCmd) Run(ctx context.Context) error {
+	if _, err := (meterlist.Device{EUI: c.DevEUI}).Sessions(meterlist.Defaults{SettingsOnly: true}); err != nil { // in none of a list's spellings of an EUI
+		eui, err := c.meter(ctx, lookup.Name(c.DevEUI))
 		if err != nil {
 			return err
 		}
-		if fmt.Printf("Removed %d of %d meters.\n", removed, len(euis)); removed == len(euis) {
-			return nil
+		c.DevEUI = eui.String()
+	}
+	return (*metersPutCmd)(c).put(ctx, true)
+}
+
+type metersRemoveCmd struct {
+	reporting
+	repeating
+	Meters []lookup.Name `arg:"" name:"meter" help:"EUIs or external ids."`
+}
+
+func (c *metersRemoveCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		euis, err := lookup.Meters(ctx, admin, c.Meters...)
+		if err != nil {
+			return err
 		}
-		return checkKnown(ctx, admin, c.DevEUIs)
+		removed, err := admin.RemoveMetersAt(ctx, time.Time(c.At), numbersOf(euis)...)
+		if err != nil {
+			return err
+		}
+		c.say("Removed %d of %d meters.", removed, len(euis))
+		if err := c.conclude(object{"dev_euis": euis, "removed": removed}); err != nil || removed == len(euis) {
+			return err
+		}
+		return checkKnown(ctx, admin, euis)
 	})
 }
 
@@ -222,13 +266,17 @@ func (u undone) Error() string { return string(u) }
 func (undone) ExitCode() int   { return 2 }
 
 type metersShowCmd struct {
-	connection
-	DevEUI frame.EUI64 `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
+	reporting
+	Meter lookup.Name `arg:"" help:"An EUI or an external id."`
 }
 
 func (c *metersShowCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		info, err := admin.GetMeter(ctx, uint64(c.DevEUI))
+		eui, err := lookup.Meter(ctx, admin, c.Meter)
+		if err != nil {
+			return err
+		}
+		info, err := admin.GetMeter(ctx, uint64(eui))
 		if err != nil {
 			return err
 		}
@@ -236,19 +284,6 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tINTERVAL\tSTATE")
-		for _, s := range info.Sessions {
-			state := strings.ToLower(strings.TrimPrefix(s.State.String(), "SESSION_STATE_"))
-			if s.Suspended {
-				state += ", and suspended: only its AppSKey has changed at the network server"
-			}
-			if s.CounterReset {
-				state += ", and its counter was reset: the meter needs new keys"
-			}
-			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
-				cmp.Or(s.ReadingBytes, top.ReadingBytes), cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), cmp.Or(report.Sends(s), "-"), cmp.Or(meterlist.Interval(s), "-"), state)
-		}
-		return table.Flush()
+		return c.print(report.NewMeter(info, top.ReadingBytes))
 	})
 }

@@ -5,33 +5,77 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/server/admin"
 )
 
-type metersEraseCmd metersRemoveCmd
+// repeating has the flag of the commands that must be repeated after a restore.
+type repeating struct {
+	At loggedTime `placeholder:"TIME" help:"After a restore: when this was first done, as the admin log has it, or 'now'."`
+}
+
+type loggedTime time.Time
+
+// UnmarshalText is called by kong.
+func (t *loggedTime) UnmarshalText(text []byte) error {
+	if string(text) == "now" {
+		*t = loggedTime(time.Now())
+	} else if (*time.Time)(t).UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither 'now' nor a time with its zone, such as 2027-01-09T02:21:10.5Z", text)
+	}
+	return nil
+}
+
+type metersEraseCmd struct {
+	reporting
+	repeating
+	Meters []lookup.Name `arg:"" name:"meter" help:"EUIs or external ids."`
+	Yes    bool          `help:"Do not ask first, as it does at a terminal."`
+}
 
 func (c *metersEraseCmd) Run(ctx context.Context) error {
 	return c.with(func(cluster *client.Client) error {
-		removed, err := cluster.EraseMeters(ctx, numbersOf(c.DevEUIs)...)
-		if err != nil && !errors.Is(err, client.ErrErasureIncomplete) { // a status says more, and a node of the last release says nothing
+		euis, err := lookup.Meters(ctx, cluster, c.Meters...)
+		if err == nil {
+			err = lookup.CheckNoneIsAnID(ctx, cluster, c.Meters...)
+		}
+		if err == nil && !c.Yes {
+			err = confirmErasure(ctx, cluster, euis)
+		}
+		if err != nil {
+			return err
+		}
+		for i, name := range c.Meters {
+			if _, isEUI := name.EUI(); !isEUI { // the id is about to go, and consumers' rows have only the EUI
+				c.say("%s is the meter %s.", name, euis[i])
+			}
+		}
+		removed, err := cluster.EraseMetersAt(ctx, time.Time(c.At), numbersOf(euis)...)
+		if status.Code(err) == codes.FailedPrecondition { // their external ids may be gone
+			return fmt.Errorf("%s: %s", strings.Trim(fmt.Sprint(euis), "[]"), status.Convert(err).Message())
+		} else if err != nil && !errors.Is(err, client.ErrErasureIncomplete) { // a status says more, and a node of the last release says nothing
 			return err
 		}
 		silent, err := checkNoCopyIsLeft(ctx, cluster)
 		if err != nil {
 			return fmt.Errorf("%w: %w", client.ErrErasureIncomplete, err)
 		}
-		fmt.Printf("Erased %s, of which %d had still been registered. Earlier backups and consumers keep what they have.\n", english.Plural(len(c.DevEUIs), "meter", ""), removed)
+		c.say("Erased %s, of which %d had still been registered. Consumers, and the backups that were taken by hand, keep what they have.", english.Plural(len(euis), "meter", ""), removed)
 		for _, id := range silent {
-			fmt.Printf("Node %d does not answer, so the erasure is incomplete on its disk. It completes that by itself when it returns. If it never does, destroy that disk.\n", id)
+			c.say("Node %d does not answer, so the erasure is incomplete on its disk. It completes that by itself when it returns. If it never does, destroy that disk.", id)
 		}
-		return nil
+		return c.conclude(object{"dev_euis": euis, "removed": removed, "silent_nodes": append([]uint32{}, silent...)})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -28,18 +29,18 @@ import (
 )
 
 type metersImportCmd struct {
-	connection
+	reporting
 	File        *os.File `arg:"" help:"CSV or JSON, plain or as The Things Stack, ChirpStack or Kerlink give it, or - for standard input."`
 	DryRun      bool     `help:"Only check the file. With a credential, also look in the cluster for other meters with its keys."`
 	SkipBadRows bool     `help:"Import the good rows of a file that has bad ones."`
 	NewMeters   bool     `help:"Meters with no counter have sent nothing yet. Without this, their counters are searched for."`
 	handoverFlag
+	appKeyFlag
+	idColumnFlag
 	ruleFlags
 }
 
 func (c *metersImportCmd) Run(ctx context.Context) error {
-	defer c.File.Close()
-	defer context.AfterFunc(ctx, func() { c.File.Close() })() // Ctrl-C ends the reading
 	if c.DryRun {
 		return c.run(ctx, nil)
 	}
@@ -52,34 +53,36 @@ func (c *metersImportCmd) Run(ctx context.Context) error {
 	})
 }
 
-func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
+func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err error) {
 	defaults, err := c.ruled()
 	if err != nil {
 		return err
 	}
-	first, second, size := twice(c.File)
-	bar := progressBar("checking", size)
-	defaults.NewMeters, defaults.Handover = c.NewMeters, c.Handover
-	list, err := meterlist.Check(io.TeeReader(first, bar), defaults)
-	_ = bar.Finish()
-	err = cmp.Or(ctx.Err(), err)
+	defaults.NewMeters, defaults.Handover, defaults.IDColumn, defaults.NoAppSKey = c.NewMeters, c.Handover, c.IDColumn, c.NoAppSKey
+	list, second, err := checkList(ctx, c.File, defaults)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)
 	}
-	describe(list, defaults)
-	switch {
-	case list.Bad > 0 && !c.SkipBadRows:
-		return fmt.Errorf("nothing was imported, because of %s: mend the file, or add --skip-bad-rows", english.Plural(list.Bad, "bad row", ""))
+	c.describe(list, defaults)
+	done := &api.PutMetersResponse{}
+	defer func() { err = cmp.Or(err, c.conclude(outcomeOf(list, done))) }() // a script needs the counts most when it fails
+	switch err := refuseBadRows(list, c.SkipBadRows); {
+	case err != nil:
+		return fmt.Errorf("nothing was imported, because of %w", err)
 	case list.Good == 0:
 		return fmt.Errorf("%s has no meter to import", c.File.Name())
 	case c.DryRun:
-		fmt.Println("This was a dry run, so nothing was imported.")
-		return cmp.Or(c.compare(ctx, list.Meters(second)), unsupported(list))
+		c.say("This was a dry run, so nothing was imported.")
+		done.Conflicts, err = c.compare(ctx, list.Meters(second))
+		return cmp.Or(err, unsupported(list))
 	}
 
 	top, err := admin.Topology(ctx)
 	if err == nil {
 		_, err = topology.AddLengths(top, list.Lengths)
+	}
+	if err == nil && list.HasIDs {
+		err = checkStoresIDs(ctx, admin)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
@@ -88,18 +91,18 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	bar = progressBar("importing", int64(list.Good+list.Pending))
-	done, err := admin.LoadMeters(ctx, list.Meters(second), func(stored int) { _ = bar.Set(stored) })
+	bar := progressBar("importing", int64(list.Good+list.Pending))
+	done, err = admin.LoadMeters(ctx, list.Meters(second), func(stored int) { _ = bar.Set(stored) })
 	_ = bar.Finish()
-	fmt.Printf("Added %d, re-keyed %d, already known %d, left alone for a later session %d.\n", done.Added, done.Rekeyed, done.Known, done.Superseded)
+	c.say("Added %d, re-keyed %d, already known %d, left alone for a later session %d.", done.Added, done.Rekeyed, done.Known, done.Superseded)
 	if done.PerhapsNew > 0 {
-		fmt.Printf("Stored, and perhaps new: %d. A node's answer was lost, so it is not known whether the cluster had those before.\n", done.PerhapsNew)
+		c.say("Stored, and perhaps new: %d. A node's answer was lost, so it is not known whether the cluster had those before.", done.PerhapsNew)
 	}
 	if done.Pending > 0 {
-		fmt.Printf("Added %s.\n", english.Plural(int(done.Pending), "pending session", ""))
+		c.say("Added %s.", english.Plural(int(done.Pending), "pending session", ""))
 	}
 	if done.AppKeysChanged > 0 {
-		fmt.Printf("Changed the AppSKey of %s. %s\n", english.Plural(int(done.AppKeysChanged), "meter", ""), correctAdvice)
+		c.say("Changed the AppSKey of %s. %s", english.Plural(int(done.AppKeysChanged), "meter", ""), correctAdvice)
 	}
 	nameTwins(done.Conflicts)
 	var refusal error
@@ -122,6 +125,22 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	return unsupported(list)
 }
 
+func outcomeOf(list *meterlist.List, done *api.PutMetersResponse) object {
+	outcome, problems := countsOf(done), []string{}
+	for _, p := range list.Problems {
+		problems = append(problems, p.Error())
+	}
+	u := list.Unsupported
+	maps.Copy(outcome, object{
+		"found": list.Good, "bad": list.Bad, "problems": problems, "no_app_s_key": list.NoAppSKey, "no_counter": list.NoCounter,
+		"left_out": object{
+			"repeated": list.Repeats, "no_session": list.NoSession, "lorawan_1_1": u[meterlist.LaterVersion],
+			"short_counter": u[meterlist.ShortCounter], "multicast": u[meterlist.Multicast], "disabled": u[meterlist.Disabled],
+		},
+	})
+	return outcome
+}
+
 // unsupported fails if a list has meters that send readings, and that Reweave cannot serve.
 func unsupported(list *meterlist.List) error {
 	if n := list.Unsupported[meterlist.LaterVersion] + list.Unsupported[meterlist.ShortCounter]; n > 0 {
@@ -133,20 +152,19 @@ func unsupported(list *meterlist.List) error {
 const twinRemedy = "mend the file or, where the stored EUI is the mistake, remove that meter first"
 
 // compare fails if an import would leave out some meters. It needs no cluster, and says so if it has none.
-func (c *metersImportCmd) compare(ctx context.Context, meters iter.Seq[*api.Meter]) error {
-	var conflicts []*api.KeyConflict
+func (c *metersImportCmd) compare(ctx context.Context, meters iter.Seq[*api.Meter]) (conflicts []*api.KeyConflict, _ error) {
 	err := c.with(func(admin *client.Client) (err error) {
 		conflicts, err = report.FindTwins(ctx, admin, meters)
 		return err
 	})
 	if err != nil {
-		fmt.Println("The list was not compared with the meters that a cluster has:", err)
+		c.say("The list was not compared with the meters that a cluster has: %v", err)
 	}
 	nameTwins(conflicts)
 	if len(conflicts) > 0 {
-		return fmt.Errorf("an import would leave out %s: %s", english.Plural(len(conflicts), "session", ""), twinRemedy)
+		return conflicts, fmt.Errorf("an import would leave out %s: %s", english.Plural(len(conflicts), "session", ""), twinRemedy)
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
 func nameTwins(conflicts []*api.KeyConflict) {
@@ -156,6 +174,23 @@ func nameTwins(conflicts []*api.KeyConflict) {
 	if more := len(conflicts) - meterlist.MaxProblems; more > 0 {
 		fmt.Fprintf(os.Stderr, "and %d more\n", more)
 	}
+}
+
+// checkList also returns the reader for the list's Meters.
+func checkList(ctx context.Context, f *os.File, d meterlist.Defaults) (_ *meterlist.List, again io.Reader, _ error) {
+	context.AfterFunc(ctx, func() { f.Close() }) // Ctrl-C ends the reading
+	first, again, size := twice(f)
+	bar := progressBar("checking", size)
+	list, err := meterlist.Check(io.TeeReader(first, bar), d)
+	_ = bar.Finish()
+	return list, again, cmp.Or(ctx.Err(), err)
+}
+
+func refuseBadRows(list *meterlist.List, skip bool) error {
+	if list.Bad == 0 || skip {
+		return nil
+	}
+	return fmt.Errorf("%s: mend the file, or add --skip-bad-rows", english.Plural(list.Bad, "bad row", ""))
 }
 
 // twice returns two readers of a file, to be used in turn, and its size or -1. What the first
@@ -168,20 +203,24 @@ func twice(f *os.File) (first, second io.Reader, size int64) {
 	return io.TeeReader(f, held), held, -1
 }
 
-func describe(list *meterlist.List, d meterlist.Defaults) {
+func nameProblems(list *meterlist.List) {
 	for _, problem := range list.Problems {
 		fmt.Fprintln(os.Stderr, problem.Error())
 	}
 	if more := list.Bad - len(list.Problems); more > 0 {
 		fmt.Fprintf(os.Stderr, "and %d more\n", more)
 	}
+}
+
+func (c *metersImportCmd) describe(list *meterlist.List, d meterlist.Defaults) {
+	nameProblems(list)
 	for _, eui := range list.Restarting {
 		fmt.Fprintf(os.Stderr, "meter %s: %v\n", eui, meterlist.RestartsCounter)
 	}
 	if list.Kerlink {
-		fmt.Println("The column clusterId shows this to be an export of Kerlink's, whose fcntUp is the last counter used.")
+		c.say("The column clusterId shows this to be an export of Kerlink's, whose fcntUp is the last counter used.")
 	}
-	fmt.Printf("Found %s.\n", english.Plural(list.Good, "meter", ""))
+	c.say("Found %s.", english.Plural(list.Good, "meter", ""))
 	for _, part := range []struct {
 		count int
 		what  string
@@ -192,6 +231,7 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_STRONG], "strong"},
 		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
 		{list.ByProfile[api.Profile_PROFILE_FULL], "full"},
+		{list.NoAppSKey, "with no AppSKey, whose readings are delivered as ciphertext"},
 		{list.Pending, "with a pending session"},
 		{list.Unsupported[meterlist.RestartsCounter], "that may restart their counters, which is not supported"},
 		{list.Repeats, "left out as repeated"},
@@ -203,18 +243,18 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.Bad, "left out as bad"},
 	} {
 		if part.count > 0 {
-			fmt.Printf("  %d %s\n", part.count, part.what)
+			c.say("  %d %s", part.count, part.what)
 		}
 	}
 	if slices.Max(list.ByProfile[api.Profile_PROFILE_LEAN:]) > 0 {
-		fmt.Printf("Where no row or rule says, new meters' frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
+		c.say("Where no row or rule says, new meters' frames stand for fport %d, confirmed %t, adr %t. These must match the meter.", d.FPort, d.Confirmed, d.ADR)
 	}
 	if len(list.Lengths) > 0 {
-		fmt.Printf("The list names readings of %s bytes.\n", explain.Lengths(list.Lengths))
+		c.say("The list names readings of %s bytes.", explain.Lengths(list.Lengths))
 	}
 	if list.NoCounter > 0 {
-		fmt.Printf("There is no counter (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt) for %s. Each one's is searched for, "+
-			"and its first reading may wait for its second. If they have sent nothing yet, add --new-meters.\n", english.Plural(list.NoCounter, "meter", ""))
+		c.say("There is no counter (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt) for %s. Each one's is searched for, "+
+			"and its first reading may wait for its second. If they have sent nothing yet, add --new-meters.", english.Plural(list.NoCounter, "meter", ""))
 	}
 }
 

@@ -1,10 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/csv"
 	"fmt"
-	"os"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -14,7 +13,7 @@ import (
 )
 
 type metersExpiringCmd struct {
-	connection
+	listing
 	Within time.Duration `default:"24h" help:"List the frames that expire within this time. With 72h, all that wait."`
 }
 
@@ -23,18 +22,16 @@ func (c *metersExpiringCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--within must be more than 0, and is %v", c.Within)
 	}
 	return c.with(func(admin *client.Client) error {
-		out := csv.NewWriter(os.Stdout)
-		_ = out.Write([]string{"dev_addr", "frames", "expires", "last_heard", "station"}) // Error gives any
+		out := c.rows("dev_addr", "frames", "expires", "last_heard", "station")
 		stamp := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 		err := admin.ListKept(ctx, max(kept.For-c.Within, 0), func(a *api.KeptAddress) error {
-			return out.Write([]string{
-				frame.DevAddr(a.DevAddr).String(), fmt.Sprint(a.Frames), stamp(time.Now().Add(time.Duration(a.ExpiresInS) * time.Second)),
-				stamp(time.UnixMilli(a.LastHeardUnixMs)), frame.EUI64(a.Station).String(),
-			})
+			out.Add(frame.DevAddr(a.DevAddr).String(), a.Frames, stamp(time.Now().Add(time.Duration(a.ExpiresInS)*time.Second)),
+				stamp(time.UnixMilli(a.LastHeardUnixMs)), frame.EUI64(a.Station).String())
+			return nil
 		})
-		if out.Flush(); err != nil {
-			return fmt.Errorf("the list is cut short: %w", err)
+		if err != nil {
+			err = fmt.Errorf("the list is cut short: %w", err)
 		}
-		return out.Error()
+		return cmp.Or(err, out.Flush())
 	})
 }

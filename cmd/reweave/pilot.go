@@ -17,6 +17,7 @@ type pilotCmd struct {
 	Since      since         `default:"7d" placeholder:"WHEN" help:"A span such as 24h, or a day such as 2026-11-30. The default is 7d, if the feeds go that far."`
 	Reports    int           `default:"20000000" help:"About how many reports to read at most. Beyond that, windows of time are sampled."`
 	JSON       bool          `help:"Print one JSON object, with every type and station."`
+	FleetRate  float64       `placeholder:"RATE" help:"Readings a second of the whole fleet, if the cluster has only a part of it so far. A larger fleet repairs fewer plain frames."`
 	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage to this new file, as a reception log with no keys or readings."`
 	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Strong and full differ from the rest."`
 }
@@ -26,6 +27,8 @@ func (c *pilotCmd) Run(ctx context.Context) error {
 	switch {
 	case time.Since(c.Since.time) <= pilot.Settling:
 		return fmt.Errorf("--since must be over %v, since the newest reports may yet get more copies", pilot.Settling)
+	case !(c.FleetRate >= 0 && c.FleetRate <= mostFleetRate):
+		return fmt.Errorf("--fleet-rate must be from 0 to %.0f", mostFleetRate)
 	case c.Reports < leastReports || c.Reports > pilot.MostReports:
 		return fmt.Errorf("--reports must be from %d to %d", leastReports, pilot.MostReports)
 	}
@@ -36,7 +39,7 @@ func (c *pilotCmd) run(ctx context.Context, log *os.File) error {
 	return c.with(func(cluster *client.Client) error {
 		now := time.Now()
 		logf := func(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
-		sample, err := pilot.Take(ctx, cluster, pilot.Options{From: c.Since.time, To: now.Add(-pilot.Settling), Reports: c.Reports, Seed: 1, Logf: logf})
+		sample, err := pilot.Take(ctx, cluster, pilot.Options{From: c.Since.time, To: now.Add(-pilot.Settling), Reports: c.Reports, FleetRate: c.FleetRate, Seed: 1, Logf: logf})
 		if err != nil {
 			return err
 		}

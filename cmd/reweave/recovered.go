@@ -29,7 +29,7 @@ func printRecovery(top *api.Topology) {
 type recoveredCmd struct {
 	connection
 	Yes   bool `help:"Go ahead. Without it, the command only shows what the cluster has been told."`
-	Force bool `help:"Go ahead although the imports have not had every meter, or some shards cannot be asked. A meter whose AppSKey has changed then gives garbage until it is imported."`
+	Force bool `help:"Go ahead although the imports have not had every meter, some stations are not admitted, or some shards cannot be asked. A meter whose AppSKey has changed then gives garbage until it is imported."`
 }
 
 func (c *recoveredCmd) Run(ctx context.Context) error {
@@ -57,7 +57,7 @@ func (c *recoveredCmd) Run(ctx context.Context) error {
 		for _, credential := range found.Unadmitted {
 			fmt.Printf("%s is refused until you run `reweave credential admit` for it.\n", credential)
 		}
-		switch unready := errors.Join(checkImports(ctx, admin, top, recovery), completeNames(ctx, admin, names)); {
+		switch unready := errors.Join(checkImports(ctx, admin, top, recovery), completeNames(ctx, admin, names), checkStations(found)); {
 		case unready != nil && !c.Force:
 			return fmt.Errorf("the cluster stays shut: %w. To open it all the same, add --force", unready)
 		case !c.Yes:
@@ -70,8 +70,20 @@ func (c *recoveredCmd) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Println("The cluster is open, and the stations now send what they have kept. Take a new backup.")
+		if err := checkStations(found); err != nil {
+			fmt.Printf("Warning: %v. %s\n", err, health.SpoolsFill)
+		}
 		return nil
 	})
+}
+
+// checkStations fails until each station that the cluster has heard of is admitted or revoked.
+func checkStations(found health.Report) error {
+	if refused := found.UnadmittedStations(); len(refused) > 0 {
+		return fmt.Errorf("it refuses %s of stations, whose revocation it may have lost. Run `reweave credential admit station` with the EUIs of your gateways, and revoke any other",
+			english.Plural(len(refused), "credential", ""))
+	}
+	return nil
 }
 
 // checkImports fails unless the lists that a recovering cluster has been given are large enough to have all of its meters.
@@ -105,7 +117,7 @@ func completeNames(ctx context.Context, admin *client.Client, names []string) er
 
 type credentialAdmitCmd struct {
 	connection
-	Role   pki.Role `arg:"" optional:"" help:"consumer or admin."`
+	Role   pki.Role `arg:"" optional:"" help:"station, agent, consumer, admin or node."`
 	Names  []string `arg:"" optional:"" name:"name" help:"Every credential of these is admitted, unless the cluster knows that it is revoked."`
 	Serial []string `help:"Admit just the credentials with these serial numbers, from the first line of their files."`
 	All    bool     `help:"Admit every credential. First repeat each revocation that the cluster has lost."`
@@ -116,14 +128,14 @@ func (c *credentialAdmitCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	step := &api.RecoveryStep{Admit: c.Serial}
+	names := c.Serial
 	for _, id := range ids {
-		step.Admit = append(step.Admit, id.String())
+		names = append(names, id.String())
 	}
-	if c.All == (len(step.Admit) > 0) {
+	if c.All == (len(names) > 0) {
 		return errors.New("give a role and names or --serial, or else --all")
 	} else if c.All {
-		step.Admit = []string{topology.AdmitAll}
+		names = []string{topology.AdmitAll}
 	}
 	return c.with(func(admin *client.Client) error {
 		return c.recorded(ctx, admin, func() error {
@@ -135,11 +147,8 @@ func (c *credentialAdmitCmd) Run(ctx context.Context) error {
 				fmt.Println("The cluster has lost no revocation, so no credential needs admitting.")
 				return nil
 			}
-			for newest := range topology.Recoveries(top) {
-				step.Name = newest.Name
-			}
-			if err = provision.TakeStep(ctx, admin, step); err == nil {
-				fmt.Println("admitted", strings.Join(step.Admit, ", "))
+			if err = provision.Admit(ctx, admin, top, names...); err == nil {
+				fmt.Println("admitted", strings.Join(names, ", "))
 			}
 			return err
 		})

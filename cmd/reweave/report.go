@@ -46,7 +46,7 @@ func (t *tabulating) print(content table) error {
 	if t.CSV {
 		return content.WriteCSV(os.Stdout)
 	}
-	return (&reporting{JSON: t.JSON}).print(content)
+	return (&printing{t.JSON}).print(content)
 }
 
 type reportCmd struct {
@@ -55,6 +55,8 @@ type reportCmd struct {
 	Since since `placeholder:"WHEN" help:"A span such as 30d, or a day such as 2026-11-30. The report starts with that whole day, in UTC."`
 	Until until `placeholder:"WHEN" help:"The report ends with this whole day. --since 1d --until 1d gives yesterday."`
 	Daily bool  `help:"With --csv or --json, give each type and each station a row for each day."`
+
+	Battery []report.Battery `sep:"none" placeholder:"TYPE=0.1J,19Wh,12y,1h" help:"Give the battery life that a type gains, from the energy of one attempt, the capacity, the life without Reweave and the time between readings."`
 }
 
 func (c *reportCmd) Run(ctx context.Context) error {
@@ -69,6 +71,9 @@ func (c *reportCmd) Run(ctx context.Context) error {
 		r, err := ask(ctx, admin, report.Period{Since: c.Since.time, Until: c.Until.time}, time.Now())
 		if err != nil {
 			return err
+		}
+		if err := r.AddBatteries(c.Battery); err != nil {
+			return fmt.Errorf("--battery: %w", err)
 		}
 		if c.HTML {
 			return r.WritePage(os.Stdout)

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/roster"
@@ -48,6 +49,13 @@ func (c *credentialRotateCmd) Run(ctx context.Context) error {
 			step, pki.RotationSteps, c.authorityPath(&c.connection))
 		if _, err := admin.GetStatus(ctx, &api.StatusRequest{AuthorityStep: next.Step()}); err != nil {
 			fmt.Println("The cluster could not be told. It learns of the step from the first renewed credential that it sees.")
+		}
+		top, err := admin.Topology(ctx)
+		if err == nil {
+			err = backup.FollowRotation(ctx, top, next)
+		}
+		if err != nil {
+			fmt.Printf("If backups are scheduled, run 'reweave backups setup' again, since they lack this step: %v\n", err)
 		}
 		return nil
 	})

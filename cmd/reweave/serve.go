@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	_ "net/http/pprof" // served only with --pprof
@@ -33,13 +33,14 @@ type serveCmd struct {
 }
 
 func (c *serveCmd) Validate() error {
-	if c.SilenceAfter < 30*time.Second {
-		return errors.New("--silence-after must be at least 30s")
-	}
-	if c.StationRate < 1 || c.History < time.Minute || c.DeadAfter < time.Second || c.KeepVote < timing.DemoteSilent || c.Pulse != 0 && c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond {
-		return errors.New("--station-rate must be at least 1, --history 1m, --dead-after 1s and --keep-vote 5s, and --pulse from 1ms to 100ms")
-	}
-	return nil
+	return cmp.Or(
+		refuse(c.SilenceAfter < 30*time.Second, "--silence-after must be at least 30s"),
+		refuse(c.StationRate < 1, "--station-rate must be at least 1"),
+		refuse(c.History < time.Minute, "--history must be at least 1m"),
+		refuse(c.DeadAfter < time.Second, "--dead-after must be at least 1s"),
+		refuse(c.KeepVote < timing.DemoteSilent, "--keep-vote must be at least "+timing.DemoteSilent.String()),
+		refuse(c.Pulse != 0 && c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond, "--pulse must be from 1ms to 100ms"),
+	)
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
@@ -56,6 +57,10 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		Settings: node.Settings{
 			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
 			DeadAfter: c.DeadAfter, KeepVote: c.KeepVote, Pulse: c.Pulse,
+			Exit: func(why error) {
+				logger.Error("cannot read the log", "error", why)
+				os.Exit(1)
+			},
 		},
 	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/signal"
 	"time"
@@ -23,12 +24,13 @@ type fleetFlags struct {
 	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
 	FrameVersion uint8         `default:"2" enum:"1,2" help:"Version of the frame that the meters send."`
+	ReceivedCRC  bool          `name:"received-crc" help:"Stations pass on the CRC that came with a plain frame."`
 	Seed         uint64        `default:"1" help:"Seed of everything random."`
 }
 
 func (f fleetFlags) fleet() (sim.Fleet, error) {
 	format, err := frame.NewFormat(f.ReadingBytes)
-	return sim.Fleet{Seed: f.Seed, Format: format, Profile: f.Profile, Version: f.FrameVersion}, err
+	return sim.Fleet{Seed: f.Seed, Format: format, Profile: f.Profile, Version: f.FrameVersion, ReceivedCRC: f.ReceivedCRC}, err
 }
 
 // scenarioFlags change a named scenario. What is not given stays as the scenario has it.
@@ -43,6 +45,7 @@ type scenarioFlags struct {
 	Retransmit    *float64       `placeholder:"0" help:"Chance that a meter sends a frame again 6 s later."`
 	Collide       *float64       `placeholder:"SHARE" help:"Share of readings sent at the same instant and channel as another: 0, or 0.02 in morning-peak."`
 	FOpts         *float64       `name:"fopts" placeholder:"0" help:"Share of readings that are sent with 1 to 5 bytes of FOpts."`
+	ADRACKReq     *float64       `name:"adr-ack-req" placeholder:"0" help:"Share of readings that are sent with ADRACKReq set."`
 	Exploding     *float64       `placeholder:"RATE" help:"Exploding packets a second: 0, or 2000 in candidate-explosion."`
 	MaxLag        *time.Duration `placeholder:"3s" help:"Longest lag of a station's uplink."`
 
@@ -85,6 +88,7 @@ func (f scenarioFlags) scenario(name string, fleet sim.Fleet) (sim.Scenario, err
 	override(&s.Retransmit, f.Retransmit)
 	override(&s.Collide, f.Collide)
 	override(&s.FOpts, f.FOpts)
+	override(&s.ADRACKReq, f.ADRACKReq)
 	override(&s.Exploding, f.Exploding)
 	override(&s.MaxLag, f.MaxLag)
 	s.Population, err = f.population(s.ReadingBytes)
@@ -126,6 +130,20 @@ type simScoreCmd struct {
 	Fleet fleetFlags `embed:""`
 	JSON  bool       `help:"Print one JSON object."`
 	Log   string     `arg:"" help:"Reception log, or - for standard input."`
+
+	FleetRate    float64  `group:"The risk budget for plain frames" default:"30000" help:"Readings a second in the fleet that the log stands for. The default is 27 million meters, every 15 minutes."`
+	RepairIncome *float64 `group:"The risk budget for plain frames" placeholder:"TRIALS" help:"Failed trials a second that clean frames leave for repair. The default is the least that they leave at that rate."`
+}
+
+const mostFleetRate = 1e7
+
+func (c *simScoreCmd) Validate() error {
+	if !(c.FleetRate > 0 && c.FleetRate <= mostFleetRate) {
+		return fmt.Errorf("--fleet-rate must be above 0, and at most %.0f", mostFleetRate)
+	} else if c.RepairIncome != nil && !(*c.RepairIncome > 0 && *c.RepairIncome <= mostFleetRate) {
+		return fmt.Errorf("--repair-income must be above 0, and at most %.0f", mostFleetRate)
+	}
+	return nil
 }
 
 func (c *simScoreCmd) Run() error {
@@ -138,7 +156,13 @@ func (c *simScoreCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	result := score.Timed(fleet, log)
+	var result score.Result
+	if income := score.RepairIncome(c.FleetRate); score.HasPlain(fleet, log) {
+		override(&income, c.RepairIncome)
+		result = score.InSteadyState(fleet, log, income/c.FleetRate)
+	} else {
+		result = score.Timed(fleet, log)
+	}
 	if c.JSON {
 		return cmp.Or(json.NewEncoder(os.Stdout).Encode(result), result.Err())
 	}

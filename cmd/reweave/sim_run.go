@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"reflect"
 	"runtime/pprof"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/cli"
@@ -29,7 +30,9 @@ type simRunCmd struct {
 	Transport     string         `enum:"framed,grpc" default:"framed" help:"How stations talk: framed or grpc."`
 	Linger        *time.Duration `placeholder:"10ms" help:"How long a station holds a report for others to join it."`
 	Drain         time.Duration  `default:"30s" help:"How long stations go on retrying after the last report is due."`
+	SecondPasses  time.Duration  `default:"1m" help:"How long to wait for second passes afterwards, so that their readings are audited too."`
 	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured."`
+	Subscribe     bool           `xor:"whole" help:"Take the readings through a named subscription, as a forwarder does."`
 	SplitAt       *time.Duration `placeholder:"10s" help:"Split every shard in two this long into the log."`
 	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself to this new file."`
 
@@ -46,13 +49,16 @@ type simRunCmd struct {
 	// a cluster that is in use must not get simulated meters by accident.
 	Credential   string       `group:"A running cluster" type:"path" placeholder:"FILE" help:"Admin credential of a cluster that is kept for tests."`
 	Authority    string       `group:"A running cluster" type:"path" placeholder:"FILE" help:"Its authority. The default is authority.pem beside the credential."`
-	Share        client.Share `group:"A running cluster" placeholder:"I/N" help:"Play part I of N of a scenario, on one of N load machines."`
+	Share        client.Share `group:"A running cluster" xor:"whole" placeholder:"I/N" help:"Play part I of N of a scenario, on one of N load machines."`
 	StartAt      int64        `group:"A running cluster" placeholder:"UNIX-SECONDS" help:"When the log begins. All shares need the same."`
 	SplitFeeds   bool         `group:"A running cluster" help:"Have the shares together read each feed once during the load, and finish their audits after it."`
 	RegisterOnly bool         `group:"A running cluster" help:"Register the meters, send their earlier readings, and play nothing."`
 }
 
-func (c *simRunCmd) Run(ctx context.Context) error {
+func (c *simRunCmd) Run(ctx context.Context, line *kong.Context) error {
+	if err := c.checkFlags(line); err != nil {
+		return err
+	}
 	return intoNewFile(c.CPUProfile, func(profile *os.File) error { return c.run(ctx, profile) })
 }
 
@@ -71,7 +77,7 @@ func (c *simRunCmd) run(ctx context.Context, profile *os.File) error {
 		}
 		var specs []localcluster.NodeSpec
 		if c.CutOff {
-			if specs, err = localcluster.Separable(cmp.Or(c.Local.Nodes, 3)); err != nil {
+			if specs, err = localcluster.Separable(cmp.Or(c.Local.Nodes, c.Local.Replicas, 3)); err != nil {
 				return err
 			}
 		}
@@ -107,20 +113,27 @@ func (c *simRunCmd) run(ctx context.Context, profile *os.File) error {
 	return cmp.Or(result.WriteText(os.Stdout), result.Err())
 }
 
+func (c *simRunCmd) checkFlags(line *kong.Context) error {
+	inGroup := func(title string) string {
+		return firstGiven(line, func(f *kong.Flag) bool { return f.Group != nil && f.Group.Title == title })
+	}
+	shaping, local := inGroup("In place of a log"), inGroup("A local cluster")
+	return cmp.Or(
+		refuse((c.Log == "") == (c.Scenario == ""), "give either a log or --scenario"),
+		refuse(c.Log != "" && shaping != "", "a log is played as it is, so "+shaping+" needs --scenario"),
+		refuse(c.Log != "" && c.Share.Count > 1, "a log is played whole, so --share needs --scenario"),
+		refuse(c.Credential != "" && local != "", local+" is for a local cluster, and --credential names a running one"),
+	)
+}
+
 func (c *simRunCmd) config() (config play.Config, err error) {
 	switch {
-	case (c.Log == "") == (c.Scenario == ""):
-		return config, errors.New("give either a log or --scenario")
-	case c.Log != "" && (!reflect.ValueOf(c.Changes).IsZero() || c.Share.Count > 1):
-		return config, errors.New("a log is played whole and as it is; --share and the flags that shape traffic need --scenario")
-	case c.Credential != "" && (c.Dir != "" || c.Local != localFlags{}):
-		return config, errors.New("--credential names a running cluster, so the flags for a local one do not apply")
 	case c.Meters < 0 || c.Meters > sim.MaxMeters:
 		return config, fmt.Errorf("--meters is %d; want 0 to %d", c.Meters, sim.MaxMeters)
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, Passes: c.SecondPasses, VerdictsAfter: c.VerdictsAfter, Subscribe: c.Subscribe, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}
@@ -166,7 +179,8 @@ func (c *simRunCmd) join(config *play.Config) (err error) {
 
 // localFlags shape a cluster of processes on this machine.
 type localFlags struct {
-	Nodes        int    `placeholder:"3" help:"Number of nodes."`
+	Nodes        int    `placeholder:"3" help:"Number of nodes. There are at least as many as replicas."`
+	Replicas     int    `placeholder:"3" help:"Copies of each shard: 3 or 5."`
 	CoresPerNode int    `placeholder:"N" help:"Confine each node to this many cores of its own. A player keeps off them, if as many are left."`
 	Shards       int    `placeholder:"N" help:"Number of shards (default: four a node)."`
 	ServeFlags   string `placeholder:"FLAGS" help:"More flags for each node, such as --serve-flags='--pulse 5ms'."`
@@ -177,7 +191,7 @@ type localFlags struct {
 // start starts a cluster in dir, or with none in a temporary directory. Remove
 // kills the nodes, and deletes a temporary directory.
 func (f localFlags) start(ctx context.Context, dir string, readingBytes int, specs ...localcluster.NodeSpec) (c *localcluster.Cluster, remove func(), err error) {
-	config := localcluster.Config{Dir: dir, Binary: f.Program, Nodes: f.Nodes, Specs: specs, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
+	config := localcluster.Config{Dir: dir, Binary: f.Program, Nodes: f.Nodes, Replicas: f.Replicas, Specs: specs, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
 	temporary := ""
 	if dir == "" {
 		temporary, err = os.MkdirTemp("", "reweave-")

@@ -2,33 +2,18 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/dashboard"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/lookup"
 )
-
-// reporting holds what status and explain share.
-type reporting struct {
-	connection
-	JSON bool `help:"Print one JSON object."`
-}
-
-func (r *reporting) print(report fmt.Stringer) error {
-	if r.JSON {
-		return json.NewEncoder(os.Stdout).Encode(report)
-	}
-	_, err := fmt.Print(report)
-	return err
-}
 
 type statusCmd struct {
 	reporting
@@ -36,7 +21,7 @@ type statusCmd struct {
 }
 
 func (statusCmd) Help() string {
-	return "Exits with 0 if the cluster is healthy, 2 if it is degraded, 3 if a group has no leader or no disk space, and 1 if no node could be asked."
+	return "Exits with 0 if the cluster is healthy, 2 if it is degraded, 3 if a group is unavailable, and 1 if no node could be asked."
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -70,14 +55,22 @@ func (u unhealthy) ExitCode() int {
 
 type explainCmd struct {
 	reporting
-	EUI     frame.EUI64       `arg:"" name:"eui" help:"The meter's DevEUI."`
+	Meter   lookup.Name       `arg:"" help:"An EUI or an external id."`
 	FCnt    explain.Counter   `arg:"" name:"fcnt" help:"The frame counter, all 32 bits of it."`
 	Session explain.SessionID `placeholder:"ID" help:"An earlier session, as 'meters show' lists it."`
+	storedFlags
 }
 
 func (c *explainCmd) Run(ctx context.Context) error {
+	eui, err := c.meter(ctx, c.Meter)
+	if err != nil {
+		return err
+	}
+	if c.Postgres != "" {
+		return c.tellStored(ctx, eui)
+	}
 	return c.with(func(admin *client.Client) error {
-		request := &api.ExplainRequest{DevEui: uint64(c.EUI), Fcnt: uint32(c.FCnt), Session: uint64(c.Session)}
+		request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(c.FCnt), Session: uint64(c.Session)}
 		explanation, err := admin.Explain(ctx, request)
 		if err != nil {
 			return err
@@ -95,6 +88,10 @@ type dashboardCmd struct {
 	Listen string `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"A loopback address. The default is a free port."`
 }
 
+func (dashboardCmd) Help() string {
+	return "To put it behind a login proxy, set REWEAVE_DASHBOARD_TOKEN to a secret that the proxy adds to each request."
+}
+
 func (c *dashboardCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
 		// A wrong credential is better told here than in the browser.
@@ -105,7 +102,14 @@ func (c *dashboardCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(os.Stderr, "Open this link. It shows readings to whoever has it on this machine, until you press Ctrl-C.")
+		advice := "Open this link. It shows readings to whoever has it on this machine, until you press Ctrl-C."
+		if token, set := os.LookupEnv("REWEAVE_DASHBOARD_TOKEN"); set {
+			if err := viewer.TrustProxy(token); err != nil {
+				return fmt.Errorf("REWEAVE_DASHBOARD_TOKEN: %w", err)
+			}
+			advice = "Have the proxy pass requests to this address, with the header `Authorization: Bearer` and the token."
+		}
+		fmt.Fprintln(os.Stderr, advice)
 		fmt.Println(viewer.Link())
 		return viewer.Serve(ctx)
 	})

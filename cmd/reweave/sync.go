@@ -34,6 +34,7 @@ type syncFlags struct {
 	URL          string   `arg:"" help:"https://host[:port] of the server's API. One on this machine may have http://."`
 	Applications []string `arg:"" name:"application" help:"Ids of the applications that hold the meters."`
 	ruleFlags
+	appKeyFlag
 	Once        bool          `help:"Go round the devices once, and exit."`
 	ConfirmKeys []string      `placeholder:"APPLICATION/DEVICE" help:"Store only these devices, even if just one of their two keys has changed, and exit."`
 	Rate        int           `default:"1000" help:"The most devices a second to ask about in a round."`
@@ -51,11 +52,14 @@ func (f *syncFlags) prepare() (config metersync.Config, apiKey string, err error
 	switch {
 	case apiKey == "" || strings.ContainsFunc(apiKey, func(r rune) bool { return r <= ' ' || r > '~' }):
 		return config, "", errors.New("put the server's API key, and nothing else, in REWEAVE_API_KEY")
-	case f.Rate < 1 || f.Every <= 0:
-		return config, "", errors.New("--rate and --every must be above 0")
+	case f.Rate < 1:
+		return config, "", errors.New("--rate must be above 0")
+	case f.Every <= 0:
+		return config, "", errors.New("--every must be above 0")
 	}
 	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, Log: slog.Default()}
 	config.Defaults, err = f.ruled()
+	config.Defaults.NoAppSKey = f.NoAppSKey
 	if err == nil && len(f.ConfirmKeys) == 0 { // which makes no round, and may run beside a sync that does
 		config.Bookmark, err = metersync.OpenBookmark(cmp.Or(f.State, f.defaultState()))
 	}

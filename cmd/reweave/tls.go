@@ -42,7 +42,7 @@ func (c *tlsFlags) tls() (*tls.Config, error) {
 			return err
 		}
 		if err := load(); err != nil {
-			return nil, fmt.Errorf("--cert and --key: %w", err)
+			return nil, fmt.Errorf("%s: %w", c.blame(), err)
 		}
 		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			_ = load() // it may have been renewed, and the last one serves while its files are half replaced
@@ -53,4 +53,13 @@ func (c *tlsFlags) tls() (*tls.Config, error) {
 		}
 	}
 	return config, nil
+}
+
+// blame names the flag at fault for a pair that does not load. With a sound certificate, that is the key.
+func (c *tlsFlags) blame() string {
+	text, _ := os.ReadFile(c.Cert) // which then has no certificate
+	if c.Key == "" || c.Cert != "" && !x509.NewCertPool().AppendCertsFromPEM(text) {
+		return "--cert"
+	}
+	return "--key"
 }

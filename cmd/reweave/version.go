@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"runtime"
 
 	"fernmoor.example/reweave/internal/core/levels"
@@ -10,9 +9,9 @@ import (
 // releaseNumber is in the source, since a build from an archive knows no tag. docs/releases.md lists them all.
 const releaseNumber = "0.6"
 
-type versionCmd struct{}
+type versionCmd struct{ printing }
 
-func (versionCmd) Run() error {
-	_, err := fmt.Printf("reweave %s, formats of level %d, %s %s/%s\n", releaseNumber, levels.Newest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	return err
+func (c *versionCmd) Run() error {
+	c.say("reweave %s, formats of level %d, %s %s/%s", releaseNumber, levels.Newest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return c.conclude(object{"release": releaseNumber, "level": levels.Newest, "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
 }

@@ -132,9 +132,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The spool at {{ $labels.instance }} is full or failing, and reports are lost."
+      - alert: ReweaveAgentOverloaded
+        expr: increase(reweave_agent_lost_datagrams_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The shared agent at {{ $labels.instance }} cannot keep up with its gateways, and frames are lost."
+      - alert: ReweaveAnswersLate
+        expr: (increase(reweave_agent_late_downlinks_total[1h]) >= 5) / increase(reweave_agent_downlinks_total[1h]) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the downlinks reach the gateway at {{ $labels.instance }} too late."
+      - alert: ReweaveShortSpools
+        expr: max(reweave_short_spools) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The spools of {{ $value }} stations hold under eight hours of an outage. reweave status names them."
       - alert: ReweavePlainContested
-        # Twice what plain's buckets earn in a day at 30,000 packets a second.
-        expr: sum(increase(reweave_expected_wrong_deliveries_total{check="mic"}[1d])) > 1e-6
+        # Twice what plain's buckets earn in a day at 30,000 packets a second. Repair is left out, since it takes only what they leave.
+        expr: >-
+          sum(increase(reweave_expected_wrong_deliveries_total{check="mic"}[1d]))
+          - (sum(increase(reweave_plain_repair_trials_total{account="charged"}[1d])) or vector(0)) / 2^32 > 1e-6
         labels: {severity: warning}
         annotations:
           summary: Many plain frames fail the MIC at a meter's own counter, so others may have to wait for a second frame. Look for wrong keys or a forging station.

@@ -29,6 +29,7 @@ tests:
       - {series: 'up{job="reweave-station"}', values: 0x130}
       - {series: 'reweave_sync_up{part="events"}', values: 1x130}
       - {series: 'reweave_agent_reports_total{to="cluster",outcome="turned_away"}', values: 7x130}
+      - {series: 'reweave_agent_lost_datagrams_total', values: 7x130}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 130m, exp_samples: []}
 
@@ -59,6 +60,7 @@ tests:
       - {series: 'up{job="reweave-forward"}', values: 0x130}
       - {series: 'reweave_sync_up{part="events"}', values: 0x130}
       - {series: 'reweave_agent_reports_total{to="cluster",outcome="turned_away"}', values: 0+1x130}
+      - {series: 'reweave_agent_lost_datagrams_total', values: 0+1x130}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 130m
@@ -81,6 +83,7 @@ tests:
           - {labels: '{alertname="ReweaveProcessDown"}', value: 1}
           - {labels: '{alertname="ReweaveSyncFailing"}', value: 1}
           - {labels: '{alertname="ReweaveAgentLosingReports"}', value: 1}
+          - {labels: '{alertname="ReweaveAgentOverloaded"}', value: 1}
 
   - name: a problem raises an alert within five minutes, though each node restarts meanwhile
     interval: 1m
@@ -112,3 +115,17 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="ReweaveStoodStill"})', eval_time: 32m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertname="ReweaveStoodStill"})', eval_time: 50m, exp_samples: []}
+
+  - name: only a gateway with many late answers, and a large share of them, is named
+    interval: 1m
+    input_series:
+      - {series: 'reweave_agent_downlinks_total{instance="slow"}', values: 0+10x90}
+      - {series: 'reweave_agent_late_downlinks_total{instance="slow"}', values: 0+3x90}
+      - {series: 'reweave_agent_downlinks_total{instance="busy"}', values: 0+100x90}
+      - {series: 'reweave_agent_late_downlinks_total{instance="busy"}', values: 0+3x90}
+      - {series: 'reweave_agent_downlinks_total{instance="quiet"}', values: 0x45 2x45}
+      - {series: 'reweave_agent_late_downlinks_total{instance="quiet"}', values: 0x45 2x45}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ReweaveAnswersLate",alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{labels: '{instance="slow"}', value: 1}]

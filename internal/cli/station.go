@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station"
@@ -32,15 +34,50 @@ func (f *triageFlags) triage() (station.Triage, error) {
 	return station.Triage{Lengths: f.ReadingBytes, Learned: new(station.Learned), Prefixes: f.Prefix}, nil
 }
 
-// Station is the command that runs the agent.
-type Station struct {
+// AgentFlags are those of an agent for one gateway and of a shared one.
+type AgentFlags struct {
 	Access
 	triageFlags
 	Probe
-	Listen        string `default:"127.0.0.1:1700" placeholder:"HOST:PORT" help:"Where the packet forwarder sends (${default})."`
 	NetworkServer string `required:"" placeholder:"HOST:PORT" help:"Semtech UDP address of the network server, which gets joins and all standard frames; or 'none'."`
 	Spool         string `default:"/var/lib/reweave/spool" type:"path" placeholder:"DIR" help:"Where reports wait until they are acknowledged (${default})."`
-	SpoolMB       uint32 `default:"256" help:"Most that the spool may hold, in MiB."`
+}
+
+// Open checks the flags and a credential of that role, and begins to listen.
+func (c *AgentFlags) Open(role pki.Role, listen string) (config station.Config, _ *pki.Credential, _ error) {
+	credential, err := c.Load()
+	if err != nil {
+		return config, nil, err
+	}
+	if id := credential.Identity(); id.Role != role {
+		return config, nil, fmt.Errorf("%s is the credential of %v, not of %s", c.Credential, id, map[pki.Role]string{pki.Station: "a station", pki.Agent: "a shared agent"}[role])
+	}
+	config = station.Config{NetworkServer: c.NetworkServer, SpoolDir: c.Spool, HTTP: c.HTTP}
+	if c.NetworkServer == "none" {
+		config.NetworkServer = ""
+	} else if err := semtech.CheckAddress(c.NetworkServer); err != nil {
+		return config, nil, fmt.Errorf("--network-server: %w", err)
+	}
+	if config.Triage, err = c.triage(); err != nil {
+		return config, nil, err
+	}
+	address, err := net.ResolveUDPAddr("udp", listen)
+	if err != nil {
+		return config, nil, fmt.Errorf("--listen: %w", err)
+	}
+	if c.NetworkServer == listen || strings.Replace(c.NetworkServer, "localhost:", "127.0.0.1:", 1) == listen {
+		return config, nil, errors.New("--network-server is the agent's own address, so every frame would go round for ever: move one of them")
+	}
+	config.Forwarder, err = net.ListenUDP("udp", address)
+	return config, credential, err
+}
+
+// Station is the command that runs the agent.
+type Station struct {
+	AgentFlags
+	Listen     string `default:"127.0.0.1:1700" placeholder:"HOST:PORT" help:"Where the packet forwarder sends (${default})."`
+	SpoolMB    uint32 `placeholder:"N" help:"Most that the spool may hold, in MiB. Default: the free disk less a reserve, up to 4096."`
+	RememberMB uint32 `placeholder:"N" help:"Most memory for the last hour of acknowledged reports, which a restored cluster asks for, in MiB. Default: an eighth of the gateway's, up to 64."`
 }
 
 // Run serves until ctx ends.
@@ -48,45 +85,22 @@ func (c *Station) Run(ctx context.Context) error {
 	// A gateway has little memory, and each processor costs the runtime some.
 	runtime.GOMAXPROCS(2)
 	debug.SetGCPercent(25)
-	credential, err := c.Load()
-	if err != nil {
-		return err
-	}
-	if id := credential.Identity(); id.Role != pki.Station {
-		return fmt.Errorf("%s is the credential of %v, not of a station", c.Credential, id)
-	}
-	if c.NetworkServer == "none" {
-		c.NetworkServer = ""
-	} else if err := semtech.CheckAddress(c.NetworkServer); err != nil {
-		return fmt.Errorf("--network-server: %w", err)
-	}
-	triage, err := c.triage()
-	if err != nil {
-		return err
-	}
-	address, err := net.ResolveUDPAddr("udp", c.Listen)
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	if c.NetworkServer == c.Listen || strings.Replace(c.NetworkServer, "localhost:", "127.0.0.1:", 1) == c.Listen {
-		return errors.New("--network-server is the agent's own address, so every frame would go round for ever: move one of them")
-	}
-	socket, err := net.ListenUDP("udp", address)
+	config, credential, err := c.Open(pki.Station, c.Listen)
 	if err != nil {
 		return err
 	}
 	log, flushLog := station.QueueLog(slog.Default())
 	defer flushLog()
-	return station.Run(ctx, station.Config{
-		Forwarder: socket, NetworkServer: c.NetworkServer, Gateway: frame.EUI64(credential.Identity().StationEUI()),
-		Triage: triage, SpoolDir: c.Spool, SpoolBytes: int64(c.SpoolMB) << 20,
-		Connect: station.Cluster(credential, c.Server, triage.Learned, log), Log: log, HTTP: c.HTTP,
-	})
+	config.Gateway, config.SpoolBytes, config.Log = frame.EUI64(credential.Identity().StationEUI()), int64(c.SpoolMB)<<20, log
+	config.Memory = client.NewMemory(cmp.Or(int64(c.RememberMB)<<20, station.UsualMemory(1)))
+	config.Connect = station.Cluster(credential, c.Server, config.Triage.Learned, config.Memory, log)
+	return station.Run(ctx, config)
 }
 
 // Inspect is the command that shows what the agent would do.
 type Inspect struct {
 	triageFlags
+	JSON bool     `help:"Accepted for scripts' sake: the lines are always JSON."`
 	File *os.File `arg:"" help:"One PUSH_DATA datagram, or its JSON alone; - for standard input."`
 }
 

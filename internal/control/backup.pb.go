@@ -22,18 +22,323 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AwaitErasuresRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Backups.place of where the caller records them.
+	Place uint64 `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
+	// Those of the last response, which it has now stored.
+	Recorded      []uint64 `protobuf:"fixed64,2,rep,packed,name=recorded,proto3" json:"recorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitErasuresRequest) Reset() {
+	*x = AwaitErasuresRequest{}
+	mi := &file_backup_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitErasuresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitErasuresRequest) ProtoMessage() {}
+
+func (x *AwaitErasuresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitErasuresRequest.ProtoReflect.Descriptor instead.
+func (*AwaitErasuresRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AwaitErasuresRequest) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *AwaitErasuresRequest) GetRecorded() []uint64 {
+	if x != nil {
+		return x.Recorded
+	}
+	return nil
+}
+
+type WaitingErasures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an envelope of an ErasureRecord.
+	Records       map[uint64][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingErasures) Reset() {
+	*x = WaitingErasures{}
+	mi := &file_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingErasures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingErasures) ProtoMessage() {}
+
+func (x *WaitingErasures) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingErasures.ProtoReflect.Descriptor instead.
+func (*WaitingErasures) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WaitingErasures) GetRecords() map[uint64][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// ErasureRecord has what a restore needs to repeat an erasure.
+type ErasureRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs  int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	DevEuis []uint64               `protobuf:"fixed64,2,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	// The meters' addresses, of which a backup may lack the later ones.
+	Addresses     []*SessionRef `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureRecord) Reset() {
+	*x = ErasureRecord{}
+	mi := &file_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureRecord) ProtoMessage() {}
+
+func (x *ErasureRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureRecord.ProtoReflect.Descriptor instead.
+func (*ErasureRecord) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ErasureRecord) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ErasureRecord) GetDevEuis() []uint64 {
+	if x != nil {
+		return x.DevEuis
+	}
+	return nil
+}
+
+func (x *ErasureRecord) GetAddresses() []*SessionRef {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+// KnownErasures comes before each shard of a scheduled backup. It names the records whose erasures that copy has had.
+type KnownErasures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownErasures) Reset() {
+	*x = KnownErasures{}
+	mi := &file_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownErasures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownErasures) ProtoMessage() {}
+
+func (x *KnownErasures) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownErasures.ProtoReflect.Descriptor instead.
+func (*KnownErasures) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KnownErasures) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type NoteBackupRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Place     uint64                 `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
+	Recipient string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// How long ago it began, so that the caller's time of day does not matter.
+	BeganAgoS     uint32 `protobuf:"varint,3,opt,name=began_ago_s,json=beganAgoS,proto3" json:"began_ago_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupRequest) Reset() {
+	*x = NoteBackupRequest{}
+	mi := &file_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupRequest) ProtoMessage() {}
+
+func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
+func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NoteBackupRequest) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *NoteBackupRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *NoteBackupRequest) GetBeganAgoS() uint32 {
+	if x != nil {
+		return x.BeganAgoS
+	}
+	return 0
+}
+
+type NoteBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupResponse) Reset() {
+	*x = NoteBackupResponse{}
+	mi := &file_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupResponse) ProtoMessage() {}
+
+func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
+func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{5}
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The caller exports the shard's children too. If it has some by the end and this is not set, the call fails with ABORTED.
-	Sealed        bool `protobuf:"varint,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed bool `protobuf:"varint,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// For Scheduler.Export: the topology's, so that all shards of a backup have one key.
+	Recipient     string `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +350,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +363,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{0}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportRequest) GetShard() uint32 {
@@ -75,6 +380,13 @@ func (x *ExportRequest) GetSealed() bool {
 	return false
 }
 
+func (x *ExportRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
 // Chunk is a part of a snapshot. In a backup file, an empty one ends it.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -85,7 +397,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +409,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +422,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -124,7 +436,7 @@ func (x *Chunk) GetData() []byte {
 type BackupHead struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TakenUnix int64                  `protobuf:"varint,1,opt,name=taken_unix,json=takenUnix,proto3" json:"taken_unix,omitempty"`
-	// As in its file.
+	// As in its file. A scheduled backup has it only sealed, in the topology.
 	Authority []byte        `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
 	Topology  *api.Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The shards are followed by Days, and an empty one. Third level only.
@@ -137,7 +449,7 @@ type BackupHead struct {
 
 func (x *BackupHead) Reset() {
 	*x = BackupHead{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +461,7 @@ func (x *BackupHead) String() string {
 func (*BackupHead) ProtoMessage() {}
 
 func (x *BackupHead) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +474,7 @@ func (x *BackupHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHead.ProtoReflect.Descriptor instead.
 func (*BackupHead) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupHead) GetTakenUnix() int64 {
@@ -204,10 +516,32 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\x0etopology.proto\"=\n" +
+	"\fbackup.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\rcommand.proto\x1a\n" +
+	"feed.proto\x1a\n" +
+	"peer.proto\x1a\x0etopology.proto\"H\n" +
+	"\x14AwaitErasuresRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x1a\n" +
+	"\brecorded\x18\x02 \x03(\x06R\brecorded\"\x99\x01\n" +
+	"\x0fWaitingErasures\x12J\n" +
+	"\arecords\x18\x01 \x03(\v20.reweave.control.v1.WaitingErasures.RecordsEntryR\arecords\x1a:\n" +
+	"\fRecordsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x01\n" +
+	"\rErasureRecord\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x19\n" +
+	"\bdev_euis\x18\x02 \x03(\x06R\adevEuis\x12<\n" +
+	"\taddresses\x18\x03 \x03(\v2\x1e.reweave.control.v1.SessionRefR\taddresses\"%\n" +
+	"\rKnownErasures\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"g\n" +
+	"\x11NoteBackupRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x1c\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x1e\n" +
+	"\vbegan_ago_s\x18\x03 \x01(\rR\tbeganAgoS\"\x14\n" +
+	"\x12NoteBackupResponse\"[\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\bR\x06sealed\"\x1b\n" +
+	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12\x1c\n" +
+	"\trecipient\x18\x03 \x01(\tR\trecipient\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xc6\x01\n" +
 	"\n" +
@@ -217,9 +551,19 @@ const file_backup_proto_rawDesc = "" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x120\n" +
 	"\btopology\x18\x03 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12\x19\n" +
 	"\bhas_days\x18\x1e \x01(\bR\ahasDays\x12.\n" +
-	"\x06roster\x18\x1f \x01(\v2\x16.reweave.v1.NodeStatusR\x06roster2R\n" +
+	"\x06roster\x18\x1f \x01(\v2\x16.reweave.v1.NodeStatusR\x06roster2\x89\x01\n" +
 	"\x06Backup\x12H\n" +
-	"\x06Export\x12!.reweave.control.v1.ExportRequest\x1a\x19.reweave.control.v1.Chunk0\x01B+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\x06Export\x12!.reweave.control.v1.ExportRequest\x1a\x19.reweave.control.v1.Chunk0\x01\x125\n" +
+	"\bSchedule\x12\x13.reweave.v1.Backups\x1a\x14.reweave.v1.Topology2\xa8\x04\n" +
+	"\tScheduler\x12H\n" +
+	"\x06Export\x12!.reweave.control.v1.ExportRequest\x1a\x19.reweave.control.v1.Chunk0\x01\x12C\n" +
+	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
+	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12L\n" +
+	"\bListDays\x12#.reweave.control.v1.ListDaysRequest\x1a\x1b.reweave.control.v1.DayList\x12A\n" +
+	"\x06GetDay\x12\x1e.reweave.control.v1.DayRequest\x1a\x17.reweave.control.v1.Day\x12^\n" +
+	"\rAwaitErasures\x12(.reweave.control.v1.AwaitErasuresRequest\x1a#.reweave.control.v1.WaitingErasures\x12[\n" +
+	"\n" +
+	"NoteBackup\x12%.reweave.control.v1.NoteBackupRequest\x1a&.reweave.control.v1.NoteBackupResponseB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -233,24 +577,57 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_backup_proto_goTypes = []any{
-	(*ExportRequest)(nil),  // 0: reweave.control.v1.ExportRequest
-	(*Chunk)(nil),          // 1: reweave.control.v1.Chunk
-	(*BackupHead)(nil),     // 2: reweave.control.v1.BackupHead
-	(*api.Topology)(nil),   // 3: reweave.v1.Topology
-	(*api.NodeStatus)(nil), // 4: reweave.v1.NodeStatus
+	(*AwaitErasuresRequest)(nil),   // 0: reweave.control.v1.AwaitErasuresRequest
+	(*WaitingErasures)(nil),        // 1: reweave.control.v1.WaitingErasures
+	(*ErasureRecord)(nil),          // 2: reweave.control.v1.ErasureRecord
+	(*KnownErasures)(nil),          // 3: reweave.control.v1.KnownErasures
+	(*NoteBackupRequest)(nil),      // 4: reweave.control.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),     // 5: reweave.control.v1.NoteBackupResponse
+	(*ExportRequest)(nil),          // 6: reweave.control.v1.ExportRequest
+	(*Chunk)(nil),                  // 7: reweave.control.v1.Chunk
+	(*BackupHead)(nil),             // 8: reweave.control.v1.BackupHead
+	nil,                            // 9: reweave.control.v1.WaitingErasures.RecordsEntry
+	(*SessionRef)(nil),             // 10: reweave.control.v1.SessionRef
+	(*api.Topology)(nil),           // 11: reweave.v1.Topology
+	(*api.NodeStatus)(nil),         // 12: reweave.v1.NodeStatus
+	(*api.Backups)(nil),            // 13: reweave.v1.Backups
+	(*api.GetTopologyRequest)(nil), // 14: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),      // 15: reweave.v1.StatusRequest
+	(*ListDaysRequest)(nil),        // 16: reweave.control.v1.ListDaysRequest
+	(*DayRequest)(nil),             // 17: reweave.control.v1.DayRequest
+	(*DayList)(nil),                // 18: reweave.control.v1.DayList
+	(*Day)(nil),                    // 19: reweave.control.v1.Day
 }
 var file_backup_proto_depIdxs = []int32{
-	3, // 0: reweave.control.v1.BackupHead.topology:type_name -> reweave.v1.Topology
-	4, // 1: reweave.control.v1.BackupHead.roster:type_name -> reweave.v1.NodeStatus
-	0, // 2: reweave.control.v1.Backup.Export:input_type -> reweave.control.v1.ExportRequest
-	1, // 3: reweave.control.v1.Backup.Export:output_type -> reweave.control.v1.Chunk
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9,  // 0: reweave.control.v1.WaitingErasures.records:type_name -> reweave.control.v1.WaitingErasures.RecordsEntry
+	10, // 1: reweave.control.v1.ErasureRecord.addresses:type_name -> reweave.control.v1.SessionRef
+	11, // 2: reweave.control.v1.BackupHead.topology:type_name -> reweave.v1.Topology
+	12, // 3: reweave.control.v1.BackupHead.roster:type_name -> reweave.v1.NodeStatus
+	6,  // 4: reweave.control.v1.Backup.Export:input_type -> reweave.control.v1.ExportRequest
+	13, // 5: reweave.control.v1.Backup.Schedule:input_type -> reweave.v1.Backups
+	6,  // 6: reweave.control.v1.Scheduler.Export:input_type -> reweave.control.v1.ExportRequest
+	14, // 7: reweave.control.v1.Scheduler.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	15, // 8: reweave.control.v1.Scheduler.GetStatus:input_type -> reweave.v1.StatusRequest
+	16, // 9: reweave.control.v1.Scheduler.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	17, // 10: reweave.control.v1.Scheduler.GetDay:input_type -> reweave.control.v1.DayRequest
+	0,  // 11: reweave.control.v1.Scheduler.AwaitErasures:input_type -> reweave.control.v1.AwaitErasuresRequest
+	4,  // 12: reweave.control.v1.Scheduler.NoteBackup:input_type -> reweave.control.v1.NoteBackupRequest
+	7,  // 13: reweave.control.v1.Backup.Export:output_type -> reweave.control.v1.Chunk
+	11, // 14: reweave.control.v1.Backup.Schedule:output_type -> reweave.v1.Topology
+	7,  // 15: reweave.control.v1.Scheduler.Export:output_type -> reweave.control.v1.Chunk
+	11, // 16: reweave.control.v1.Scheduler.GetTopology:output_type -> reweave.v1.Topology
+	12, // 17: reweave.control.v1.Scheduler.GetStatus:output_type -> reweave.v1.NodeStatus
+	18, // 18: reweave.control.v1.Scheduler.ListDays:output_type -> reweave.control.v1.DayList
+	19, // 19: reweave.control.v1.Scheduler.GetDay:output_type -> reweave.control.v1.Day
+	1,  // 20: reweave.control.v1.Scheduler.AwaitErasures:output_type -> reweave.control.v1.WaitingErasures
+	5,  // 21: reweave.control.v1.Scheduler.NoteBackup:output_type -> reweave.control.v1.NoteBackupResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -258,15 +635,17 @@ func file_backup_proto_init() {
 	if File_backup_proto != nil {
 		return
 	}
+	file_command_proto_init()
+	file_peer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_backup_proto_goTypes,
 		DependencyIndexes: file_backup_proto_depIdxs,

@@ -8,6 +8,7 @@ package control
 
 import (
 	context "context"
+	api "fernmoor.example/reweave/api"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -19,7 +20,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backup_Export_FullMethodName = "/reweave.control.v1.Backup/Export"
+	Backup_Export_FullMethodName   = "/reweave.control.v1.Backup/Export"
+	Backup_Schedule_FullMethodName = "/reweave.control.v1.Backup/Schedule"
 )
 
 // BackupClient is the client API for Backup service.
@@ -31,6 +33,8 @@ type BackupClient interface {
 	// Export sends a shard's snapshot, without the history that no consumer needs.
 	// A node that does not lead the shard fails with UNAVAILABLE.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// Schedule sets the topology's Backups, and so chooses who can read those keys. Its last_unix is ignored.
+	Schedule(ctx context.Context, in *api.Backups, opts ...grpc.CallOption) (*api.Topology, error)
 }
 
 type backupClient struct {
@@ -60,6 +64,16 @@ func (c *backupClient) Export(ctx context.Context, in *ExportRequest, opts ...gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_ExportClient = grpc.ServerStreamingClient[Chunk]
 
+func (c *backupClient) Schedule(ctx context.Context, in *api.Backups, opts ...grpc.CallOption) (*api.Topology, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.Topology)
+	err := c.cc.Invoke(ctx, Backup_Schedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
@@ -69,6 +83,8 @@ type BackupServer interface {
 	// Export sends a shard's snapshot, without the history that no consumer needs.
 	// A node that does not lead the shard fails with UNAVAILABLE.
 	Export(*ExportRequest, grpc.ServerStreamingServer[Chunk]) error
+	// Schedule sets the topology's Backups, and so chooses who can read those keys. Its last_unix is ignored.
+	Schedule(context.Context, *api.Backups) (*api.Topology, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -81,6 +97,9 @@ type UnimplementedBackupServer struct{}
 
 func (UnimplementedBackupServer) Export(*ExportRequest, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
+}
+func (UnimplementedBackupServer) Schedule(context.Context, *api.Backups) (*api.Topology, error) {
+	return nil, status.Error(codes.Unimplemented, "method Schedule not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -114,17 +133,386 @@ func _Backup_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_ExportServer = grpc.ServerStreamingServer[Chunk]
 
+func _Backup_Schedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.Backups)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Schedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Schedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Schedule(ctx, req.(*api.Backups))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Backup_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "reweave.control.v1.Backup",
 	HandlerType: (*BackupServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Schedule",
+			Handler:    _Backup_Schedule_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Export",
 			Handler:       _Backup_Export_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "backup.proto",
+}
+
+const (
+	Scheduler_Export_FullMethodName        = "/reweave.control.v1.Scheduler/Export"
+	Scheduler_GetTopology_FullMethodName   = "/reweave.control.v1.Scheduler/GetTopology"
+	Scheduler_GetStatus_FullMethodName     = "/reweave.control.v1.Scheduler/GetStatus"
+	Scheduler_ListDays_FullMethodName      = "/reweave.control.v1.Scheduler/ListDays"
+	Scheduler_GetDay_FullMethodName        = "/reweave.control.v1.Scheduler/GetDay"
+	Scheduler_AwaitErasures_FullMethodName = "/reweave.control.v1.Scheduler/AwaitErasures"
+	Scheduler_NoteBackup_FullMethodName    = "/reweave.control.v1.Scheduler/NoteBackup"
+)
+
+// SchedulerClient is the client API for Scheduler service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Scheduler serves holders of a backup credential. It gives no key and no reading, but encrypted to the topology's Backups.recipient.
+type SchedulerClient interface {
+	// As Backup.Export, but the chunks together are an envelope.
+	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// These are as in Peer. The status has only the node's roster.
+	GetTopology(ctx context.Context, in *api.GetTopologyRequest, opts ...grpc.CallOption) (*api.Topology, error)
+	GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
+	ListDays(ctx context.Context, in *ListDaysRequest, opts ...grpc.CallOption) (*DayList, error)
+	GetDay(ctx context.Context, in *DayRequest, opts ...grpc.CallOption) (*Day, error)
+	// AwaitErasures returns the erasures that wait on this node to be recorded, or none after some seconds.
+	AwaitErasures(ctx context.Context, in *AwaitErasuresRequest, opts ...grpc.CallOption) (*WaitingErasures, error)
+	// NoteBackup says that a backup is stored.
+	NoteBackup(ctx context.Context, in *NoteBackupRequest, opts ...grpc.CallOption) (*NoteBackupResponse, error)
+}
+
+type schedulerClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewSchedulerClient(cc grpc.ClientConnInterface) SchedulerClient {
+	return &schedulerClient{cc}
+}
+
+func (c *schedulerClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Scheduler_ServiceDesc.Streams[0], Scheduler_Export_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExportRequest, Chunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scheduler_ExportClient = grpc.ServerStreamingClient[Chunk]
+
+func (c *schedulerClient) GetTopology(ctx context.Context, in *api.GetTopologyRequest, opts ...grpc.CallOption) (*api.Topology, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.Topology)
+	err := c.cc.Invoke(ctx, Scheduler_GetTopology_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *schedulerClient) GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.NodeStatus)
+	err := c.cc.Invoke(ctx, Scheduler_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *schedulerClient) ListDays(ctx context.Context, in *ListDaysRequest, opts ...grpc.CallOption) (*DayList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DayList)
+	err := c.cc.Invoke(ctx, Scheduler_ListDays_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *schedulerClient) GetDay(ctx context.Context, in *DayRequest, opts ...grpc.CallOption) (*Day, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Day)
+	err := c.cc.Invoke(ctx, Scheduler_GetDay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *schedulerClient) AwaitErasures(ctx context.Context, in *AwaitErasuresRequest, opts ...grpc.CallOption) (*WaitingErasures, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitingErasures)
+	err := c.cc.Invoke(ctx, Scheduler_AwaitErasures_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *schedulerClient) NoteBackup(ctx context.Context, in *NoteBackupRequest, opts ...grpc.CallOption) (*NoteBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteBackupResponse)
+	err := c.cc.Invoke(ctx, Scheduler_NoteBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// SchedulerServer is the server API for Scheduler service.
+// All implementations must embed UnimplementedSchedulerServer
+// for forward compatibility.
+//
+// Scheduler serves holders of a backup credential. It gives no key and no reading, but encrypted to the topology's Backups.recipient.
+type SchedulerServer interface {
+	// As Backup.Export, but the chunks together are an envelope.
+	Export(*ExportRequest, grpc.ServerStreamingServer[Chunk]) error
+	// These are as in Peer. The status has only the node's roster.
+	GetTopology(context.Context, *api.GetTopologyRequest) (*api.Topology, error)
+	GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error)
+	ListDays(context.Context, *ListDaysRequest) (*DayList, error)
+	GetDay(context.Context, *DayRequest) (*Day, error)
+	// AwaitErasures returns the erasures that wait on this node to be recorded, or none after some seconds.
+	AwaitErasures(context.Context, *AwaitErasuresRequest) (*WaitingErasures, error)
+	// NoteBackup says that a backup is stored.
+	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
+	mustEmbedUnimplementedSchedulerServer()
+}
+
+// UnimplementedSchedulerServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedSchedulerServer struct{}
+
+func (UnimplementedSchedulerServer) Export(*ExportRequest, grpc.ServerStreamingServer[Chunk]) error {
+	return status.Error(codes.Unimplemented, "method Export not implemented")
+}
+func (UnimplementedSchedulerServer) GetTopology(context.Context, *api.GetTopologyRequest) (*api.Topology, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTopology not implemented")
+}
+func (UnimplementedSchedulerServer) GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedSchedulerServer) ListDays(context.Context, *ListDaysRequest) (*DayList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDays not implemented")
+}
+func (UnimplementedSchedulerServer) GetDay(context.Context, *DayRequest) (*Day, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetDay not implemented")
+}
+func (UnimplementedSchedulerServer) AwaitErasures(context.Context, *AwaitErasuresRequest) (*WaitingErasures, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitErasures not implemented")
+}
+func (UnimplementedSchedulerServer) NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteBackup not implemented")
+}
+func (UnimplementedSchedulerServer) mustEmbedUnimplementedSchedulerServer() {}
+func (UnimplementedSchedulerServer) testEmbeddedByValue()                   {}
+
+// UnsafeSchedulerServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to SchedulerServer will
+// result in compilation errors.
+type UnsafeSchedulerServer interface {
+	mustEmbedUnimplementedSchedulerServer()
+}
+
+func RegisterSchedulerServer(s grpc.ServiceRegistrar, srv SchedulerServer) {
+	// If the following call panics, it indicates UnimplementedSchedulerServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Scheduler_ServiceDesc, srv)
+}
+
+func _Scheduler_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SchedulerServer).Export(m, &grpc.GenericServerStream[ExportRequest, Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scheduler_ExportServer = grpc.ServerStreamingServer[Chunk]
+
+func _Scheduler_GetTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.GetTopologyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).GetTopology(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_GetTopology_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).GetTopology(ctx, req.(*api.GetTopologyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Scheduler_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.StatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).GetStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_GetStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).GetStatus(ctx, req.(*api.StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Scheduler_ListDays_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDaysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).ListDays(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_ListDays_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).ListDays(ctx, req.(*ListDaysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Scheduler_GetDay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).GetDay(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_GetDay_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).GetDay(ctx, req.(*DayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Scheduler_AwaitErasures_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitErasuresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).AwaitErasures(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_AwaitErasures_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).AwaitErasures(ctx, req.(*AwaitErasuresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Scheduler_NoteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).NoteBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_NoteBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).NoteBackup(ctx, req.(*NoteBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Scheduler_ServiceDesc is the grpc.ServiceDesc for Scheduler service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Scheduler_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "reweave.control.v1.Scheduler",
+	HandlerType: (*SchedulerServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetTopology",
+			Handler:    _Scheduler_GetTopology_Handler,
+		},
+		{
+			MethodName: "GetStatus",
+			Handler:    _Scheduler_GetStatus_Handler,
+		},
+		{
+			MethodName: "ListDays",
+			Handler:    _Scheduler_ListDays_Handler,
+		},
+		{
+			MethodName: "GetDay",
+			Handler:    _Scheduler_GetDay_Handler,
+		},
+		{
+			MethodName: "AwaitErasures",
+			Handler:    _Scheduler_AwaitErasures_Handler,
+		},
+		{
+			MethodName: "NoteBackup",
+			Handler:    _Scheduler_NoteBackup_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Export",
+			Handler:       _Scheduler_Export_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -105,6 +105,11 @@ type Command struct {
 	//	*Command_DescribeFormer
 	//	*Command_NoteOffers
 	//	*Command_DestroyKeys
+	//	*Command_InheritTrouble
+	//	*Command_TroublePassed
+	//	*Command_ReadIds
+	//	*Command_WriteIds
+	//	*Command_CountLate
 	//	*Command_Register
 	//	*Command_Unregister
 	//	*Command_GetConsumer
@@ -379,6 +384,51 @@ func (x *Command) GetDestroyKeys() *Meters {
 	if x != nil {
 		if x, ok := x.Op.(*Command_DestroyKeys); ok {
 			return x.DestroyKeys
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetInheritTrouble() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_InheritTrouble); ok {
+			return x.InheritTrouble
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTroublePassed() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_TroublePassed); ok {
+			return x.TroublePassed
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReadIds() *ReadIDs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ReadIds); ok {
+			return x.ReadIds
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetWriteIds() *WriteIDs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_WriteIds); ok {
+			return x.WriteIds
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCountLate() *LateAnswers {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CountLate); ok {
+			return x.CountLate
 		}
 	}
 	return nil
@@ -703,6 +753,29 @@ type Command_DestroyKeys struct {
 	DestroyKeys *Meters `protobuf:"bytes,165,opt,name=destroy_keys,json=destroyKeys,proto3,oneof"`
 }
 
+type Command_InheritTrouble struct {
+	// From the fifth level on: these two pass a replaced session's trouble on again, after a backlog has changed it.
+	InheritTrouble *SessionRefs `protobuf:"bytes,180,opt,name=inherit_trouble,json=inheritTrouble,proto3,oneof"`
+}
+
+type Command_TroublePassed struct {
+	TroublePassed *SessionRefs `protobuf:"bytes,181,opt,name=trouble_passed,json=troublePassed,proto3,oneof"`
+}
+
+type Command_ReadIds struct {
+	// From the fifth level on: in a meter's home for its external id, and in the shard of an id's hash for its bearers.
+	ReadIds *ReadIDs `protobuf:"bytes,200,opt,name=read_ids,json=readIds,proto3,oneof"`
+}
+
+type Command_WriteIds struct {
+	WriteIds *WriteIDs `protobuf:"bytes,201,opt,name=write_ids,json=writeIds,proto3,oneof"`
+}
+
+type Command_CountLate struct {
+	// From the fifth level on, from any node.
+	CountLate *LateAnswers `protobuf:"bytes,190,opt,name=count_late,json=countLate,proto3,oneof"`
+}
+
 type Command_Register struct {
 	// In every shard.
 	Register string `protobuf:"bytes,8,opt,name=register,proto3,oneof"`
@@ -832,6 +905,16 @@ func (*Command_DescribeFormer) isCommand_Op() {}
 func (*Command_NoteOffers) isCommand_Op() {}
 
 func (*Command_DestroyKeys) isCommand_Op() {}
+
+func (*Command_InheritTrouble) isCommand_Op() {}
+
+func (*Command_TroublePassed) isCommand_Op() {}
+
+func (*Command_ReadIds) isCommand_Op() {}
+
+func (*Command_WriteIds) isCommand_Op() {}
+
+func (*Command_CountLate) isCommand_Op() {}
 
 func (*Command_Register) isCommand_Op() {}
 
@@ -1109,8 +1192,10 @@ type SessionRef struct {
 	Contested bool `protobuf:"varint,30,opt,name=contested,proto3" json:"contested,omitempty"`
 	// note_offers: the short id of its meter's current session.
 	Beside uint32 `protobuf:"fixed32,31,opt,name=beside,proto3" json:"beside,omitempty"`
-	// configure, from the fifth level on: it was heard while it was pending, and these are the current session's, which is about to end.
-	Arrears       *Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
+	// configure, from the fifth level on: those of an earlier session, which this one's readings may disprove.
+	Arrears *api.Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
+	// inherit_trouble: that of the session before it. supersede and trouble_passed: its own, as its successor has it.
+	Trouble       *api.MeterTrouble `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,9 +1286,16 @@ func (x *SessionRef) GetBeside() uint32 {
 	return 0
 }
 
-func (x *SessionRef) GetArrears() *Arrears {
+func (x *SessionRef) GetArrears() *api.Arrears {
 	if x != nil {
 		return x.Arrears
+	}
+	return nil
+}
+
+func (x *SessionRef) GetTrouble() *api.MeterTrouble {
+	if x != nil {
+		return x.Trouble
 	}
 	return nil
 }
@@ -1212,7 +1304,9 @@ type SessionRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
 	// end: the rows of the current sessions stay, with their settings, until an end without this. Fourth level only.
-	KeepSettings  bool `protobuf:"varint,2,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	KeepSettings bool `protobuf:"varint,2,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	// end: the time of a removal that a restore had undone. The sessions still deliver what was heard before it. Fifth level only.
+	AtUnixMs      int64 `protobuf:"varint,3,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,6 +1353,13 @@ func (x *SessionRefs) GetKeepSettings() bool {
 		return x.KeepSettings
 	}
 	return false
+}
+
+func (x *SessionRefs) GetAtUnixMs() int64 {
+	if x != nil {
+		return x.AtUnixMs
+	}
+	return 0
 }
 
 // Census asks for a page of the sessions, live or ended, whose meters have a certain home.
@@ -1386,11 +1487,13 @@ type Put struct {
 	// Likewise: it has been replaced, and stays so. Fourth level only.
 	Mends []bool `protobuf:"varint,32,rep,packed,name=mends,proto3" json:"mends,omitempty"`
 	// Likewise: those of the session that it replaces, if that has another interval. From the fifth level on.
-	Arrears []*Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
+	Arrears []*api.Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	// From the fifth level on: the shard has one in so many of the cluster's meters, which limits those at one address.
 	OneIn uint32 `protobuf:"varint,71,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
 	// From the fifth level on, for each meter up to the last that has one: how well the session that it replaces was served.
-	Troubles      []*api.MeterTrouble `protobuf:"bytes,80,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	Troubles []*api.MeterTrouble `protobuf:"bytes,80,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// Likewise: the trace of the session that it replaces, from which its first readings are predicted.
+	Traces        [][]byte `protobuf:"bytes,90,rep,name=traces,proto3" json:"traces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,7 +1584,7 @@ func (x *Put) GetMends() []bool {
 	return nil
 }
 
-func (x *Put) GetArrears() []*Arrears {
+func (x *Put) GetArrears() []*api.Arrears {
 	if x != nil {
 		return x.Arrears
 	}
@@ -1502,74 +1605,11 @@ func (x *Put) GetTroubles() []*api.MeterTrouble {
 	return nil
 }
 
-// Arrears are the readings that a meter's earlier session counts as unheard as it ends: one for each interval since a time.
-// Those that were due once the meter had moved on to its next session were never owed.
-type Arrears struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceUnixMs   int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	IntervalS     uint32                 `protobuf:"varint,2,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
-	LastStation   uint64                 `protobuf:"fixed64,3,opt,name=last_station,json=lastStation,proto3" json:"last_station,omitempty"`
-	Type          string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Arrears) Reset() {
-	*x = Arrears{}
-	mi := &file_command_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Arrears) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Arrears) ProtoMessage() {}
-
-func (x *Arrears) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+func (x *Put) GetTraces() [][]byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Traces
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Arrears.ProtoReflect.Descriptor instead.
-func (*Arrears) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Arrears) GetSinceUnixMs() int64 {
-	if x != nil {
-		return x.SinceUnixMs
-	}
-	return 0
-}
-
-func (x *Arrears) GetIntervalS() uint32 {
-	if x != nil {
-		return x.IntervalS
-	}
-	return 0
-}
-
-func (x *Arrears) GetLastStation() uint64 {
-	if x != nil {
-		return x.LastStation
-	}
-	return 0
-}
-
-func (x *Arrears) GetType() string {
-	if x != nil {
-		return x.Type
-	}
-	return ""
+	return nil
 }
 
 // Configure changes some settings of live sessions, whose keys the caller does not have.
@@ -1582,7 +1622,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1634,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1647,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configure) GetChanges() []*SettingsChange {
@@ -1623,17 +1663,19 @@ type SettingsChange struct {
 	// It has no keys.
 	Settings *api.Meter `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Which of them apply. The header goes with the profile and the other formats.
-	Header        bool `protobuf:"varint,3,opt,name=header,proto3" json:"header,omitempty"`
-	Type          bool `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
-	Length        bool `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
-	Interval      bool `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
+	Header   bool `protobuf:"varint,3,opt,name=header,proto3" json:"header,omitempty"`
+	Type     bool `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
+	Length   bool `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	Interval bool `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
+	// From the fifth level on: it is the meter's current session, so it takes them all, and the frame's version, as from a put.
+	AsPut         bool `protobuf:"varint,7,opt,name=as_put,json=asPut,proto3" json:"as_put,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1687,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1700,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettingsChange) GetRef() *SessionRef {
@@ -1703,6 +1745,205 @@ func (x *SettingsChange) GetInterval() bool {
 	return false
 }
 
+func (x *SettingsChange) GetAsPut() bool {
+	if x != nil {
+		return x.AsPut
+	}
+	return false
+}
+
+type ExternalID struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DevEui uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	// A meter's home has the id, and a bearer's shard only its cold.IDHash.
+	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Hash uint32 `protobuf:"fixed32,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// In WriteIDs.ids: the meter has had another.
+	Replaces      bool `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExternalID) Reset() {
+	*x = ExternalID{}
+	mi := &file_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExternalID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExternalID) ProtoMessage() {}
+
+func (x *ExternalID) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExternalID.ProtoReflect.Descriptor instead.
+func (*ExternalID) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExternalID) GetDevEui() uint64 {
+	if x != nil {
+		return x.DevEui
+	}
+	return 0
+}
+
+func (x *ExternalID) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExternalID) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *ExternalID) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
+// ReadIDs changes nothing.
+type ReadIDs struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	Hashes  []uint32               `protobuf:"fixed32,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// The meters whose hashes are wanted, as this shard has noted them.
+	Bearers       []uint64 `protobuf:"fixed64,3,rep,packed,name=bearers,proto3" json:"bearers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIDs) Reset() {
+	*x = ReadIDs{}
+	mi := &file_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIDs) ProtoMessage() {}
+
+func (x *ReadIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIDs.ProtoReflect.Descriptor instead.
+func (*ReadIDs) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadIDs) GetDevEuis() []uint64 {
+	if x != nil {
+		return x.DevEuis
+	}
+	return nil
+}
+
+func (x *ReadIDs) GetHashes() []uint32 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *ReadIDs) GetBearers() []uint64 {
+	if x != nil {
+		return x.Bearers
+	}
+	return nil
+}
+
+type WriteIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []*ExternalID          `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	DropBearers   []*ExternalID          `protobuf:"bytes,2,rep,name=drop_bearers,json=dropBearers,proto3" json:"drop_bearers,omitempty"`
+	AddBearers    []*ExternalID          `protobuf:"bytes,3,rep,name=add_bearers,json=addBearers,proto3" json:"add_bearers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteIDs) Reset() {
+	*x = WriteIDs{}
+	mi := &file_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteIDs) ProtoMessage() {}
+
+func (x *WriteIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteIDs.ProtoReflect.Descriptor instead.
+func (*WriteIDs) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WriteIDs) GetIds() []*ExternalID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *WriteIDs) GetDropBearers() []*ExternalID {
+	if x != nil {
+		return x.DropBearers
+	}
+	return nil
+}
+
+func (x *WriteIDs) GetAddBearers() []*ExternalID {
+	if x != nil {
+		return x.AddBearers
+	}
+	return nil
+}
+
 // AppKeyChange says that a live session was given another AppSKey.
 type AppKeyChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1716,7 +1957,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1969,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1982,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -1780,14 +2021,16 @@ type Erase struct {
 	// From the fourth level on: it is refused as the erasure would be, and otherwise does nothing.
 	OnlyCheck bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
 	// With only_check: the result's refs are these meters' ended sessions, which takes a pass over all rows.
-	FindEnded     []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
+	FindEnded []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
+	// The time of an erasure that a restore had undone, for its marks. Fifth level only.
+	AtUnixMs      int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2042,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2055,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -1843,6 +2086,13 @@ func (x *Erase) GetFindEnded() []uint64 {
 	return nil
 }
 
+func (x *Erase) GetAtUnixMs() int64 {
+	if x != nil {
+		return x.AtUnixMs
+	}
+	return 0
+}
+
 // Aged says before which positions a shard's history has passed its age.
 type Aged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1854,7 +2104,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2116,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2129,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -1915,7 +2165,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2177,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2190,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1999,7 +2249,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2261,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2274,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -2060,7 +2310,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2322,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2335,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recall) GetBatches() uint64 {
@@ -2123,7 +2373,7 @@ type ColdKeys struct {
 
 func (x *ColdKeys) Reset() {
 	*x = ColdKeys{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2385,7 @@ func (x *ColdKeys) String() string {
 func (*ColdKeys) ProtoMessage() {}
 
 func (x *ColdKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2398,7 @@ func (x *ColdKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
 func (*ColdKeys) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ColdKeys) GetMeter() *api.Meter {
@@ -2238,7 +2488,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2500,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2513,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2302,15 +2552,17 @@ func (x *Former) GetEnded() bool {
 }
 
 type Meters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	// destroy_keys: as in SessionRefs.
+	AtUnixMs      int64 `protobuf:"varint,2,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2574,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2587,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2343,6 +2595,13 @@ func (x *Meters) GetDevEuis() []uint64 {
 		return x.DevEuis
 	}
 	return nil
+}
+
+func (x *Meters) GetAtUnixMs() int64 {
+	if x != nil {
+		return x.AtUnixMs
+	}
+	return 0
 }
 
 type Position struct {
@@ -2357,7 +2616,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2628,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2641,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Position) GetName() string {
@@ -2422,7 +2681,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2693,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2706,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Claim) GetName() string {
@@ -2496,7 +2755,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2767,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2780,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Release) GetName() string {
@@ -2559,7 +2818,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2830,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2843,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Advance) GetName() string {
@@ -2632,7 +2891,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2903,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2916,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Settle) GetName() string {
@@ -2691,6 +2950,8 @@ type Result struct {
 	// census: where the next page begins, or 0 after the last.
 	NextPage uint32             `protobuf:"varint,151,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	Sessions []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// describe, from the fifth level on: for each of those, its trace, which may be empty.
+	Traces [][]byte `protobuf:"bytes,170,rep,name=traces,proto3" json:"traces,omitempty"`
 	// The consumer after the command. Spans have no shard number.
 	Confirmed   uint64        `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Sent        uint64        `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -2722,6 +2983,8 @@ type Result struct {
 	AppKeyChanges []*AppKeyChange `protobuf:"bytes,70,rep,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
 	// describe_former: one for each session.
 	Former []*Former `protobuf:"bytes,160,rep,name=former,proto3" json:"former,omitempty"`
+	// read_ids: the meters that have an id, and the bearers of the hashes.
+	ExternalIds []*ExternalID `protobuf:"bytes,200,rep,name=external_ids,json=externalIds,proto3" json:"external_ids,omitempty"`
 	// On every result of a sealed shard.
 	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2730,7 +2993,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +3005,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +3018,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -2810,6 +3073,13 @@ func (x *Result) GetNextPage() uint32 {
 func (x *Result) GetSessions() []*api.SessionInfo {
 	if x != nil {
 		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Result) GetTraces() [][]byte {
+	if x != nil {
+		return x.Traces
 	}
 	return nil
 }
@@ -2940,6 +3210,13 @@ func (x *Result) GetFormer() []*Former {
 	return nil
 }
 
+func (x *Result) GetExternalIds() []*ExternalID {
+	if x != nil {
+		return x.ExternalIds
+	}
+	return nil
+}
+
 func (x *Result) GetChildren() []uint32 {
 	if x != nil {
 		return x.Children
@@ -2947,12 +3224,109 @@ func (x *Result) GetChildren() []uint32 {
 	return nil
 }
 
+// LateAnswers are downlinks that gateways got too late to send.
+type LateAnswers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*LateAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateAnswers) Reset() {
+	*x = LateAnswers{}
+	mi := &file_command_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateAnswers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateAnswers) ProtoMessage() {}
+
+func (x *LateAnswers) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
+func (*LateAnswers) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LateAnswers) GetAnswers() []*LateAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type LateAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Station       uint64                 `protobuf:"fixed64,1,opt,name=station,proto3" json:"station,omitempty"`
+	DevAddr       uint32                 `protobuf:"fixed32,2,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateAnswer) Reset() {
+	*x = LateAnswer{}
+	mi := &file_command_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateAnswer) ProtoMessage() {}
+
+func (x *LateAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
+func (*LateAnswer) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *LateAnswer) GetStation() uint64 {
+	if x != nil {
+		return x.Station
+	}
+	return 0
+}
+
+func (x *LateAnswer) GetDevAddr() uint32 {
+	if x != nil {
+		return x.DevAddr
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xa5\x13\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xf9\x15\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2977,7 +3351,13 @@ const file_command_proto_rawDesc = "" +
 	"\x0fdescribe_former\x18\xa3\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0edescribeFormer\x12C\n" +
 	"\vnote_offers\x18\xa4\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\n" +
 	"noteOffers\x12@\n" +
-	"\fdestroy_keys\x18\xa5\x01 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\vdestroyKeys\x12\x1c\n" +
+	"\fdestroy_keys\x18\xa5\x01 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\vdestroyKeys\x12K\n" +
+	"\x0finherit_trouble\x18\xb4\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0einheritTrouble\x12I\n" +
+	"\x0etrouble_passed\x18\xb5\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\rtroublePassed\x129\n" +
+	"\bread_ids\x18\xc8\x01 \x01(\v2\x1b.reweave.control.v1.ReadIDsH\x00R\areadIds\x12<\n" +
+	"\twrite_ids\x18\xc9\x01 \x01(\v2\x1c.reweave.control.v1.WriteIDsH\x00R\bwriteIds\x12A\n" +
+	"\n" +
+	"count_late\x18\xbe\x01 \x01(\v2\x1f.reweave.control.v1.LateAnswersH\x00R\tcountLate\x12\x1c\n" +
 	"\bregister\x18\b \x01(\tH\x00R\bregister\x12 \n" +
 	"\n" +
 	"unregister\x18\t \x01(\tH\x00R\n" +
@@ -3022,7 +3402,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xca\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -3032,17 +3412,20 @@ const file_command_proto_rawDesc = "" +
 	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\x123\n" +
 	"\x16expected_until_unix_ms\x18\x06 \x01(\x03R\x13expectedUntilUnixMs\x12\x1c\n" +
 	"\tcontested\x18\x1e \x01(\bR\tcontested\x12\x16\n" +
-	"\x06beside\x18\x1f \x01(\aR\x06beside\x125\n" +
-	"\aarrears\x18\x14 \x01(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\"f\n" +
+	"\x06beside\x18\x1f \x01(\aR\x06beside\x12-\n" +
+	"\aarrears\x18\x14 \x01(\v2\x13.reweave.v1.ArrearsR\aarrears\x122\n" +
+	"\atrouble\x18\x15 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"\x84\x01\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
-	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"G\n" +
+	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\x12\x1c\n" +
+	"\n" +
+	"at_unix_ms\x18\x03 \x01(\x03R\batUnixMs\"G\n" +
 	"\x06Census\x12)\n" +
 	"\x04home\x18\x01 \x01(\v2\x15.reweave.v1.HashRangeR\x04home\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\x9d\x03\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xad\x03\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -3052,37 +3435,50 @@ const file_command_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x03(\bR\breplaces\x12!\n" +
 	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\x12/\n" +
 	"\bsilences\x18\x1f \x03(\v2\x13.reweave.v1.SilenceR\bsilences\x12\x14\n" +
-	"\x05mends\x18  \x03(\bR\x05mends\x125\n" +
-	"\aarrears\x18( \x03(\v2\x1b.reweave.control.v1.ArrearsR\aarrears\x12\x15\n" +
+	"\x05mends\x18  \x03(\bR\x05mends\x12-\n" +
+	"\aarrears\x18( \x03(\v2\x13.reweave.v1.ArrearsR\aarrears\x12\x15\n" +
 	"\x06one_in\x18G \x01(\rR\x05oneIn\x124\n" +
-	"\btroubles\x18P \x03(\v2\x18.reweave.v1.MeterTroubleR\btroubles\"\x83\x01\n" +
-	"\aArrears\x12\"\n" +
-	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
-	"\n" +
-	"interval_s\x18\x02 \x01(\rR\tintervalS\x12!\n" +
-	"\flast_station\x18\x03 \x01(\x06R\vlastStation\x12\x12\n" +
-	"\x04type\x18\x04 \x01(\tR\x04type\"I\n" +
+	"\btroubles\x18P \x03(\v2\x18.reweave.v1.MeterTroubleR\btroubles\x12\x16\n" +
+	"\x06traces\x18Z \x03(\fR\x06traces\"I\n" +
 	"\tConfigure\x12<\n" +
-	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xd1\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xe8\x01\n" +
 	"\x0eSettingsChange\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.reweave.v1.MeterR\bsettings\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\bR\x06header\x12\x12\n" +
 	"\x04type\x18\x04 \x01(\bR\x04type\x12\x16\n" +
 	"\x06length\x18\x05 \x01(\bR\x06length\x12\x1a\n" +
-	"\binterval\x18\x06 \x01(\bR\binterval\"\xac\x01\n" +
+	"\binterval\x18\x06 \x01(\bR\binterval\x12\x15\n" +
+	"\x06as_put\x18\a \x01(\bR\x05asPut\"e\n" +
+	"\n" +
+	"ExternalID\x12\x17\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\aR\x04hash\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\bR\breplaces\"V\n" +
+	"\aReadIDs\x12\x19\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\aR\x06hashes\x12\x18\n" +
+	"\abearers\x18\x03 \x03(\x06R\abearers\"\xc0\x01\n" +
+	"\bWriteIDs\x120\n" +
+	"\x03ids\x18\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\x03ids\x12A\n" +
+	"\fdrop_bearers\x18\x02 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vdropBearers\x12?\n" +
+	"\vadd_bearers\x18\x03 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\n" +
+	"addBearers\"\xac\x01\n" +
 	"\fAppKeyChange\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\x9c\x01\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\xba\x01\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
 	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
 	"\n" +
 	"only_check\x18\x03 \x01(\bR\tonlyCheck\x12\x1d\n" +
 	"\n" +
-	"find_ended\x18\x04 \x03(\x06R\tfindEnded\">\n" +
+	"find_ended\x18\x04 \x03(\x06R\tfindEnded\x12\x1c\n" +
+	"\n" +
+	"at_unix_ms\x18\x05 \x01(\x03R\batUnixMs\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"\x98\x01\n" +
@@ -3117,9 +3513,11 @@ const file_command_proto_rawDesc = "" +
 	"\x04cold\x18\x02 \x01(\bR\x04cold\x12\x16\n" +
 	"\x06thawed\x18\x03 \x01(\bR\x06thawed\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\bR\x05ended\"#\n" +
+	"\x05ended\x18\x05 \x01(\bR\x05ended\"A\n" +
 	"\x06Meters\x12\x19\n" +
-	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"[\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x1c\n" +
+	"\n" +
+	"at_unix_ms\x18\x02 \x01(\x03R\batUnixMs\"[\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
@@ -3145,7 +3543,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x9c\b\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xf9\b\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -3154,7 +3552,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06struck\x18\x05 \x03(\x06R\x06struck\x12+\n" +
 	"\x11may_lack_listings\x18\x96\x01 \x01(\bR\x0fmayLackListings\x12\x1c\n" +
 	"\tnext_page\x18\x97\x01 \x01(\rR\bnextPage\x123\n" +
-	"\bsessions\x18\x06 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x1c\n" +
+	"\bsessions\x18\x06 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x17\n" +
+	"\x06traces\x18\xaa\x01 \x03(\fR\x06traces\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x10\n" +
 	"\x03end\x18\t \x01(\x04R\x03end\x12+\n" +
@@ -3173,8 +3572,15 @@ const file_command_proto_rawDesc = "" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
 	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
 	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x123\n" +
-	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12\x1a\n" +
-	"\bchildren\x18P \x03(\rR\bchildren*w\n" +
+	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12B\n" +
+	"\fexternal_ids\x18\xc8\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vexternalIds\x12\x1a\n" +
+	"\bchildren\x18P \x03(\rR\bchildren\"G\n" +
+	"\vLateAnswers\x128\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1e.reweave.control.v1.LateAnswerR\aanswers\"A\n" +
+	"\n" +
+	"LateAnswer\x12\x18\n" +
+	"\astation\x18\x01 \x01(\x06R\astation\x12\x19\n" +
+	"\bdev_addr\x18\x02 \x01(\aR\adevAddr*w\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
 	"\x10STANDING_REKEYED\x10\x01\x12\x12\n" +
@@ -3195,7 +3601,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -3208,41 +3614,46 @@ var file_command_proto_goTypes = []any{
 	(*Census)(nil),             // 8: reweave.control.v1.Census
 	(*Regain)(nil),             // 9: reweave.control.v1.Regain
 	(*Put)(nil),                // 10: reweave.control.v1.Put
-	(*Arrears)(nil),            // 11: reweave.control.v1.Arrears
-	(*Configure)(nil),          // 12: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 13: reweave.control.v1.SettingsChange
-	(*AppKeyChange)(nil),       // 14: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 15: reweave.control.v1.Erase
-	(*Aged)(nil),               // 16: reweave.control.v1.Aged
-	(*Rows)(nil),               // 17: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 18: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 19: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 20: reweave.control.v1.ColdKeys
-	(*Former)(nil),             // 21: reweave.control.v1.Former
-	(*Meters)(nil),             // 22: reweave.control.v1.Meters
-	(*Position)(nil),           // 23: reweave.control.v1.Position
-	(*Claim)(nil),              // 24: reweave.control.v1.Claim
-	(*Release)(nil),            // 25: reweave.control.v1.Release
-	(*Advance)(nil),            // 26: reweave.control.v1.Advance
-	(*Settle)(nil),             // 27: reweave.control.v1.Settle
-	(*Result)(nil),             // 28: reweave.control.v1.Result
-	nil,                        // 29: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 30: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 31: reweave.v1.Node
-	(*api.HashRange)(nil),      // 32: reweave.v1.HashRange
-	(*api.Meter)(nil),          // 33: reweave.v1.Meter
-	(*api.Silence)(nil),        // 34: reweave.v1.Silence
-	(*api.MeterTrouble)(nil),   // 35: reweave.v1.MeterTrouble
-	(api.Profile)(0),           // 36: reweave.v1.Profile
-	(*api.Span)(nil),           // 37: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 38: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 39: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 40: reweave.v1.KeyConflict
+	(*Configure)(nil),          // 11: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 12: reweave.control.v1.SettingsChange
+	(*ExternalID)(nil),         // 13: reweave.control.v1.ExternalID
+	(*ReadIDs)(nil),            // 14: reweave.control.v1.ReadIDs
+	(*WriteIDs)(nil),           // 15: reweave.control.v1.WriteIDs
+	(*AppKeyChange)(nil),       // 16: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 17: reweave.control.v1.Erase
+	(*Aged)(nil),               // 18: reweave.control.v1.Aged
+	(*Rows)(nil),               // 19: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 20: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 21: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 22: reweave.control.v1.ColdKeys
+	(*Former)(nil),             // 23: reweave.control.v1.Former
+	(*Meters)(nil),             // 24: reweave.control.v1.Meters
+	(*Position)(nil),           // 25: reweave.control.v1.Position
+	(*Claim)(nil),              // 26: reweave.control.v1.Claim
+	(*Release)(nil),            // 27: reweave.control.v1.Release
+	(*Advance)(nil),            // 28: reweave.control.v1.Advance
+	(*Settle)(nil),             // 29: reweave.control.v1.Settle
+	(*Result)(nil),             // 30: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 31: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 32: reweave.control.v1.LateAnswer
+	nil,                        // 33: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 34: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 35: reweave.v1.Node
+	(*api.HashRange)(nil),      // 36: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 37: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 38: reweave.v1.MeterTrouble
+	(*api.Meter)(nil),          // 39: reweave.v1.Meter
+	(*api.Silence)(nil),        // 40: reweave.v1.Silence
+	(api.Profile)(0),           // 41: reweave.v1.Profile
+	(*api.Span)(nil),           // 42: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 43: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 44: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 45: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	22, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	22, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	24, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	24, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
@@ -3252,65 +3663,76 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	7,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
 	7,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	12, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	11, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
 	7,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
 	7,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	17, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	19, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	19, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	21, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
 	7,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
 	7,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
 	7,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
 	7,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	22, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	23, // 23: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	24, // 24: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	26, // 25: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	27, // 26: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	25, // 27: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	15, // 28: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 29: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	16, // 30: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	30, // 31: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	31, // 32: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 33: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 34: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 35: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	18, // 36: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	32, // 37: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	29, // 38: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	11, // 39: reweave.control.v1.SessionRef.arrears:type_name -> reweave.control.v1.Arrears
-	6,  // 40: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	32, // 41: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	6,  // 42: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	33, // 43: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	34, // 44: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	11, // 45: reweave.control.v1.Put.arrears:type_name -> reweave.control.v1.Arrears
-	35, // 46: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	13, // 47: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 48: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	33, // 49: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	6,  // 50: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 51: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	33, // 52: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	36, // 53: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	6,  // 54: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	37, // 55: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 56: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 57: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	38, // 58: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	37, // 59: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	39, // 60: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	40, // 61: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 62: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 63: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	14, // 64: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	21, // 65: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	24, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	7,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	7,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	14, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	15, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	31, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	25, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	26, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	28, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	29, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	27, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	17, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 34: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	18, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	34, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	35, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 38: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 39: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 40: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	20, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	36, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	33, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	37, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	38, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	6,  // 46: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	36, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	6,  // 48: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	39, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	40, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	37, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	38, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	12, // 53: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 54: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	39, // 55: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	13, // 56: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	13, // 57: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	13, // 58: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	6,  // 59: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 60: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	39, // 61: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	41, // 62: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	6,  // 63: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	42, // 64: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 65: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 66: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	43, // 67: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	42, // 68: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	44, // 69: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	45, // 70: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 71: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 72: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	16, // 73: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	23, // 74: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	13, // 75: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	32, // 76: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3342,6 +3764,11 @@ func file_command_proto_init() {
 		(*Command_DescribeFormer)(nil),
 		(*Command_NoteOffers)(nil),
 		(*Command_DestroyKeys)(nil),
+		(*Command_InheritTrouble)(nil),
+		(*Command_TroublePassed)(nil),
+		(*Command_ReadIds)(nil),
+		(*Command_WriteIds)(nil),
+		(*Command_CountLate)(nil),
 		(*Command_Register)(nil),
 		(*Command_Unregister)(nil),
 		(*Command_GetConsumer)(nil),
@@ -3361,19 +3788,19 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[19].OneofWrappers = []any{
+	file_command_proto_msgTypes[21].OneofWrappers = []any{
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
-	file_command_proto_msgTypes[22].OneofWrappers = []any{}
-	file_command_proto_msgTypes[23].OneofWrappers = []any{}
+	file_command_proto_msgTypes[24].OneofWrappers = []any{}
+	file_command_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

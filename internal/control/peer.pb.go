@@ -447,8 +447,10 @@ type TraceRequest struct {
 	Fcnt    uint32                 `protobuf:"varint,3,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
 	// If set, the shard is not the session's, and only the verdicts since then that name the transmission are wanted.
 	CopiesSinceUnixMs int64 `protobuf:"varint,4,opt,name=copies_since_unix_ms,json=copiesSinceUnixMs,proto3" json:"copies_since_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, these are the readings beside it in the session's whole lineage, and take the place of the shard's own.
+	Neighbours    []*api.Reading `protobuf:"bytes,5,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceRequest) Reset() {
@@ -507,6 +509,13 @@ func (x *TraceRequest) GetCopiesSinceUnixMs() int64 {
 		return x.CopiesSinceUnixMs
 	}
 	return 0
+}
+
+func (x *TraceRequest) GetNeighbours() []*api.Reading {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
 }
 
 // HistoryRequest asks a replica for what its feeds hold of one meter.
@@ -864,10 +873,16 @@ type Beacon struct {
 	HearsUnfit []uint32 `protobuf:"varint,23,rep,packed,name=hears_unfit,json=hearsUnfit,proto3" json:"hears_unfit,omitempty"`
 	// Its memory has no room for more sessions, which most_replicas cannot say of a single replica.
 	MemoryFull bool `protobuf:"varint,24,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
+	// All that its machine has; 0 if it does not know.
+	MemoryBytes uint64 `protobuf:"varint,25,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// How many of the stations' lots it would close, since it is overloaded.
-	CloseLots     uint32 `protobuf:"varint,30,opt,name=close_lots,json=closeLots,proto3" json:"close_lots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CloseLots uint32 `protobuf:"varint,30,opt,name=close_lots,json=closeLots,proto3" json:"close_lots,omitempty"`
+	// Its part in pacing the stations' backlogs: see admit.Word. Times are given by how long ago they are.
+	LoadPercent       uint32  `protobuf:"varint,35,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	BacklogAffordedMs *uint64 `protobuf:"varint,36,opt,name=backlog_afforded_ms,json=backlogAffordedMs,proto3,oneof" json:"backlog_afforded_ms,omitempty"`
+	BacklogPackMs     *uint64 `protobuf:"varint,37,opt,name=backlog_pack_ms,json=backlogPackMs,proto3,oneof" json:"backlog_pack_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Beacon) Reset() {
@@ -1012,9 +1027,37 @@ func (x *Beacon) GetMemoryFull() bool {
 	return false
 }
 
+func (x *Beacon) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
 func (x *Beacon) GetCloseLots() uint32 {
 	if x != nil {
 		return x.CloseLots
+	}
+	return 0
+}
+
+func (x *Beacon) GetLoadPercent() uint32 {
+	if x != nil {
+		return x.LoadPercent
+	}
+	return 0
+}
+
+func (x *Beacon) GetBacklogAffordedMs() uint64 {
+	if x != nil && x.BacklogAffordedMs != nil {
+		return *x.BacklogAffordedMs
+	}
+	return 0
+}
+
+func (x *Beacon) GetBacklogPackMs() uint64 {
+	if x != nil && x.BacklogPackMs != nil {
+		return *x.BacklogPackMs
 	}
 	return 0
 }
@@ -1090,11 +1133,15 @@ type Candidates struct {
 	// Where they were built with a meter's history: its session, and the reading that was expected.
 	ExpectedSession uint64 `protobuf:"fixed64,5,opt,name=expected_session,json=expectedSession,proto3" json:"expected_session,omitempty"`
 	Expected        []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
+	// One more than the whole counter that history found for that session, or 0.
+	ExpectedNext uint32 `protobuf:"varint,40,opt,name=expected_next,json=expectedNext,proto3" json:"expected_next,omitempty"`
 	// No longer sent or read: several meters may have one address.
 	ExpectedFrom uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
 	// One of the reports is in its second pass, and some meter has been erased since it came.
-	Again         bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
-	AfterErasure  bool `protobuf:"varint,7,opt,name=after_erasure,json=afterErasure,proto3" json:"after_erasure,omitempty"`
+	Again        bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	AfterErasure bool `protobuf:"varint,7,opt,name=after_erasure,json=afterErasure,proto3" json:"after_erasure,omitempty"`
+	// They are of a plain frame, and further copies of it may come.
+	Early         bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1204,13 @@ func (x *Candidates) GetExpected() []byte {
 	return nil
 }
 
+func (x *Candidates) GetExpectedNext() uint32 {
+	if x != nil {
+		return x.ExpectedNext
+	}
+	return 0
+}
+
 func (x *Candidates) GetExpectedFrom() uint32 {
 	if x != nil {
 		return x.ExpectedFrom
@@ -1178,6 +1232,13 @@ func (x *Candidates) GetAfterErasure() bool {
 	return false
 }
 
+func (x *Candidates) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
 type Candidate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Frame  []byte                 `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
@@ -1185,7 +1246,16 @@ type Candidate struct {
 	// It is all but certain, so its counter is searched for if no session verifies it.
 	Sure bool `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
 	// It is so seldom wrong that it is kept at any address if no session verifies it.
-	Firm          bool `protobuf:"varint,4,opt,name=firm,proto3" json:"firm,omitempty"`
+	Firm bool `protobuf:"varint,4,opt,name=firm,proto3" json:"firm,omitempty"`
+	// The rest is for a plain frame, whose body is all but its MIC.
+	// Further MICs to accept with that body, likeliest first, each with its first byte lowest.
+	OtherMics []uint32 `protobuf:"fixed32,5,rep,packed,name=other_mics,json=otherMics,proto3" json:"other_mics,omitempty"`
+	// For the frame's own MIC and then for each of those: the chance that just this frame was sent.
+	Chances []float32 `protobuf:"fixed32,6,rep,packed,name=chances,proto3" json:"chances,omitempty"`
+	// The chance that this body was sent, with a MIC that is listed or in verify.NewNear of the reports.
+	NearChance float32 `protobuf:"fixed32,7,opt,name=near_chance,json=nearChance,proto3" json:"near_chance,omitempty"`
+	// The session that sent it. With none, it is any that expects its counter.
+	Session       uint64 `protobuf:"fixed64,8,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1316,34 @@ func (x *Candidate) GetFirm() bool {
 		return x.Firm
 	}
 	return false
+}
+
+func (x *Candidate) GetOtherMics() []uint32 {
+	if x != nil {
+		return x.OtherMics
+	}
+	return nil
+}
+
+func (x *Candidate) GetChances() []float32 {
+	if x != nil {
+		return x.Chances
+	}
+	return nil
+}
+
+func (x *Candidate) GetNearChance() float32 {
+	if x != nil {
+		return x.NearChance
+	}
+	return 0
+}
+
+func (x *Candidate) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
 }
 
 // Resolution tells a shard's leader which transmission some held copies are of.
@@ -1621,12 +1719,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x06Models\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\fR\x05saved\"\x19\n" +
 	"\x05Clock\x12\x10\n" +
-	"\x03now\x18\x01 \x01(\x06R\x03now\"\x9f\x01\n" +
+	"\x03now\x18\x01 \x01(\x06R\x03now\"\xd4\x01\n" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
 	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\x12/\n" +
-	"\x14copies_since_unix_ms\x18\x04 \x01(\x03R\x11copiesSinceUnixMs\"t\n" +
+	"\x14copies_since_unix_ms\x18\x04 \x01(\x03R\x11copiesSinceUnixMs\x123\n" +
+	"\n" +
+	"neighbours\x18\x05 \x03(\v2\x13.reweave.v1.ReadingR\n" +
+	"neighbours\"t\n" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x02of\x18\x02 \x01(\v2\x1f.reweave.v1.MeterHistoryRequestR\x02of\x12\x1b\n" +
@@ -1651,7 +1752,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x99\x04\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xed\x05\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1672,13 +1773,19 @@ const file_peer_proto_rawDesc = "" +
 	"\vhears_unfit\x18\x17 \x03(\rR\n" +
 	"hearsUnfit\x12\x1f\n" +
 	"\vmemory_full\x18\x18 \x01(\bR\n" +
-	"memoryFull\x12\x1d\n" +
+	"memoryFull\x12!\n" +
+	"\fmemory_bytes\x18\x19 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
-	"close_lots\x18\x1e \x01(\rR\tcloseLots\"J\n" +
+	"close_lots\x18\x1e \x01(\rR\tcloseLots\x12!\n" +
+	"\fload_percent\x18# \x01(\rR\vloadPercent\x123\n" +
+	"\x13backlog_afforded_ms\x18$ \x01(\x04H\x00R\x11backlogAffordedMs\x88\x01\x01\x12+\n" +
+	"\x0fbacklog_pack_ms\x18% \x01(\x04H\x01R\rbacklogPackMs\x88\x01\x01B\x16\n" +
+	"\x14_backlog_afforded_msB\x12\n" +
+	"\x10_backlog_pack_ms\"J\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\x8c\x02\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xc7\x02\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
@@ -1687,14 +1794,22 @@ const file_peer_proto_rawDesc = "" +
 	"\areports\x18\x02 \x01(\fR\areports\x12)\n" +
 	"\x10expected_session\x18\x05 \x01(\x06R\x0fexpectedSession\x12\x1a\n" +
 	"\bexpected\x18\x04 \x01(\fR\bexpected\x12#\n" +
+	"\rexpected_next\x18( \x01(\rR\fexpectedNext\x12#\n" +
 	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\x12\x14\n" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12#\n" +
-	"\rafter_erasure\x18\a \x01(\bR\fafterErasure\"a\n" +
+	"\rafter_erasure\x18\a \x01(\bR\fafterErasure\x12\x14\n" +
+	"\x05early\x18\b \x01(\bR\x05early\"\xd5\x01\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +
 	"\x04sure\x18\x03 \x01(\bR\x04sure\x12\x12\n" +
-	"\x04firm\x18\x04 \x01(\bR\x04firm\"T\n" +
+	"\x04firm\x18\x04 \x01(\bR\x04firm\x12\x1d\n" +
+	"\n" +
+	"other_mics\x18\x05 \x03(\aR\totherMics\x12\x18\n" +
+	"\achances\x18\x06 \x03(\x02R\achances\x12\x1f\n" +
+	"\vnear_chance\x18\a \x01(\x02R\n" +
+	"nearChance\x12\x18\n" +
+	"\asession\x18\b \x01(\x06R\asession\"T\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
@@ -1783,94 +1898,96 @@ var file_peer_proto_goTypes = []any{
 	(*RelayStatusRequest)(nil),          // 24: reweave.control.v1.RelayStatusRequest
 	nil,                                 // 25: reweave.control.v1.DayList.AsOfUnixMsEntry
 	(*api.SessionInfo)(nil),             // 26: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil),     // 27: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),                // 28: reweave.v1.Accounts
-	(*api.StatusRequest)(nil),           // 29: reweave.v1.StatusRequest
-	(*api.GetTopologyRequest)(nil),      // 30: reweave.v1.GetTopologyRequest
-	(*api.CorrectReadingsRequest)(nil),  // 31: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),       // 32: reweave.v1.ListMetersRequest
-	(*api.ListKeptRequest)(nil),         // 33: reweave.v1.ListKeptRequest
-	(*api.Topology)(nil),                // 34: reweave.v1.Topology
-	(*api.AcceptLossRequest)(nil),       // 35: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),            // 36: reweave.v1.VouchRequest
-	(*api.DiscardSetAsideRequest)(nil),  // 37: reweave.v1.DiscardSetAsideRequest
-	(*api.GetTicketRequest)(nil),        // 38: reweave.v1.GetTicketRequest
-	(*UnexplainedQuery)(nil),            // 39: reweave.control.v1.UnexplainedQuery
-	(*SearchAgainRequest)(nil),          // 40: reweave.control.v1.SearchAgainRequest
-	(*api.NodeStatus)(nil),              // 41: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),             // 42: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),            // 43: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),             // 44: reweave.v1.Corrections
-	(*api.MeterPage)(nil),               // 45: reweave.v1.MeterPage
-	(*api.KeptPage)(nil),                // 46: reweave.v1.KeptPage
-	(*api.AcceptLossResponse)(nil),      // 47: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),           // 48: reweave.v1.VouchResponse
-	(*api.DiscardSetAsideResponse)(nil), // 49: reweave.v1.DiscardSetAsideResponse
-	(*UnexplainedPage)(nil),             // 50: reweave.control.v1.UnexplainedPage
-	(*SearchAgainReply)(nil),            // 51: reweave.control.v1.SearchAgainReply
+	(*api.Reading)(nil),                 // 27: reweave.v1.Reading
+	(*api.MeterHistoryRequest)(nil),     // 28: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),                // 29: reweave.v1.Accounts
+	(*api.StatusRequest)(nil),           // 30: reweave.v1.StatusRequest
+	(*api.GetTopologyRequest)(nil),      // 31: reweave.v1.GetTopologyRequest
+	(*api.CorrectReadingsRequest)(nil),  // 32: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),       // 33: reweave.v1.ListMetersRequest
+	(*api.ListKeptRequest)(nil),         // 34: reweave.v1.ListKeptRequest
+	(*api.Topology)(nil),                // 35: reweave.v1.Topology
+	(*api.AcceptLossRequest)(nil),       // 36: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),            // 37: reweave.v1.VouchRequest
+	(*api.DiscardSetAsideRequest)(nil),  // 38: reweave.v1.DiscardSetAsideRequest
+	(*api.GetTicketRequest)(nil),        // 39: reweave.v1.GetTicketRequest
+	(*UnexplainedQuery)(nil),            // 40: reweave.control.v1.UnexplainedQuery
+	(*SearchAgainRequest)(nil),          // 41: reweave.control.v1.SearchAgainRequest
+	(*api.NodeStatus)(nil),              // 42: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),             // 43: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),            // 44: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),             // 45: reweave.v1.Corrections
+	(*api.MeterPage)(nil),               // 46: reweave.v1.MeterPage
+	(*api.KeptPage)(nil),                // 47: reweave.v1.KeptPage
+	(*api.AcceptLossResponse)(nil),      // 48: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),           // 49: reweave.v1.VouchResponse
+	(*api.DiscardSetAsideResponse)(nil), // 50: reweave.v1.DiscardSetAsideResponse
+	(*UnexplainedPage)(nil),             // 51: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),            // 52: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
 	26, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	27, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	25, // 4: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
-	28, // 5: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
-	16, // 6: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	18, // 7: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	22, // 8: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
-	29, // 9: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
-	30, // 10: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	29, // 11: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	24, // 12: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
-	8,  // 13: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	9,  // 14: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	31, // 15: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
-	21, // 16: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
-	32, // 17: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	33, // 18: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
-	10, // 19: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 20: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 21: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	34, // 22: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
-	35, // 23: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	36, // 24: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	37, // 25: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	38, // 26: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 27: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 28: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	39, // 29: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
-	40, // 30: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
-	0,  // 31: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 32: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	34, // 33: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	41, // 34: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	41, // 35: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	42, // 36: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	43, // 37: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	44, // 38: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 39: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	45, // 40: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	46, // 41: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
-	28, // 42: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 43: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 44: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	47, // 45: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	47, // 46: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	48, // 47: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	49, // 48: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	7,  // 49: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 50: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 51: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	50, // 52: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
-	51, // 53: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
-	4,  // 54: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 55: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	33, // [33:56] is the sub-list for method output_type
-	10, // [10:33] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	27, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
+	28, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	25, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	29, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	16, // 7: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	18, // 8: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	22, // 9: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
+	30, // 10: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
+	31, // 11: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	30, // 12: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	24, // 13: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
+	8,  // 14: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 15: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	32, // 16: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	21, // 17: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
+	33, // 18: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	34, // 19: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
+	10, // 20: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 21: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 22: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	35, // 23: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
+	36, // 24: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	37, // 25: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	38, // 26: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	39, // 27: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 28: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 29: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	40, // 30: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	41, // 31: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 32: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 33: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	35, // 34: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	42, // 35: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	42, // 36: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	43, // 37: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	44, // 38: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	45, // 39: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 40: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	46, // 41: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	47, // 42: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
+	29, // 43: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 44: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 45: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	48, // 46: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	48, // 47: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	49, // 48: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	50, // 49: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	7,  // 50: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 51: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 52: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	51, // 53: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	52, // 54: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 55: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 56: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	34, // [34:57] is the sub-list for method output_type
+	11, // [11:34] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1879,6 +1996,7 @@ func file_peer_proto_init() {
 		return
 	}
 	file_secondpass_proto_init()
+	file_peer_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -11,6 +11,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	sync "sync"
 )
 
@@ -422,6 +423,18 @@ func (m *TraceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Neighbours) > 0 {
+		for iNdEx := len(m.Neighbours) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Neighbours[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.CopiesSinceUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesSinceUnixMs))
 		i--
@@ -773,12 +786,40 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BacklogPackMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BacklogPackMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.BacklogAffordedMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BacklogAffordedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.LoadPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadPercent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.CloseLots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CloseLots))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.MemoryFull {
 		i--
@@ -1020,6 +1061,23 @@ func (m *Candidates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedNext != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedNext))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Early {
+		i--
+		if m.Early {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.AfterErasure {
 		i--
 		if m.AfterErasure {
@@ -1110,6 +1168,37 @@ func (m *Candidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Session != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Session))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.NearChance != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.NearChance))))
+		i--
+		dAtA[i] = 0x3d
+	}
+	if len(m.Chances) > 0 {
+		for iNdEx := len(m.Chances) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float32bits(float32(m.Chances[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Chances)*4))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.OtherMics) > 0 {
+		for iNdEx := len(m.OtherMics) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.OtherMics[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherMics)*4))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Firm {
 		i--
@@ -1503,8 +1592,12 @@ var vtprotoPool_Candidate = sync.Pool{
 func (m *Candidate) ResetVT() {
 	if m != nil {
 		f0 := m.Frame[:0]
+		f1 := m.OtherMics[:0]
+		f2 := m.Chances[:0]
 		m.Reset()
 		m.Frame = f0
+		m.OtherMics = f1
+		m.Chances = f2
 	}
 }
 func (m *Candidate) ReturnToVTPool() {
@@ -1664,6 +1757,12 @@ func (m *TraceRequest) SizeVT() (n int) {
 	}
 	if m.CopiesSinceUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiesSinceUnixMs))
+	}
+	if len(m.Neighbours) > 0 {
+		for _, e := range m.Neighbours {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1841,8 +1940,20 @@ func (m *Beacon) SizeVT() (n int) {
 	if m.MemoryFull {
 		n += 3
 	}
+	if m.MemoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
+	}
 	if m.CloseLots != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CloseLots))
+	}
+	if m.LoadPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoadPercent))
+	}
+	if m.BacklogAffordedMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BacklogAffordedMs))
+	}
+	if m.BacklogPackMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BacklogPackMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1899,6 +2010,12 @@ func (m *Candidates) SizeVT() (n int) {
 	if m.AfterErasure {
 		n += 2
 	}
+	if m.Early {
+		n += 2
+	}
+	if m.ExpectedNext != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedNext))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1921,6 +2038,18 @@ func (m *Candidate) SizeVT() (n int) {
 	}
 	if m.Firm {
 		n += 2
+	}
+	if len(m.OtherMics) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OtherMics)*4)) + len(m.OtherMics)*4
+	}
+	if len(m.Chances) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Chances)*4)) + len(m.Chances)*4
+	}
+	if m.NearChance != 0 {
+		n += 5
+	}
+	if m.Session != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2924,6 +3053,40 @@ func (m *TraceRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Neighbours", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Neighbours = append(m.Neighbours, &api.Reading{})
+			if err := m.Neighbours[len(m.Neighbours)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4129,6 +4292,25 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MemoryFull = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
+			}
+			m.MemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CloseLots", wireType)
@@ -4148,6 +4330,65 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadPercent", wireType)
+			}
+			m.LoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogAffordedMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BacklogAffordedMs = &v
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogPackMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BacklogPackMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4477,6 +4718,45 @@ func (m *Candidates) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterErasure = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Early = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedNext", wireType)
+			}
+			m.ExpectedNext = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedNext |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4622,6 +4902,133 @@ func (m *Candidate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Firm = bool(v != 0)
+		case 5:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.OtherMics = append(m.OtherMics, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.OtherMics) == 0 && cap(m.OtherMics) < elementCount {
+					m.OtherMics = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.OtherMics = append(m.OtherMics, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherMics", wireType)
+			}
+		case 6:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.Chances = append(m.Chances, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Chances) == 0 && cap(m.Chances) < elementCount {
+					m.Chances = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.Chances = append(m.Chances, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chances", wireType)
+			}
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NearChance", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.NearChance = float32(math.Float32frombits(v))
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
+			}
+			m.Session = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Session = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

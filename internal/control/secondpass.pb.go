@@ -272,8 +272,11 @@ func (x *Unexplained) GetClearUntil() int64 {
 
 // SearchAgainRequest gives reports to the leaders, on the node that is called, of the addresses that they show.
 type SearchAgainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*Unexplained         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*Unexplained         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// These shards are owed a sweep for some NwkAddrs, or for all if none is given. The call fails unless their logs have that.
+	SweepShards   []uint32 `protobuf:"varint,2,rep,packed,name=sweep_shards,json=sweepShards,proto3" json:"sweep_shards,omitempty"`
+	SweepAddrs    []uint32 `protobuf:"fixed32,3,rep,packed,name=sweep_addrs,json=sweepAddrs,proto3" json:"sweep_addrs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +314,20 @@ func (*SearchAgainRequest) Descriptor() ([]byte, []int) {
 func (x *SearchAgainRequest) GetReports() []*Unexplained {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *SearchAgainRequest) GetSweepShards() []uint32 {
+	if x != nil {
+		return x.SweepShards
+	}
+	return nil
+}
+
+func (x *SearchAgainRequest) GetSweepAddrs() []uint32 {
+	if x != nil {
+		return x.SweepAddrs
 	}
 	return nil
 }
@@ -411,9 +428,12 @@ const file_secondpass_proto_rawDesc = "" +
 	"\vUnexplained\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1f\n" +
 	"\vclear_until\x18\x02 \x01(\x03R\n" +
-	"clearUntil\"O\n" +
+	"clearUntil\"\x93\x01\n" +
 	"\x12SearchAgainRequest\x129\n" +
-	"\areports\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\areports\"\x96\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\areports\x12!\n" +
+	"\fsweep_shards\x18\x02 \x03(\rR\vsweepShards\x12\x1f\n" +
+	"\vsweep_addrs\x18\x03 \x03(\aR\n" +
+	"sweepAddrs\"\x96\x01\n" +
 	"\x10SearchAgainReply\x129\n" +
 	"\arefused\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\arefused\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x18\n" +

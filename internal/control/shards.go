@@ -50,7 +50,8 @@ func (c *Command) Sorted() bool {
 	switch c.Op.(type) {
 	case *Command_Enrol, *Command_Strike, *Command_List, *Command_Unlist, *Command_Forget, *Command_Regain, *Command_Census,
 		*Command_Put, *Command_Supersede, *Command_Suspend, *Command_End, *Command_Describe,
-		*Command_Reprieve, *Command_DescribeFormer, *Command_NoteOffers, *Command_DestroyKeys:
+		*Command_Reprieve, *Command_DescribeFormer, *Command_NoteOffers, *Command_DestroyKeys, *Command_InheritTrouble, *Command_TroublePassed,
+		*Command_ReadIds, *Command_WriteIds:
 		return true
 	}
 	return false
@@ -59,7 +60,7 @@ func (c *Command) Sorted() bool {
 // AsksAboutCold reports whether what a command does may depend on the archive of cold sessions.
 func (c *Command) AsksAboutCold() bool {
 	switch op := c.Op.(type) {
-	case *Command_Put, *Command_Wake, *Command_Thaw, *Command_Reprieve, *Command_DescribeFormer, *Command_DestroyKeys:
+	case *Command_Put, *Command_Wake, *Command_Thaw, *Command_Reprieve, *Command_DescribeFormer, *Command_DestroyKeys, *Command_ReadIds:
 		return true
 	case *Command_Erase:
 		return !op.Erase.GetOnlyCheck()

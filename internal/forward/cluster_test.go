@@ -43,6 +43,7 @@ func TestMain(m *testing.M) {
 	check(install.Run())
 	binary = filepath.Join(dir, "reweave")
 	check(os.Setenv("REWEAVE_KAFKA_PASSWORD", "secret-word"))
+	check(os.Setenv("REWEAVE_HTTP_SECRET", "b25seSBmb3IgdGhlc2UgdGVzdHMsIGFuZCBwdWJsaWM="))
 	check(os.Setenv("REWEAVE_PASSPHRASE", "only for these tests"))
 	// Each test has four cores, unless a flag says otherwise. Those that depend on timing run alone.
 	check(flag.Set("test.parallel", strconv.Itoa(max(1, runtime.NumCPU()/4))))

@@ -3,17 +3,14 @@
 package forward_test
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const stockQueue = "max_queued_messages 1000"
@@ -104,11 +101,13 @@ func TestADropJustBeforeAKillIsNoticed(t *testing.T) {
 	check(killed.Pause()) // so that it hears no count
 	broker.fillAQueue(t, 6100)
 	killed.Kill()
-	next := c.forward("mqtt", broker.url())
-	knownbug.Expect(t, "drop-before-the-count", func() error {
-		if time.Sleep(3 * time.Second); next.Running() && len(c.inDoubt("mqtt")) == 0 {
-			return errors.New("nothing names the readings that may have been dropped")
-		}
-		return nil
-	})
+	next := start(t, c.forwardArgs("mqtt", broker.url())...)
+	await.Until(t, "the next forwarder to end", func() bool { return !next.Running() })
+	_, advice, _ := strings.Cut(logOf(next), "run this command with ")
+	if end := fmt.Sprint(next.Crash()); !strings.Contains(end, "exit status 5") || advice == "" {
+		t.Fatal(end, logOf(next))
+	}
+	run(t, c.forwardArgs(append([]string{"mqtt", broker.url()}, strings.Fields(advice)...)...)...)
+	await.Until(t, "the readings again", func() bool { return len(received()) == 10 })
+	c.forward("mqtt", broker.url()) // the drop is reported only once
 }

@@ -14,8 +14,16 @@ import (
 // cluster confirm the name again before it sends, since it may have been replaced in between. So all that it sends
 // reaches the target before any successor's connection, or not at all.
 type Fencer interface {
-	// Fence is Connect, and ends every connection that Fence has given to any process for a subscription and one of the families.
-	Fence(ctx context.Context, subscription string, families []uint32) (Conn, error)
+	// Fence is Connect, and ends every connection that Fence has given to any process for one of a holding's families.
+	Fence(ctx context.Context, h Holding) (Conn, error)
+}
+
+// Holding is a forwarder's part of a subscription.
+type Holding struct {
+	Subscription string
+	Families     []uint32 // those of the cluster's first shards that are in its share
+	AllFamilies  int
+	Fenced       bool // it has been, since this forwarder took it
 }
 
 // connect leaves s.conn nil if ctx ends first. take must make sure that this forwarder holds the name.
@@ -55,7 +63,11 @@ func (s *Subscriber) dial(ctx context.Context, take func(context.Context) error)
 	if err := take(ctx); err != nil {
 		return nil, err
 	}
-	return fencer.Fence(ctx, s.Cluster+" "+s.Name, s.first)
+	if conn, err = fencer.Fence(ctx, s.holding); err != nil {
+		return nil, err
+	}
+	s.holding.Fenced = true
+	return s.resumeAudit(ctx, conn, s.holding)
 }
 
 // families has the first shard from which each child descends. A round always reads a parent's last batch before its children.

@@ -73,11 +73,14 @@ func TestTheServerGetsEachGatewaysBestCopyOfTheLatestFrame(t *testing.T) {
 	far, near := c.startGateway(1, server.Address()), c.startGateway(2, server.Address())
 	awaitLogged(t, far.agent, "connected")
 	awaitLogged(t, near.agent, "connected")
-	hear := func(g gateway, fcnt, tmst uint32, mhz float64, rssi int) {
+	rxpk := func(fcnt, tmst uint32, mhz float64, rssi int) string {
 		onAir, _, err := frame.Default().Encode(nil, meter, frame.Uplink{FCnt: fcnt, Header: meter.Usual, Payload: make([]byte, 40)})
 		check(err)
-		g.PushJSON(fmt.Sprintf(`{"rxpk":[{"tmst":%d,"freq":%g,"rssi":%d,"stat":0,"modu":"LORA","datr":"SF7BW125","codr":"4/6","data":%q}]}`,
-			tmst, mhz, rssi, base64.StdEncoding.EncodeToString(onAir)))
+		return fmt.Sprintf(`{"tmst":%d,"freq":%g,"rssi":%d,"stat":0,"modu":"LORA","datr":"SF7BW125","codr":"4/6","data":%q}`,
+			tmst, mhz, rssi, base64.StdEncoding.EncodeToString(onAir))
+	}
+	hear := func(g gateway, fcnt, tmst uint32, mhz float64, rssi int) {
+		g.PushJSON(`{"rxpk":[` + rxpk(fcnt, tmst, mhz, rssi) + `]}`)
 	}
 	tmsts := func() (got []uint32) {
 		for _, u := range server.Record().Uplinks {
@@ -89,9 +92,8 @@ func TestTheServerGetsEachGatewaysBestCopyOfTheLatestFrame(t *testing.T) {
 		slices.Sort(got)
 		return slices.Compact(got)
 	}
-	hear(near, 41, 1, 867.3, -100)
+	near.PushJSON(`{"rxpk":[` + rxpk(41, 1, 867.3, -100) + "," + rxpk(41, 3, 868.3, -35) + `]}`) // a ghost ends when its frame does
 	hear(far, 41, 2, 868.3, -120)
-	hear(near, 41, 3, 868.3, -35)
 	await.Until(t, "both gateways' copies", func() bool { return len(tmsts()) >= 2 })
 	hear(near, 42, 60_000_000, 868.1, -35)
 	await.Until(t, "the next frame", func() bool { return len(tmsts()) >= 3 && c.unconfirmed("network-server") == 0 })

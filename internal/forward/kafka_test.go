@@ -28,11 +28,12 @@ import (
 
 // committed follows a topic as a careful consumer does, and counts each reading.
 type committed struct {
-	mu   sync.Mutex
-	seen map[[2]uint32]int
+	mu     sync.Mutex
+	seen   map[[2]uint32]int
+	values [][]byte
 }
 
-func follow(t *testing.T, brokers []string) *committed {
+func follow(t testing.TB, brokers []string) *committed {
 	c := &committed{seen: map[[2]uint32]int{}}
 	consumer := must(kgo.NewClient(kgo.SeedBrokers(brokers...), kgo.ConsumeTopics("reweave.readings"), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.SASL(scram.Auth{User: "ops", Pass: "secret-word"}.AsSha512Mechanism())))
@@ -52,6 +53,7 @@ func follow(t *testing.T, brokers []string) *committed {
 				meter, _ := fleet.Meter(r.DevEUI)
 				c.mu.Lock()
 				c.seen[[2]uint32{meter, r.FCnt}]++
+				c.values = append(c.values, record.Value)
 				if c.seen[[2]uint32{meter, r.FCnt}] > 1 || !bytes.Equal(r.Payload, fleet.AppendReading(nil, meter, r.FCnt)) || string(record.Key) != r.DevEUI.String() {
 					t.Errorf("repeated or wrong: %s", record.Value)
 				}
@@ -72,7 +74,7 @@ func (c *committed) count() int {
 }
 
 // startKafka starts franz-go's in-process broker.
-func startKafka(t *testing.T) *kfake.Cluster {
+func startKafka(t testing.TB) *kfake.Cluster {
 	broker := must(kfake.NewCluster(kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "ops", "secret-word")))
 	t.Cleanup(broker.Close)
 	return broker

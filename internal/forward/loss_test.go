@@ -57,6 +57,7 @@ func (c *cluster) goOnFromFirstNode() {
 		status, err := c.admin.GetStatus(c.t.Context(), &api.StatusRequest{})
 		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
 	})
+	c.reweave("credential", "admit", "node", "2")
 	check(c.nodes[1].StartEmpty())
 	c.open(c.Dir)
 }

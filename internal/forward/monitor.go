@@ -22,7 +22,13 @@ const (
 )
 
 // Counts is what a forwarder has done since it started.
-type Counts struct{ forwarded, failures atomic.Uint64 }
+type Counts struct {
+	forwarded, failures atomic.Uint64
+	due                 atomic.Uint64 // forwarded reaches this once the target takes one more of the readings that it was given
+}
+
+func (c *Counts) offer()             { c.due.Store(c.forwarded.Load() + 1) }
+func (c *Counts) awaitsTarget() bool { return c.forwarded.Load() < c.due.Load() }
 
 // Monitor is a forwarder's probe.Subject, whatever its target. It goes by the cluster's word on what waits.
 type Monitor struct {
@@ -46,6 +52,12 @@ func NewMonitor(source Source) *Monitor {
 		func() float64 { return float64(source.Counts.forwarded.Load()) })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "reweave_forward_failures_total", Help: "Times that the target failed."},
 		func() float64 { return float64(source.Counts.failures.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "reweave_forward_standing_by", Help: "1 while this forwarder waits for another to fail."}, func() float64 {
+		if source.Post.get().GetWaiting() {
+			return 1
+		}
+		return 0
+	})
 	m.unconfirmed = with.NewGauge(prometheus.GaugeOpts{Name: "reweave_forward_unconfirmed_readings", Help: "Readings that wait for this forwarder."})
 	m.inDoubt = with.NewGauge(prometheus.GaugeOpts{Name: "reweave_forward_in_doubt_readings", Help: "Readings that may not have arrived."})
 	return m
@@ -80,12 +92,15 @@ func (m *Monitor) look(ctx context.Context) error {
 	forwarded, failures := m.source.Counts.forwarded.Load(), m.source.Counts.failures.Load()
 	moved, failed := forwarded > m.forwarded, failures > m.failures
 	m.forwarded, m.failures, m.idleLooks = forwarded, failures, m.idleLooks+1
-	if moved || unconfirmed == 0 {
+	post := m.source.Post.get()
+	if moved || unconfirmed == 0 || post.GetWaiting() {
 		m.idleLooks = 0
 	}
 	switch {
 	case failed:
 		return errors.New("the target is failing: the log says why")
+	case post.GetProblem() != "":
+		return errors.New("the target is out of reach: the log says why")
 	case m.idleLooks >= stuckAfter:
 		return fmt.Errorf("%d readings wait, and the target takes none", unconfirmed)
 	}

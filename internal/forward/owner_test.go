@@ -4,10 +4,15 @@ package forward_test
 
 import (
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/forward/postgres"
 )
 
 func trigger(when, table, body string) string {
@@ -46,6 +51,52 @@ func TestUnderItsOwnersSettingsATableGetsEveryReadingOrNone(t *testing.T) {
 		if rows := db.count("SELECT count(*) FROM reweave_readings WHERE payload = '\\x01'"); !strings.Contains(fmt.Sprint(err), refusal) || rows != want || db.stored() != want {
 			t.Errorf("%s: it has %d rows, and its cursor is at %d: %v", settings, rows, db.stored(), err)
 		}
+	}
+}
+
+func TestATableIsReadBackUnderItsOwnersSettings(t *testing.T) {
+	t.Parallel()
+	// The policy makes each query of the readings outlast the timeouts, as millions of rows would.
+	const timeout, longer = "'2s'", 2200 * time.Millisecond
+	for _, setting := range []string{"row_security = off", "statement_timeout = " + timeout, "idle_session_timeout = " + timeout, "idle_in_transaction_session_timeout = " + timeout} {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			ctx, db := t.Context(), startPostgres(t)
+			check(connectTable(t, db.url)(batchAt(0)))
+			db.exec(`CREATE ROLE writer LOGIN; ALTER ROLE writer SET %s; GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO writer;
+				ALTER TABLE reweave_readings ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON reweave_readings USING (pg_sleep(%f) IS NOT NULL);
+				ALTER TABLE reweave_readings_cursors ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON reweave_readings_cursors USING (true)`, setting, longer.Seconds())
+			table, rows := must(postgres.New(db.writerURL(), "reweave_readings")), 0
+			gotTheRow := func(reader string, err error) {
+				if err != nil || rows != 1 {
+					t.Errorf("%s got %d rows: %v", reader, rows, err)
+				}
+				rows = 0
+			}
+
+			found, err := table.Find(ctx, 0, 0)
+			rows = len(found)
+			gotTheRow("explain", err)
+
+			stored, err := table.OpenStored(ctx, "c")
+			if err == nil {
+				time.Sleep(longer) // as a restore does while it writes a shard
+				_, err = stored.Delivered(ctx, 0, 0, func(uint64, shard.Delivery) { rows++ })
+				stored.Close(ctx)
+			}
+			gotTheRow("restore", err)
+
+			if strings.HasPrefix(setting, "idle") {
+				return // a forwarder just connects again
+			}
+			conn, cursors, err := table.Open(ctx, forward.Source{Cluster: "c", Log: slog.New(slog.DiscardHandler)}, forward.Initial{0: {0: 0}})
+			check(err)
+			defer conn.Close(ctx)
+			gotTheRow("a forwarder", conn.Had(ctx, forward.RestoreGap{Until: time.Now()}, func(uint64, uint32) { rows++ }))
+			if _, err := conn.Commit(ctx, cursors, nil); err != nil {
+				t.Errorf("an idle forwarder cannot check its cursors: %v", err)
+			}
+		})
 	}
 }
 

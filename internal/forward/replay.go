@@ -23,12 +23,33 @@ func (s *Subscriber) Replay(ctx context.Context) error {
 
 // ReplaySpans is Replay of any readings that the cluster still has.
 func (s *Subscriber) ReplaySpans(ctx context.Context, doubts []*api.Span) error {
+	return s.reportDrops(ctx, s.replay(ctx, doubts))
+}
+
+func (s *Subscriber) replay(ctx context.Context, doubts []*api.Span) error {
 	conn, err := s.Target.Connect(ctx)
+	if err == nil {
+		conn, err = s.resumeAudit(ctx, conn, Holding{Subscription: fmt.Sprint("replay ", s.Share, " ", s.Cluster, " ", s.Name), Families: []uint32{0}})
+	}
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	var read, settled int64
+	read, settled, err := s.sendAgain(ctx, conn, doubts)
+	if err != nil {
+		return err
+	}
+	if err := s.audit(conn); err != nil {
+		return err
+	}
+	s.Log.Info("replayed", "consumer", s.Name, "readings", settled)
+	if left := read - settled; left > 0 {
+		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
+	}
+	return nil
+}
+
+func (s *Subscriber) sendAgain(ctx context.Context, conn Conn, doubts []*api.Span) (read, settled int64, _ error) {
 	for _, span := range doubts {
 		askedAt := time.Now() // a batch may have lain in the stream's buffers since then
 		err := s.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
@@ -46,19 +67,73 @@ func (s *Subscriber) ReplaySpans(ctx context.Context, doubts []*api.Span) error 
 				err = awaitAnswers(ctx, conn, items)
 			}
 			spans := deliveredSpans(items)
-			read, settled = read+int64(len(items)), settled+count(spans)
+			for _, done := range spans {
+				done.Sparse = span.Sparse
+			}
+			for _, p := range items {
+				if !span.Sparse || p.Reading.InDoubt { // or else it only holds a place
+					if read++; p.Fate() == Delivered {
+						settled++
+					}
+				}
+			}
 			return errors.Join(err, s.settle(ctx, spans))
 		})
 		if err != nil {
-			return fmt.Errorf("replaying shard %d: %w", span.Shard, err)
+			return read, settled, fmt.Errorf("replaying shard %d: %w", span.Shard, err)
 		}
 	}
-	if err := s.audit(conn); err != nil {
+	return read, settled, nil
+}
+
+// repeatDoubts comes before a group's own readings, which are later, so that each meter's order holds.
+func (s *Subscriber) repeatDoubts(ctx context.Context, group []*api.ReadingBatch) error {
+	if !s.Repeats {
+		return nil
+	}
+	if s.withheld.histories == nil {
+		s.withheld.histories = map[uint32]uint64{}
+	}
+	for _, b := range group {
+		last, begun := s.withheld.histories[b.Shard]
+		s.withheld.histories[b.Shard] = b.History
+		if begun && last != b.History || slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt) {
+			s.withheld.upTo[b.Shard] = b.NextOffset
+		}
+		if _, _, err := s.sendAgain(ctx, s.conn, b.InDoubt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withheld says before which offsets a target that takes repeats is owed readings that a restore has left in doubt.
+type withheld struct {
+	upTo      client.Cursors
+	histories map[uint32]uint64 // of each shard's last batch. A restore changes them
+	dueAt     time.Time
+}
+
+// repeatWithheld sends those. The cluster lists them only as their places are confirmed, so they follow the live ones around them.
+// It also sends what the backup had unconfirmed, of which a forwarder that has run through the restore gets no other word.
+func (s *Subscriber) repeatWithheld(ctx context.Context, now time.Time) error {
+	if len(s.withheld.upTo) == 0 || now.Before(s.withheld.dueAt) {
+		return nil
+	}
+	s.withheld.dueAt = now.Add(time.Second)
+	asking, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	consumer, err := s.owed(asking, s.Client.GetConsumerPartly)
+	if err != nil {
+		return nil //nolint:nilerr // the live readings need not wait, and it asks again
+	}
+	if _, _, err := s.sendAgain(ctx, s.conn, consumer.InDoubt); err != nil {
 		return err
 	}
-	s.Log.Info("replayed", "consumer", s.Name, "readings", settled)
-	if left := read - settled; left > 0 {
-		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
+	for shard, confirmed := range cursorsOf(consumer) {
+		if confirmed >= s.withheld.upTo[shard] {
+			delete(s.withheld.upTo, shard)
+		}
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +21,43 @@ const (
 	// CannotReread is the log's message for an error of ErasedIn.
 	CannotReread = "cannot check whether some waiting readings have been erased; sending them as they were"
 )
+
+// IsAged reports whether TrustedFor has passed, even if the machine has slept through it.
+func IsAged(readAt, now time.Time) bool {
+	return max(now.Sub(readAt), now.Round(0).Sub(readAt)) >= TrustedFor
+}
+
+// stalls dates the readings of one round. If a forwarder was frozen or cut off, what it gets next
+// may have lain in buffers all that time. That is at most what the cluster may send ahead.
+type stalls struct {
+	began  time.Time
+	shards map[uint32]stall
+}
+
+type stall struct {
+	lastAt  time.Time // when a batch came
+	suspect int       // so many of the next readings
+}
+
+// date takes the items of a shard's next batch, which reached this process at readAt or later.
+func (s stalls) date(shard uint32, items []*Item, readAt, now time.Time) {
+	suspect := s.shards[shard].suspect
+	if IsAged(cmp.Or(s.shards[shard].lastAt, s.began), now) {
+		suspect = api.SubscriptionAhead
+	}
+	for i, p := range items {
+		// A quiet shard looks stalled, but a reading that was heard just now cannot have waited.
+		switch age := now.Sub(time.UnixMilli(p.Reading.TimeUnixMs)); {
+		case i >= suspect:
+			p.readAt = readAt
+		case age >= 0 && age < 2*time.Second && !p.Reading.TimeUncertain:
+			p.readAt = now.Add(-age)
+		default:
+			p.readAt = s.began
+		}
+	}
+	s.shards[shard] = stall{now, max(0, suspect-len(items))}
+}
 
 // ReadingFeed is client.Client.Replay.
 type ReadingFeed func(context.Context, *api.Span, func(*api.ReadingBatch) error) error
@@ -42,11 +81,36 @@ func (feed ReadingFeed) ErasedIn(ctx context.Context, span *api.Span) (erased ma
 // errUnchecked ends a round, which gives its unsent readings back. Waiting for the one shard would hold up all the others.
 var errUnchecked = errors.New("the cluster cannot say whether some waiting readings have been erased, so they go back to it")
 
-// reread blanks the items that were erased while they waited behind the pace, or after a refusal.
+// AnyAged reports whether Recheck would ask the cluster.
+func AnyAged(items []*Item) bool {
+	now := time.Now()
+	return slices.ContainsFunc(items, func(p *Item) bool { return p.from != nil && p.isAged(now) })
+}
+
+func (p *Item) isAged(now time.Time) bool { return !p.Reading.Erased && IsAged(p.readAt, now) }
+
+// Recheck is for a Conn that is about to let items out, since its process may have been frozen during Send. It blanks those that have been erased.
+func Recheck(ctx context.Context, items []*Item) error {
+	if len(items) == 0 || items[0].from == nil {
+		return nil
+	}
+	return items[0].from.reread(ctx, items)
+}
+
+// reread blanks the items that were erased while they waited. It asks again if the answer itself has waited.
 func (s *Subscriber) reread(ctx context.Context, items []*Item) error {
+	for {
+		askedAt := time.Now()
+		if err := s.rereadAged(ctx, items, askedAt); err != nil || !IsAged(askedAt, time.Now()) {
+			return err
+		}
+	}
+}
+
+func (s *Subscriber) rereadAged(ctx context.Context, items []*Item, now time.Time) error {
 	aged := map[uint32][]*Item{}
 	for _, p := range items {
-		if time.Since(p.readAt) >= TrustedFor {
+		if p.isAged(now) {
 			aged[p.Shard] = append(aged[p.Shard], p)
 		}
 	}
@@ -59,6 +123,9 @@ func (s *Subscriber) reread(ctx context.Context, items []*Item) error {
 				unanswered.Store(true)
 			}
 			for _, p := range items {
+				if answered {
+					p.readAt = now
+				}
 				if erased[p.Reading.Offset] {
 					p.Reading = &api.Reading{Offset: p.Reading.Offset, Erased: true}
 				}

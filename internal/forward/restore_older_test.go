@@ -91,11 +91,13 @@ func TestARestoreAsksNothingOfShardsThatAnEarlierOneUndid(t *testing.T) {
 }
 
 // sendRound returns once a reading of each meter is acknowledged.
-func (c *cluster) sendRound(meters, fcnt uint32) {
+func (c *cluster) sendRound(meters, fcnt uint32) { c.sendRoundHeard(meters, fcnt, time.Time{}) }
+
+func (c *cluster) sendRoundHeard(meters, fcnt uint32, heard time.Time) {
 	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
 	defer station.Close()
 	for meter := range meters {
-		check(station.Offer(&api.Report{Id: uint64(fcnt*meters + meter), Frame: onAir(meter, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
+		check(station.Offer(&api.Report{Id: uint64(fcnt*meters + meter), Frame: onAir(meter, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, heard))
 	}
 	check(station.Flush(c.t.Context()))
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -56,11 +57,19 @@ func TestAReaderThatIsNoWitnessGetsANewerBackupsReadings(t *testing.T) {
 }
 
 func TestATableThatIsNoWitnessSkipsNoneOfANewerBackupsReadings(t *testing.T) {
-	t.Run("stopped", func(t *testing.T) { restoreNewerBackupBesideASecondTable(t, (*localcluster.Process).Kill) })
-	t.Run("about to confirm", func(t *testing.T) { restoreNewerBackupBesideASecondTable(t, func(*localcluster.Process) {}) })
+	t.Run("stopped", func(t *testing.T) {
+		restoreNewerBackupBesideASecondTable(t, func(forwarder *localcluster.Process, _ *database) { forwarder.Kill() })
+	})
+	t.Run("about to confirm", func(t *testing.T) { restoreNewerBackupBesideASecondTable(t, func(*localcluster.Process, *database) {}) })
+	t.Run("with the cursors of the release before", func(t *testing.T) {
+		restoreNewerBackupBesideASecondTable(t, func(forwarder *localcluster.Process, db *database) {
+			forwarder.Kill()
+			db.exec("ALTER TABLE other_cursors DROP feed_eras, DROP feed_consumer")
+		})
+	})
 }
 
-func restoreNewerBackupBesideASecondTable(t *testing.T, beforeTheRestore func(forwarder *localcluster.Process)) {
+func restoreNewerBackupBesideASecondTable(t *testing.T, beforeTheRestore func(*localcluster.Process, *database)) {
 	t.Parallel()
 	const meters = 100
 	c, db, dir := startCluster(t), startPostgres(t), t.TempDir()
@@ -89,7 +98,7 @@ func restoreNewerBackupBesideASecondTable(t *testing.T, beforeTheRestore func(fo
 	fill("witness", 3)
 	refused := forward("other")
 	db.awaitCount(t, 2*meters, "other")
-	beforeTheRestore(refused)
+	beforeTheRestore(refused, db)
 	for _, n := range nodes {
 		n.Kill()
 	}
@@ -177,8 +186,8 @@ func TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore(t *testing.T) {
 	t.Parallel()
 	const meters = 20
 	c, db, dir := startCluster(t), startPostgres(t), t.TempDir()
-	read := func() int {
-		return strings.Count(c.reweave("tail", "--no-follow", "--cursors", filepath.Join(dir, "cursors")), `"dev_eui"`)
+	read := func(flags ...string) int {
+		return strings.Count(c.reweave(append([]string{"tail", "--no-follow", "--cursors", filepath.Join(dir, "cursors")}, flags...)...), `"dev_eui"`)
 	}
 	c.register(meters)
 	c.sendRound(meters, 1)
@@ -190,14 +199,38 @@ func TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore(t *testing.T) {
 	if got := read(); got != 2*meters {
 		t.Fatalf("the reader has had %d readings", got)
 	}
+	var heedless client.Place
+	check(c.admin.ReadReadings(t.Context(), client.ReadOptions{ToEnd: true}, func(b *api.ReadingBatch) error {
+		heedless.Move(b.Shard, b.NextOffset, b.History)
+		return nil
+	}))
+	heard := time.Now()
 	for _, n := range c.nodes {
 		n.Kill()
 	}
 	c.restore(filepath.Join(dir, "backup"), "--postgres", db.url)
-	c.sendRound(meters, 2) // from the spool of a station that had been cut off
+	c.sendRoundHeard(meters, 2, heard) // from the spool of a station that had been cut off
+	if got := read(); got > 0 {
+		t.Errorf("the reader got %d readings again", got)
+	}
+	if got := read("--replay"); got != meters {
+		t.Errorf("its replay has %d readings", got)
+	}
+	var again, flagged int
+	check(c.admin.ReadReadings(t.Context(), client.ReadOptions{Cursors: heedless.Cursors, ToEnd: true}, func(b *api.ReadingBatch) error {
+		for _, r := range b.Readings {
+			if again++; r.InDoubt {
+				flagged++
+			}
+		}
+		return nil
+	}))
+	if flagged != again {
+		t.Errorf("%d of %d repeats are flagged", flagged, again)
+	}
 	knownbug.Expect(t, "restore-repeats-unwitnessed", func() error {
-		if got := read(); got > 0 {
-			return fmt.Errorf("the reader got %d readings again", got)
+		if again > 0 {
+			return fmt.Errorf("a program that does not heed in_doubt got %d readings again", again)
 		}
 		return nil
 	})

@@ -19,7 +19,13 @@ import (
 
 // restore starts a cluster from a backup, at the lost one's addresses.
 func (c *cluster) restore(backup string, flags ...string) (said string, nodes []*localcluster.Process) {
-	dir := provision.Dir(filepath.Join(c.t.TempDir(), "restored"))
+	dir, said, nodes := c.restoreShut(backup, flags...)
+	c.open(dir)
+	return said, nodes
+}
+
+func (c *cluster) restoreShut(backup string, flags ...string) (dir provision.Dir, said string, nodes []*localcluster.Process) {
+	dir = provision.Dir(filepath.Join(c.t.TempDir(), "restored"))
 	said = run(c.t, append([]string{binary, "restore", backup, string(dir)}, flags...)...)
 	first := 101 // each generation of restores takes the next hundred
 	if _, err := os.Stat(dir.NodeCredential(201)); err == nil {
@@ -29,8 +35,7 @@ func (c *cluster) restore(backup string, flags ...string) (said string, nodes []
 		id := uint32(first + i)
 		nodes = append(nodes, start(c.t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address))
 	}
-	c.open(dir)
-	return said, nodes
+	return dir, said, nodes
 }
 
 // open is an operator who has nothing to tell a recovering cluster.

@@ -20,7 +20,6 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -218,7 +217,7 @@ func TestAReplacedForwarderPublishesNothingAfterItsSuccessor(t *testing.T) {
 	}
 }
 
-// The old forwarder has too few connections, so the reading goes under the client id of a share that has yet to start.
+// The old forwarder has too few connections, so the reading shares one with the shards of a share that has yet to start.
 func TestANewShareCutsOffAForwarderThatHadFewConnections(t *testing.T) {
 	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t, "max_connections 3")
@@ -227,9 +226,9 @@ func TestANewShareCutsOffAForwarderThatHadFewConnections(t *testing.T) {
 	spans := c.consumer("mqtt").Unconfirmed
 	shard := spans[slices.IndexFunc(spans, func(s *api.Span) bool { return s.To > 0 })].Shard
 	other := must(net.Dial("tcp", broker.address))
-	knownbug.Expect(t, "few-connections-escape-fence", func() error {
-		return c.replaceWithAMessageOnItsWay(t, broker, func() { other.Close() }, fmt.Sprintf("%d/%d", shard+1, len(spans)))
-	})
+	if err := c.replaceWithAMessageOnItsWay(t, broker, func() { other.Close() }, fmt.Sprintf("%d/%d", shard+1, len(spans))); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAReplacedForwarderThatWakesDoesNotCutOffItsSuccessor(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,21 +19,28 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
-var scale = flag.Int("scale", 1, "times the usual input, for BenchmarkTools")
+var (
+	toolsMeters   = flag.Uint("meters", 1_000_000, "the fleet, for BenchmarkTools")
+	toolsReadings = flag.Int("readings", 300_000, "how many it sends. An agent gets a six-thousandth of that each second")
+	toolsSkipped  = flag.String("skip-tools", "^$", "a pattern for the commands that it leaves out")
+)
 
-// BenchmarkTools times the operator's commands on a million meters and 300,000 readings that were
-// heard three times, and an agent at 50 frames a second; or on -scale times as much. Run it with -benchtime 1x.
+// BenchmarkTools times the operator's commands, the forwarders and an agent, on meters that have
+// external ids, and readings that were heard three times. Run it with -benchtime 1x.
 func BenchmarkTools(b *testing.B) {
 	b.Setenv("REWEAVE_KAFKA_PASSWORD", "")
-	meters, readings := uint32(*scale*1_000_000), *scale*300_000
+	meters, readings, skipped := uint32(*toolsMeters), *toolsReadings, regexp.MustCompile(*toolsSkipped)
 	c, db, dir := startCluster(b), startPostgres(b), b.TempDir()
 	c.otherCopies = 2
 	command := func(name string, args ...string) {
+		if skipped.MatchString(name) {
+			return
+		}
 		b.Setenv("REWEAVE_CREDENTIAL", c.Dir.Admin())
 		p := start(b, append([]string{"sh", "-c", `exec "$@" >/dev/null`, "sh", binary}, args...)...)
 		c.time(name, p, func() bool { return !p.Running() })
 		if log := logOf(p); log != "" {
-			b.Logf("%s: %s", name, log)
+			fmt.Print(log)
 		}
 	}
 	backlog := func(args ...string) {
@@ -40,10 +49,15 @@ func BenchmarkTools(b *testing.B) {
 		check(p.Stop(b.Context()))
 	}
 
-	command("import", "meters", "import", "--profile", "lean", writeList(dir, meters))
+	list := writeList(dir, meters, "dev_eui,dev_addr,nwk_s_key,app_s_key,next_fcnt,fport,confirmed,adr,external_id", func(meter uint32) string {
+		s := fleet.Session(meter)
+		return fmt.Sprintf("0x%v,%v,%x,%x,1,%d,%t,%t,%s", fleet.EUI(meter), s.Addr, s.NwkSKey[:], s.AppSKey[:], s.Usual.Port, s.Usual.Confirmed, s.Usual.ADR, externalID(meter))
+	})
+	command("meters import", "meters", "import", "--profile", "lean", list)
+	check(os.Remove(list))
 	backup := filepath.Join(dir, "backup")
-	c.reweave("backup", backup)
-	for _, target := range []string{"postgres", "kafka", "mqtt", "network-server"} {
+	command("backup", "backup", backup)
+	for _, target := range []string{"postgres", "kafka", "mqtt", "http", "network-server"} {
 		c.reweave("consumers", "register", consumerName+"/"+target)
 	}
 	stop := c.send(meters, 30_000)
@@ -52,33 +66,41 @@ func BenchmarkTools(b *testing.B) {
 	}
 	stop()
 
-	oldest := fleet.EUI(0).String()
-	command("explain", "explain", oldest, "1")
-	command("history", "meters", "history", oldest)
-	command("tail", "tail", "--no-follow")
-	command("tail --audit", "tail", "--no-follow", "--audit")
-	command("export", "meters", "export")
-	command("worst", "meters", "worst")
-	command("report", "report")
-	command("backup", "backup", filepath.Join(dir, "later"))
+	oldest, ended := fleet.EUI(0).String(), time.Now()
+	for _, line := range []string{
+		"status", "status --json", "stations list", "consumers list", "credential list", "report", "report --json", "report --html",
+		"meters worst", "meters worst --json --limit 1000", "meters expiring", "meters export --silent",
+		"meters show " + oldest, "meters show " + externalID(meters/2), "meters history " + externalID(0), "explain " + oldest + " 1",
+		"meters set " + externalID(1) + " --interval 15m",
+		"tail --no-follow", "tail --no-follow --audit", "tail --no-follow --meter " + externalID(0), "tail --no-follow --audit --meter " + oldest,
+		"tail --no-follow --since " + ended.Add(-time.Second).Format(time.RFC3339), "tail --no-follow --station 0000000000000001",
+		"meters export", "meters export --json",
+	} {
+		command(line, strings.Fields(line)...)
+	}
+	list = writeList(dir, min(meters, 1_000_000), "dev_eui,interval", func(meter uint32) string { return fmt.Sprintf("0x%v,1h", fleet.EUI(meter)) })
+	command("meters set --list, of a million", "meters", "set", "--list", list)
 	backlog("postgres", db.url)
 	command("restore", "restore", backup, filepath.Join(dir, "restored"), "--postgres", db.url)
+	check(os.RemoveAll(filepath.Join(dir, "restored")))
 
 	kafka := must(kfake.NewCluster())
 	backlog("kafka", kafka.ListenAddrs()[0])
 	kafka.Close()
 	mqtt := startMosquitto(b)
-	backlog("mqtt", mqtt.url(), "--allow-unsubscribed")
+	backlog("mqtt", mqtt.url(), "--allow-unsubscribed", "--rate", "1000000")
+	backlog("http", startReceiver(b).URL)
 	server := semtechtest.NewNetworkServer(b)
 	backlog("network-server", server.Address())
 	server.TakeUplinks()
+	command("meters erase", "meters", "erase", externalID(meters-1), "--yes")
 
 	const seconds = 10
 	g, heard := c.startGateway(1<<20, server.Address()), 0
 	awaitPage(b, g.http, "/readyz", "200")
 	began := time.Now()
 	c.time("agent", g.agent, func() bool {
-		for ; heard < int(time.Since(began).Seconds()*float64(*scale*50)); heard++ {
+		for ; heard < int(time.Since(began).Seconds()*float64(readings/6000)); heard++ {
 			g.Push(semtechtest.Heard(onAir(uint32(heard), 2), 0, uint32(heard), 868.1))
 		}
 		return time.Since(began) > seconds*time.Second
@@ -98,18 +120,20 @@ func (c *cluster) time(name string, p *localcluster.Process, done func() bool) {
 		p.Usage() // which notes the peak
 	}
 	used := p.Usage()
-	fmt.Printf("%-15s %7.2f s %7.2f s of CPU %5d MB, nodes %7.2f s of CPU\n",
+	fmt.Printf("%-50s %7.2f s %7.2f s of CPU %5d MB, nodes %7.2f s of CPU\n",
 		name, time.Since(began).Seconds(), used.CPU.Seconds(), used.PeakResident/1e6, (nodesCPU() - before).Seconds())
 }
 
-func writeList(dir string, meters uint32) (path string) {
+// externalID gives serial numbers that are in another order than the EUIs.
+func externalID(meter uint32) string { return fmt.Sprintf("W-%010d", uint64(meter)*7919%1_000_000_007) }
+
+func writeList(dir string, meters uint32, header string, row func(meter uint32) string) (path string) {
 	file := must(os.Create(filepath.Join(dir, "meters.csv")))
 	defer file.Close()
 	w := bufio.NewWriter(file)
-	fmt.Fprintln(w, "dev_eui,dev_addr,nwk_s_key,app_s_key,next_fcnt,fport,confirmed,adr")
+	fmt.Fprintln(w, header)
 	for meter := range meters {
-		s := fleet.Session(meter)
-		fmt.Fprintf(w, "0x%v,%v,%x,%x,1,%d,%t,%t\n", fleet.EUI(meter), s.Addr, s.NwkSKey[:], s.AppSKey[:], s.Usual.Port, s.Usual.Confirmed, s.Usual.ADR)
+		fmt.Fprintln(w, row(meter))
 	}
 	check(w.Flush())
 	return file.Name()

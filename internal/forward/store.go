@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,6 +80,8 @@ type StoreConn interface {
 	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
 	// Skip moves a shard's cursor to the end of a span of lost readings, unless it is past that.
 	Skip(ctx context.Context, lost *api.Span) error
+	// Had visits the readings that it has of a gap, in any order. It may visit others that it has, too.
+	Had(ctx context.Context, gap RestoreGap, visit func(session uint64, fcnt uint32)) error
 	// Reopened reports whether Open found readings whose cursors had been deleted, and gave them new ones.
 	Reopened() bool
 	// Eras returns those of the cursors that Open returned.
@@ -142,6 +145,7 @@ type storer struct {
 	lost          *api.Span // or nil
 	gapAcceptedAt time.Time
 	budget        budget
+	holder        uint64 // of its first registration
 
 	mu          sync.Mutex
 	unconfirmed client.Place // committed in the store
@@ -197,7 +201,7 @@ func (f *storer) register(ctx context.Context, call func(context.Context, string
 		return nil, err
 	}
 	f.unused = f.unused || consumer.Unused
-	f.topology = topology
+	f.topology, f.holder = topology, cmp.Or(f.holder, consumer.Holder)
 	shards := shardmap.Of(topology)
 	f.first = f.Share.Of(shards.First())
 	f.shards = shardmap.Numbers(shards.All())
@@ -256,6 +260,7 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 		}
 	}
 	f.unconfirmed = client.Place{} // the first batches bring them again
+	f.Post.begin(f.holder)
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
@@ -285,7 +290,7 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 
 func (f *storer) read(ctx context.Context, from client.Place, into chan<- *api.ReadingBatch) error {
 	began := time.Now()
-	options := client.ReadOptions{Cursors: from.Cursors, Eras: from.Eras, Consumer: f.Name, Share: f.Share, WithTypes: true}
+	options := client.ReadOptions{Cursors: from.Cursors, Eras: from.Eras, Consumer: f.Name, Share: f.Share, WithTypes: true, InDoubt: true}
 	err := f.Client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
 		for _, piece := range piecesOf(b, leastCommit) {
 			select {
@@ -343,15 +348,21 @@ func (u *uncommitted) next(ctx context.Context, readings int) (group []*api.Read
 
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
 	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
-	waiting := uncommitted{received: received}
+	waiting, filter := uncommitted{received: received}, repeatFilter{from: f.Source, conn: conn}
 	for pace := time.Tick(commitEvery); ; {
 		group, err := waiting.next(ctx, f.budget.readings)
 		if err != nil {
 			return err
 		}
+		f.Counts.offer()
+		if err := filter.apply(ctx, group); err != nil {
+			f.Counts.due.Store(0)
+			return storeError{err}
+		}
 		began := time.Now()
 		storing, cancel := context.WithTimeout(ctx, f.budget.patience)
 		count, err := conn.Commit(storing, read, group)
+		f.Counts.due.Store(0)
 		cancel()
 		f.budget.note(group, time.Since(began), err)
 		if err != nil {

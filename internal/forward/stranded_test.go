@@ -3,7 +3,6 @@
 package forward_test
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
@@ -75,14 +73,20 @@ func TestACopyWithADamagedAddressIsFound(t *testing.T) {
 	await.Until(t, "each copy's verdict to name the reading", func() bool {
 		return strings.Count(c.reweave("tail", "--audit", "--no-follow"), `"fcnt":1`) == stations
 	})
-	spans := must(c.admin.Register(t.Context(), "any")).Unconfirmed
+	server := semtechtest.NewNetworkServer(t)
+	c.reweave("consumers", "register", consumerName+"/network-server")
+	spans := c.consumer("network-server").Unconfirmed
 	shard := spans[slices.IndexFunc(spans, func(s *api.Span) bool { return s.To > 0 })].Shard
-	knownbug.Expect(t, "damaged-address-strands-reading", func() error {
-		if found := len(must(c.admin.FindCopies(t.Context(), shard, c.readings(1)))); found < stations {
-			return fmt.Errorf("%d of %d copies are found", found, stations)
-		}
-		return nil
-	})
+	if found := len(must(c.admin.FindCopies(t.Context(), client.AnyShard, c.readings(1)))); found != stations {
+		t.Errorf("%d of %d copies are found", found, stations)
+	}
+	var near []uint64
+	for _, v := range must(c.admin.FindCopies(t.Context(), shard, c.readings(1))) {
+		near = append(near, v.Station)
+	}
+	server.Ignore(near...)
+	c.forward("network-server", server.Address())
+	await.Until(t, "the reading, by a gateway whose copy lies in another shard", func() bool { return framesAt(server) == 1 })
 }
 
 // The other consumer confirms the cluster's first readings while the forwarder is still trying the server.

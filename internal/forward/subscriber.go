@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ type Source struct {
 	Share   client.Share
 	Log     *slog.Logger
 	Counts  *Counts
+	Post    *Post // may be nil outside TakeTurns
 
 	unused bool     // the name has confirmed nothing, though it may begin where others have got to
 	begun  bool     // this process has had cursors in its store
@@ -73,21 +75,26 @@ func (s Source) owed(ctx context.Context, get func(context.Context, string) (*ap
 // A confirmation covers all before it. So to get past a reading that is unsure or set aside, the
 // subscriber ends its round: it gives back the unsent readings, has the rest listed as in doubt, and
 // settles those that it knows to have arrived. It does the same when the target fails, and so holds
-// nothing while it waits. It never sends a reading that is listed, which a replay would double.
+// nothing while it waits. Unless Repeats is set, it never sends a reading that is listed, which a replay would double.
 type Subscriber struct {
 	Source
 	Target Target
 	Pace   *Pace // the target's, if it keeps to one
+	// Repeats says that the target discards what it already has, so that readings in doubt are sent again unasked.
+	Repeats bool
 	// Behind, if set, is told how many readings of a shard follow those that the
 	// target has been given.
 	Behind func(shard uint32, readings uint64)
 
 	subscription          *client.Subscription
+	holding               Holding
 	families              families
 	abandon               context.CancelFunc // ends the work on the readings in hand
 	conn                  Conn
 	retrier               *Retrier
 	settler               *settler
+	withheld              withheld
+	stalls                stalls
 	unlisted              map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
 	doubtNote, rereadNote rate.Sometimes
 }
@@ -96,7 +103,7 @@ type Subscriber struct {
 // refuses for good. It waits for a failed target without end.
 func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
-	s.rereadNote.Interval, s.families = time.Minute, families{}
+	s.rereadNote.Interval, s.families, s.withheld.upTo = time.Minute, families{}, client.Cursors{}
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); s.disconnect(); return err }); err != nil {
 		return err
@@ -125,17 +132,19 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { s.settler.run(work) })
 	background.Go(func() { s.Pace.follow(work, s.Source) })
-	s.first = s.Share.Of(shardmap.Of(topology).First())
+	all := shardmap.Of(topology).First()
+	s.holding = Holding{Subscription: s.Cluster + " " + s.Name, Families: s.Share.Of(all), AllFamilies: all}
 	for first := true; err == nil && ctx.Err() == nil; first = false {
 		if err = s.connect(ctx, s.takeName); s.conn == nil {
 			break
 		}
 		if first {
+			s.Post.begin(s.subscription.Holder())
 			s.Log.Info("forwarding", "consumer", s.Name)
 		}
 		err = s.hold(ctx, work, len(topology.Shards))
 	}
-	if err == nil {
+	if s.Post.vacate(); err == nil {
 		err = s.audit(s.conn)
 	}
 	s.disconnect()
@@ -143,7 +152,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	background.Wait()
 	s.settler.settle(context.WithoutCancel(ctx))
 	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
-	return err
+	return s.reportDrops(ctx, err)
 }
 
 func (s *Subscriber) disconnect() {
@@ -160,6 +169,7 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	// The subscription must never wait, or it would not hear of a takeover. So there is room
 	// here for all that the cluster may send ahead, also once every shard has had two children.
 	received := make(chan *api.ReadingBatch, 3*shards*(api.SubscriptionAhead+1))
+	s.stalls = stalls{time.Now(), map[uint32]stall{}}
 	var ended error
 	go func() {
 		defer close(received)
@@ -225,6 +235,9 @@ func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-
 			if book.isBlocked(now) {
 				return nil
 			}
+			if err := s.repeatWithheld(work, now); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -235,11 +248,15 @@ func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*
 	var unsent []*Item
 	for _, b := range group {
 		s.review(b)
-		family := s.families.of(b)
-		for _, p := range book.add(b, time.Now()) {
-			p.Family, p.readAt = family, readAt
-			unsent = append(unsent, p)
+		family, items := s.families.of(b), book.add(b, time.Now())
+		for _, p := range items {
+			p.Family = family
 		}
+		s.stalls.date(b.Shard, items, readAt, time.Now())
+		unsent = append(unsent, items...)
+	}
+	if err := s.repeatDoubts(ctx, group); err != nil {
+		return err
 	}
 	if err := s.send(ctx, work, book, unsent); err != nil {
 		return err
@@ -266,12 +283,25 @@ func (s *Subscriber) send(ctx, work context.Context, book *tracker, items []*Ite
 
 func (s *Subscriber) sendPortion(ctx context.Context, conn Conn, items []*Item) (rest []*Item, _ error) {
 	due := s.Pace.portion(items)
-	if s.Pace != nil { // or else readings wait in the target's care
+	rest = items[len(due):]
+	batcher, batches := conn.(Batcher)
+	if batches {
+		due, rest = batcher.Portion(items)
+	}
+	for _, p := range due {
+		p.from = s
+	}
+	if s.Pace != nil || batches { // or else readings wait in the target's care
 		if err := s.reread(ctx, due); err != nil {
 			return items, err
 		}
 	}
-	return items[len(due):], conn.Send(ctx, due)
+	s.Counts.offer()
+	err := conn.Send(ctx, due)
+	if errors.Is(err, errUnchecked) { // a replay goes on after that, and the rest must not pass what was held back
+		rest = slices.DeleteFunc(slices.Clone(items), func(p *Item) bool { return p.Fate() != Unsent })
+	}
+	return rest, err
 }
 
 // resend keeps trying the readings that the target refused while it took later ones, which cannot be given back. It returns the last failure.
@@ -311,12 +341,12 @@ func (s *Subscriber) end(ctx context.Context, book *tracker, unsentFrom client.C
 	}
 }
 
-// review deals with the in-doubt list, which comes in a shard's first batch.
+// review deals with the in-doubt list, which comes in a shard's first batch, and grows by the readings that a restore has left in doubt.
 func (s *Subscriber) review(b *api.ReadingBatch) {
 	left := s.unlisted[b.Shard]
 	delete(s.unlisted, b.Shard)
 	s.settler.add(left)
-	if count(b.InDoubt) > count(deliveredSpans(left)) {
+	if !s.Repeats && (count(b.InDoubt) > count(deliveredSpans(left)) || slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt)) {
 		s.doubtNote.Do(func() {
 			s.Log.Warn("readings are in doubt; `reweave consumers list` counts them, and --replay sends them again", "consumer", s.Name)
 		})

@@ -3,6 +3,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -26,25 +27,10 @@ type Conn interface {
 	Close()
 }
 
-// DroppedError says that a target has dropped messages which it had acknowledged. It ends the forwarder, which would only lose more.
-type DroppedError struct {
-	Spans []*api.Span // of the readings that may be among them
-}
-
-func (*DroppedError) Error() string { return "it has dropped messages that it had acknowledged" }
-
-// Auditor is a Target that tells of its drops only a while after it has acknowledged the messages.
-type Auditor interface {
-	// Audit waits until the target has told of all that was sent, and returns any *DroppedError. last is nil if it has failed.
-	Audit(last Conn) error
-}
-
-// audit ends a run, so that a drop among its last readings is not missed.
-func (s *Subscriber) audit(last Conn) error {
-	if auditor, is := s.Target.(Auditor); is {
-		return auditor.Audit(last)
-	}
-	return nil
+// Batcher is a Conn whose Send waits for one round of requests, and which so takes only some items at a time.
+type Batcher interface {
+	// Portion takes at least one item. Each family's items keep their order, with those that are due before the rest.
+	Portion(items []*Item) (due, rest []*Item)
 }
 
 // Item is a reading on its way to a Target.
@@ -55,7 +41,11 @@ type Item struct {
 	Replay  bool   // it was in doubt, and the target may have it already
 	fate    atomic.Int32
 	readAt  time.Time // or earlier
+	from    *Subscriber
 }
+
+// ReadAt returns when the item left the cluster, or an earlier time. One that no Subscriber has dated is new.
+func (p *Item) ReadAt(now time.Time) time.Time { return cmp.Or(p.readAt, now) }
 
 // Fate returns what is known of the item.
 func (p *Item) Fate() Fate { return Fate(p.fate.Load()) }

@@ -23,8 +23,11 @@ func advise(memory []byte) {
 		return
 	}
 	start := uintptr(unsafe.Pointer(&memory[0]))
-	for page := range pagesIn(start, start+uintptr(len(memory))) {
-		if onRequest() && eighthsInUse(page) == 0 {
+	end := start + uintptr(len(memory))
+	for page := start - start%pageBytes; page < end && onRequest(); page += pageBytes {
+		if page < start || page+pageBytes > end || eighthsInUse(page) > 0 {
+			owed.add(page)
+		} else {
 			// A collapse would wait for every processor of the machine, which a first touch does not.
 			whileAdvised(page, func() { memory[page-start] = 0 })
 		}

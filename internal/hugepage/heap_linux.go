@@ -33,11 +33,14 @@ var onRequest = sync.OnceValue(func() bool {
 // CollapseHeap moves the full parts of the process's memory to huge pages until ctx
 // ends. Advising the heap instead would fill its gaps, and make whoever touches a
 // new page wait while the kernel finds a huge one. It takes no rests while hurry reports true.
-// While idle does, it waits.
+// While idle does, it sees only to the arrays from Make.
 func CollapseHeap(ctx context.Context, hurry, idle func() bool) {
 	if !onRequest() || !collapses() {
 		return
 	}
+	var arrays sync.WaitGroup
+	defer arrays.Wait()
+	arrays.Go(func() { owed.collapseAll(ctx) })
 	asked, passes := askedPages{}, 0
 	loop.Every(ctx, loop.System, collapseEvery, func() {
 		passes++
@@ -49,12 +52,12 @@ func CollapseHeap(ctx context.Context, hurry, idle func() bool) {
 			if ctx.Err() != nil || !hurried && idle() {
 				return
 			}
-			if asked.take(page, hurried) {
-				began := time.Now()
+			switch {
+			case !asked.take(page, hurried):
+			case hurried:
 				collapse(page)
-				if !hurried {
-					loop.Sleep(ctx, loop.System, restFor*time.Since(began))
-				}
+			default:
+				collapseAndRest(ctx, page, restFor)
 			}
 		}
 	})
@@ -75,6 +78,13 @@ func (asked askedPages) take(page uintptr, hurried bool) bool {
 }
 
 func collapse(page uintptr) { whileAdvised(page, func() { hint(page, unix.MADV_COLLAPSE) }) }
+
+// collapseAndRest rests so many times as long as it has worked.
+func collapseAndRest(ctx context.Context, page uintptr, times int) {
+	began := time.Now()
+	collapse(page)
+	loop.Sleep(ctx, loop.System, time.Duration(times)*time.Since(began))
+}
 
 // whileAdvised asks for a huge page only during a step. One that the step gets stays.
 func whileAdvised(page uintptr, step func()) {

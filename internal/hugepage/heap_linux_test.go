@@ -59,3 +59,21 @@ func TestAFullPageIsTakenOnceUntilAHurrySeesItBroken(t *testing.T) {
 	copy(pages, full)
 	expect("full again", true, true)
 }
+
+func TestAnArrayIsOwedThePagesThatItSharesOrFindsUsed(t *testing.T) {
+	if !onRequest() || !collapses() {
+		t.Skip("this system gives no huge pages on request")
+	}
+	pages, page := mapPages(t)
+	copy(pages[pageBytes:], slices.Repeat([]byte{1}, pageBytes/2))
+	advise(pages[:pageBytes*5/2])
+	if early := owed.take(); len(early) > 0 {
+		t.Errorf("pages %x are due before the array can have been filled", early)
+	}
+	if due, want := owed.take(), []uintptr{page + pageBytes, page + 2*pageBytes}; !slices.Equal(due, want) {
+		t.Errorf("pages %x are due, want %x", due, want)
+	}
+	if again := owed.take(); len(again) > 0 {
+		t.Errorf("pages %x are due twice", again)
+	}
+}

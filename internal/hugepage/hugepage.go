@@ -4,7 +4,10 @@
 // machine that page walk costs more than the read itself.
 package hugepage
 
-import "unsafe"
+import (
+	"runtime/debug"
+	"unsafe"
+)
 
 const pageBytes = 2 << 20
 
@@ -15,4 +18,13 @@ func Make[T byte | uint32 | uint64](n int) []T {
 		advise(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size))
 	}
 	return s
+}
+
+// Reclaim gives the system back an array of some size that has just been dropped, so that a
+// machine need not hold both it and its successor. A small one is left to the collector.
+func Reclaim(bytes int) {
+	const large = 64 << 20
+	if bytes >= large {
+		debug.FreeOSMemory()
+	}
 }

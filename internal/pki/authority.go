@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -32,11 +33,14 @@ const authorityValidity = 30 * 365 * 24 * time.Hour
 // Its file is PEM: the signer's certificate and key. During a rotation, the
 // other root's certificate follows, and also its key if that is yet to sign.
 // After the second step, the old root's storage secret comes before its certificate.
+// Once backups are scheduled, so does the hash of their public key.
 type Authority struct {
 	pair  tls.Certificate
 	other *tls.Certificate // trusted beside pair
 	// retired is the old root's, between the second step and the third. A node's data may still be under it.
 	retired storageSecret
+	// backupKey is the hash of the public key that its holder last gave the backups, or zero.
+	backupKey [sha256.Size]byte
 	// restore is given to nodes' certificates, and is not stored.
 	restore int64
 }
@@ -79,12 +83,12 @@ func (a *Authority) Rotate() (next *Authority, step int, err error) {
 	case a.other == nil:
 		name := pkix.Name{CommonName: a.pair.Leaf.Subject.CommonName, SerialNumber: hex.EncodeToString(clusterID(a.pair.Leaf))}
 		root, err := newRoot(withStep(name, a.Step()+RotationSteps))
-		return &Authority{pair: a.pair, other: &root}, 1, err
+		return &Authority{pair: a.pair, other: &root, backupKey: a.backupKey}, 1, err
 	case a.other.PrivateKey != nil:
 		retired, err := storageSecretOf(a.pair.PrivateKey)
-		return &Authority{pair: *a.other, other: &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}, retired: retired}, 2, err
+		return &Authority{pair: *a.other, other: &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}, retired: retired, backupKey: a.backupKey}, 2, err
 	}
-	return &Authority{pair: a.pair}, RotationSteps, nil
+	return &Authority{pair: a.pair, backupKey: a.backupKey}, RotationSteps, nil
 }
 
 // roots lists what is trusted, the signer first.
@@ -122,8 +126,11 @@ func ParseAuthority(text []byte) (a *Authority, err error) {
 		a.other, err = parseOther(second)
 	}
 	for block, rest := pem.Decode(first); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == retiredSecretBlock {
+		switch block.Type {
+		case retiredSecretBlock:
 			a.retired = block.Bytes
+		case backupKeyBlock:
+			copy(a.backupKey[:], block.Bytes)
 		}
 	}
 	return a, err
@@ -154,6 +161,9 @@ func (a *Authority) MarshalText() ([]byte, error) {
 	if a.retired != nil {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: retiredSecretBlock, Bytes: a.retired})...)
 	}
+	if a.backupKey != [sha256.Size]byte{} {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: backupKeyBlock, Bytes: a.backupKey[:]})...)
+	}
 	if err == nil && a.other != nil {
 		text, err = appendPair(append(text, otherHeading+"\n"...), *a.other)
 	}
@@ -163,6 +173,10 @@ func (a *Authority) MarshalText() ([]byte, error) {
 // Issue makes a credential with a new key. The servers are the addresses that
 // its holder tries first.
 func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration) (*Credential, error) {
+	return a.IssueFor(id, nil, servers, validFor)
+}
+
+func (a *Authority) issue(id Identity, gateways []uint64, servers []string, validFor time.Duration) (*Credential, error) {
 	id, err := NewIdentity(id.Role, id.Name)
 	if err != nil {
 		return nil, err
@@ -177,6 +191,7 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 		template.NotAfter = end
 	}
 	template.Subject = withStep(pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}}, a.Step())
+	template.Subject = withGateways(template.Subject, gateways)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if id.Role == Node {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,7 +29,25 @@ const (
 	Station  Role = "station"
 	Consumer Role = "consumer"
 	Admin    Role = "admin"
+	Viewer   Role = "viewer"
+	Backup   Role = "backup"
+	Agent    Role = "agent" // which serves many gateways
 )
+
+// Roles lists them all, in the order in which releases brought them.
+var Roles = []Role{Node, Station, Consumer, Admin, Viewer, Backup, Agent}
+
+// IsLater reports whether the role came with format level 5.
+func (r Role) IsLater() bool { return slices.Index(Roles, r) > slices.Index(Roles, Admin) }
+
+// OffersReports is true of the roles of both kinds of agent, which are connected whenever they run.
+func (r Role) OffersReports() bool { return r == Station || r == Agent }
+
+// RoleIn returns the role of an identity in the form role:name.
+func RoleIn(identity string) Role {
+	role, _, _ := strings.Cut(identity, ":")
+	return Role(role)
+}
 
 // Identity names the holder of a credential. Each holder has one spelling, so
 // that identities can be compared with == and revoked by their text.
@@ -48,6 +67,9 @@ func StationIdentity(eui uint64) Identity { return Identity{Station, fmt.Sprintf
 // A name has no slash, because consumer N owns the consumer names N/anything.
 var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
+// euiSeparators is made once, since that takes 6 KB, and a judgement of health parses every holder's name.
+var euiSeparators = strings.NewReplacer(":", "", "-", "")
+
 // NewIdentity checks a role and a name, and gives the name its one spelling.
 func NewIdentity(role Role, name string) (Identity, error) {
 	switch role {
@@ -58,19 +80,20 @@ func NewIdentity(role Role, name string) (Identity, error) {
 		}
 		return NodeIdentity(uint32(id)), nil
 	case Station:
-		digits := strings.NewReplacer(":", "", "-", "").Replace(strings.TrimPrefix(name, "eui-"))
+		digits := euiSeparators.Replace(strings.TrimPrefix(name, "eui-"))
 		eui, err := strconv.ParseUint(digits, 16, 64)
 		if err != nil || len(digits) != 16 {
 			return Identity{}, fmt.Errorf("a station's name is its gateway EUI, 16 hexadecimal digits, not %q", name)
 		}
 		return StationIdentity(eui), nil
-	case Consumer, Admin:
-		if !plainName.MatchString(name) {
-			return Identity{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or . _ @ -, and start with a letter or digit", name)
-		}
-		return Identity{role, name}, nil
 	}
-	return Identity{}, fmt.Errorf("unknown role %q: use node, station, consumer or admin", role)
+	if !slices.Contains(Roles, role) {
+		return Identity{}, fmt.Errorf("unknown role %q: use one of %v", role, Roles)
+	}
+	if !plainName.MatchString(name) {
+		return Identity{}, fmt.Errorf("name %q must be 1 to 64 letters, digits or . _ @ -, and start with a letter or digit", name)
+	}
+	return Identity{role, name}, nil
 }
 
 // ParseIdentity reads the form role:name.

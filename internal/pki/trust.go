@@ -107,17 +107,24 @@ func (c *Credential) Trusts(node *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	against := c.trust.accusers(accused)
+	switch accuser, barred := c.trust.barrer(accused); {
+	case !barred:
+		return nil
+	case accuser.Restore > accused.Restore && c.path != "":
+		return fmt.Errorf("%w, in a restore. If that was only a rehearsal, delete %s", ErrBarred, c.path+trustSuffix)
+	}
+	return ErrBarred
+}
+
+// barrer returns an accuser whose word counts.
+func (t *trust) barrer(accused holder) (_ holder, found bool) {
+	against := t.accusers(accused)
 	for _, accuser := range against {
-		switch {
-		case len(c.trust.accusers(accuser)) > len(against):
-		case accuser.Restore > accused.Restore && c.path != "":
-			return fmt.Errorf("%w, in a restore. If that was only a rehearsal, delete %s", ErrBarred, c.path+trustSuffix)
-		default:
-			return ErrBarred
+		if len(t.accusers(accuser)) <= len(against) {
+			return accuser, true
 		}
 	}
-	return nil
+	return holder{}, false
 }
 
 func (t *trust) accusers(h holder) (all []holder) {

@@ -32,7 +32,7 @@ func BenchmarkPulse(b *testing.B) {
 			for g := range groups {
 				leader := replica.NodeID(g%3 + 1)
 				for _, n := range c.nodes {
-					n.groups[g].Place(c.members, leader)
+					n.groups[g].Place(ofThree(c.members), leader)
 				}
 				group, data := c.nodes[leader].groups[g], make([]byte, size)
 				c.await("the leaders are spread", func() bool { return group.Status().Leading })

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -199,7 +200,7 @@ func (c *cluster) start(ids ...replica.NodeID) {
 				}
 				return n.recorders[g]
 			}))
-			n.groups[g].Place(c.members, 0)
+			n.groups[g].Place(ofThree(c.members), 0)
 		}
 		c.mu.Lock()
 		c.nodes[id] = n
@@ -234,7 +235,7 @@ func (c *cluster) place(preferred replica.NodeID, members ...replica.NodeID) {
 	c.members = members
 	for _, n := range c.nodes {
 		for _, g := range n.groups {
-			g.Place(members, preferred)
+			g.Place(ofThree(members), preferred)
 		}
 	}
 }
@@ -382,4 +383,8 @@ func (l link) Dial(_ context.Context, to replica.NodeID) (net.Conn, error) {
 	near, far := net.Pipe()
 	go n.ServeStream(l.from, far)
 	return near, nil
+}
+
+func ofThree(members []replica.NodeID) quorum.Placement {
+	return quorum.Placement{Nodes: members, Size: quorum.MinSize}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
@@ -86,7 +87,7 @@ type Group struct {
 }
 
 type placement struct {
-	members   []NodeID
+	quorum.Placement
 	preferred NodeID
 }
 
@@ -141,14 +142,15 @@ func (g *Group) Status() Status {
 }
 
 // Place sets where the group should live, and should be called on every member.
-// The first MaxVoters live members vote. Leadership moves to preferred whenever
+// Leadership moves to preferred whenever
 // that one is fit to lead; 0 leaves it where it is.
-func (g *Group) Place(members []NodeID, preferred NodeID) {
-	if !validMembers(members) {
-		g.logger.Error("ignoring a placement with a repeated or zero node id", "members", members)
+func (g *Group) Place(p quorum.Placement, preferred NodeID) {
+	if !validMembers(p.Nodes) {
+		g.logger.Error("ignoring a placement with a repeated or zero node id", "members", p.Nodes)
 		return
 	}
-	g.placement.Store(&placement{slices.Clone(members), preferred})
+	p.Nodes = slices.Clone(p.Nodes)
+	g.placement.Store(&placement{p, preferred})
 	g.mail.Wake()
 }
 
@@ -249,7 +251,7 @@ func (g *Group) takeTurn() bool {
 func (g *Group) turn(letters []letter, jobs []func()) {
 	if p := g.placement.Load(); p != g.placed {
 		g.placed = p
-		g.core.Place(p.members, p.preferred)
+		g.core.Place(p.Placement, p.preferred)
 	}
 	g.core.Bequeath(NodeID(g.heir.Load()))
 	g.core.Fourth(g.host.cfg.Fourth != nil && g.host.cfg.Fourth())

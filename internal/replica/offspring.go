@@ -128,7 +128,7 @@ func (g *Group) keepsSnapshot(from NodeID) bool {
 		return false
 	}
 	placed, lost, born := g.placement.Load(), g.host.cfg.Lost, g.bornAt.Load()
-	anyMember := func(is func(NodeID) bool) bool { return placed == nil || slices.ContainsFunc(placed.members, is) }
+	anyMember := func(is func(NodeID) bool) bool { return placed == nil || slices.ContainsFunc(placed.Nodes, is) }
 	var gapped, lacked bool
 	if g.call(func() {
 		gapped, lacked = g.core.Gapped(from), anyMember(func(id NodeID) bool { return g.core.Lacks(id, born) })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +53,11 @@ func (h *Host) replayGroups() {
 			g.replayed.Store(false)
 		}
 	}
+}
+
+// Replayed reports whether every group has read its checkpoint, and applied what its own log had committed.
+func (h *Host) Replayed() bool {
+	return !slices.ContainsFunc(h.inOrder(), func(g *Group) bool { return !g.recovered.Load() })
 }
 
 // mostUrgent claims a group that has a machine to load or a log to replay, or returns nil.

@@ -165,10 +165,10 @@ func TestTheGroupThatANodeShouldLeadIsReplayedFirst(t *testing.T) {
 		for id := range replica.GroupID(groups) {
 			g := host.Start(id, func(*replica.Group) replica.Machine { return &laborious{process: process} })
 			if id == groups-1 {
-				g.Place([]replica.NodeID{1}, 1)
+				g.Place(ofThree([]replica.NodeID{1}), 1)
 				first = append(first, g)
 			} else {
-				g.Place([]replica.NodeID{1}, 2)
+				g.Place(ofThree([]replica.NodeID{1}), 2)
 				others = append(others, g)
 			}
 		}

@@ -26,6 +26,8 @@ var polled = map[string]bool{
 	api.Admin_GetStatus_FullMethodName: true, api.Admin_GetTicket_FullMethodName: true, api.Admin_ListMeters_FullMethodName: true,
 	api.Admin_GetAccounts_FullMethodName: true,
 	api.Feed_GetTopology_FullMethodName:  true, api.Feed_Confirm_FullMethodName: true,
+
+	control.Scheduler_AwaitErasures_FullMethodName: true, control.Scheduler_GetDay_FullMethodName: true,
 }
 
 // auditLog logs every call that an admin makes, every try at an admin's call or a backup, and every stream of a feed.
@@ -55,7 +57,7 @@ func (a *auditLog) unary(ctx context.Context, request any, info *grpc.UnaryServe
 
 // stream logs both ends of a stream, which may last for days.
 func (a *auditLog) stream(server any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if id, cert, err := pki.Caller(s.Context()); err == nil && serviceOf(info.FullMethod) == api.Feed_ServiceDesc.ServiceName {
+	if id, cert, err := pki.Caller(s.Context()); err == nil && serviceOf(info.FullMethod) == api.Feed_ServiceDesc.ServiceName && info.FullMethod != api.Feed_Attend_FullMethodName {
 		return logRead(a.naming(s.Context(), id, cert), info.FullMethod, s, func(s grpc.ServerStream) error { return handle(server, s) })
 	}
 	a.record(s.Context(), info.FullMethod, nil, "Opened")
@@ -75,7 +77,7 @@ func (a *auditLog) naming(ctx context.Context, id pki.Identity, cert *x509.Certi
 func (a *auditLog) record(ctx context.Context, method string, request any, outcome string) {
 	id, cert, err := pki.Caller(ctx)
 	service := serviceOf(method)
-	if err != nil || id.Role != pki.Admin && service != api.Admin_ServiceDesc.ServiceName && service != control.Backup_ServiceDesc.ServiceName {
+	if err != nil || id.Role != pki.Admin && service != api.Admin_ServiceDesc.ServiceName && service != control.Backup_ServiceDesc.ServiceName && service != control.Scheduler_ServiceDesc.ServiceName {
 		return
 	}
 	if polled[method] && a.repeats(pki.Serial(cert), method) {
@@ -123,13 +125,19 @@ func subjectOf(request any) []any {
 	case *api.PutMetersRequest:
 		return meters(len(r.Meters), func(i int) uint64 { return r.Meters[i].GetDevEui() })
 	case *api.RemoveMetersRequest:
-		return meters(len(r.DevEuis), func(i int) uint64 { return r.DevEuis[i] })
+		subject := meters(len(r.DevEuis), func(i int) uint64 { return r.DevEuis[i] })
+		if r.AtUnixMs != 0 {
+			subject = append(subject, "at", time.UnixMilli(r.AtUnixMs).UTC())
+		}
+		return subject
 	case *api.CorrectReadingsRequest:
 		return meters(len(r.Readings), func(i int) uint64 { return r.Readings[i].GetDevEui() })
 	case interface{ GetDevEui() uint64 }:
 		return meters(1, func(int) uint64 { return r.GetDevEui() })
 	case interface{ GetName() string }:
 		return []any{"consumer", cut(r.GetName())}
+	case *api.Backups:
+		return []any{"place", r.Place, "key", pki.Fingerprint(r.Recipient), "every_s", r.EveryS}
 	case *api.TopologyChange, *api.AcceptLossRequest, *api.VouchRequest, *api.DiscardSetAsideRequest:
 		message, _ := r.(proto.Message) // as they all are
 		return []any{"request", cut(protojson.MarshalOptions{}.Format(message))}

@@ -17,21 +17,12 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/roster"
 )
-
-// roles says who may use each service.
-var roles = map[string][]pki.Role{
-	api.Station_ServiceDesc.ServiceName:    {pki.Station},
-	api.Feed_ServiceDesc.ServiceName:       {pki.Consumer, pki.Admin},
-	api.Admin_ServiceDesc.ServiceName:      {pki.Admin},
-	control.Peer_ServiceDesc.ServiceName:   {pki.Node},
-	control.Backup_ServiceDesc.ServiceName: {pki.Node},
-}
 
 // gate checks who calls, and cuts off a holder whose credential is revoked
 // or runs out.
@@ -47,6 +38,8 @@ type pass struct {
 	cert   *x509.Certificate
 	expiry *time.Timer
 	leave  func(time.Time) // tells the roster
+	// revokedGateways counts those of a shared agent that were revoked already.
+	revokedGateways int
 }
 
 func newGate(topology func() *api.Topology, seen *roster.Roster) *gate {
@@ -69,12 +62,15 @@ func admissible(top *api.Topology, cert *x509.Certificate) error {
 	return nil
 }
 
-func (g *gate) check(id pki.Identity, cert *x509.Certificate, service string) error {
-	if !slices.Contains(roles[service], id.Role) {
-		return status.Errorf(codes.PermissionDenied, "a %s credential may not use %s", id.Role, service)
+func (g *gate) check(id pki.Identity, cert *x509.Certificate, method string) error {
+	if !slices.Contains(permitted[method], id.Role) {
+		return status.Errorf(codes.PermissionDenied, "a %s credential may not use %s", id.Role, strings.TrimPrefix(method, "/"))
 	}
 	top := g.topology()
-	return cmp.Or(admissible(top, cert), undoubted(top, cert, service))
+	if id.Role == pki.Agent && !topology.Has(top, levels.SharedAgents) { // an earlier leader would give each of its gateways a station's share
+		return status.Error(codes.FailedPrecondition, "a shared agent can report only once the cluster's upgrade is final")
+	}
+	return cmp.Or(admissible(top, cert), undoubted(top, cert, serviceOf(method)))
 }
 
 // undoubted refuses a credential whose revocation the cluster may have lost. While the recovery lasts, the code has readers wait for the operator's word.
@@ -91,13 +87,17 @@ func undoubted(top *api.Topology, cert *x509.Certificate, service string) error 
 		"with the admin credential that restore wrote or accept-loss used, or with a new one", id, topology.Cause(recovery), pki.Serial(cert))
 }
 
+// trusted says why a topology allows no connection with a certificate's holder, if it allows none.
+func trusted(top *api.Topology, cert *x509.Certificate) error {
+	return cmp.Or(admissible(top, cert), undoubted(top, cert, ""))
+}
+
 func (g *gate) checkCall(ctx context.Context, method string) error {
 	id, cert, err := pki.Caller(ctx)
 	if err != nil {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
-	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-	return g.check(id, cert, service)
+	return g.check(id, cert, method)
 }
 
 // screen refuses a unary call as soon as its headers come. The interceptors see such a call only once its request
@@ -131,7 +131,10 @@ func (g *gate) unary(ctx context.Context, request any, info *grpc.UnaryServerInf
 // checkStep refuses word of a step that the caller cannot have taken, since the nodes never forget one.
 // A step is taken only with a credential of the one before.
 func checkStep(ctx context.Context, step uint32) error {
-	_, cert, err := pki.Caller(ctx)
+	id, cert, err := pki.Caller(ctx)
+	if step > 0 && id.Role != pki.Admin {
+		return status.Errorf(codes.PermissionDenied, "a %s credential may not set authority_step", id.Role)
+	}
 	if err == nil && step > pki.StepOf(cert)+1 {
 		return status.Errorf(codes.InvalidArgument, "authority_step is %d, but the caller's credential is of step %d", step, pki.StepOf(cert))
 	}
@@ -173,7 +176,7 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 		leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
 	}
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
-	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() }), leave}
+	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() }), leave, len(pki.RevokedGateways(g.topology().Revoked, cert))}
 }
 
 // hangUp cuts off a consumer for whom too much waits.
@@ -197,9 +200,14 @@ func (s *server) hangUp(call context.Context) {
 func (g *gate) sweep(all bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	top := g.topology()
+	top, revokedGateways := g.topology(), map[string]int{} // by certificate, since a shared agent has a thousand connections
 	for conn, p := range g.open {
-		if all || admissible(top, p.cert) != nil || undoubted(top, p.cert, "") != nil {
+		revoked, known := revokedGateways[string(p.cert.Signature)]
+		if !known {
+			revoked = len(pki.RevokedGateways(top.Revoked, p.cert))
+			revokedGateways[string(p.cert.Signature)] = revoked
+		}
+		if all || trusted(top, p.cert) != nil || revoked > p.revokedGateways {
 			_ = conn.Close()
 		}
 	}

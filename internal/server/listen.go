@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -83,22 +84,23 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 	s.gate.watch(w, cert)
 	switch state.NegotiatedProtocol {
 	case api.StationProtocol:
-		if err := s.gate.check(id, cert, api.Station_ServiceDesc.ServiceName); err != nil {
-			intake.EndFramed(conn, err)
+		from, err := intake.FramedSource(s.topology(), id, cert, conn, time.Now().Add(handshakeTimeout))
+		if err := cmp.Or(s.gate.check(id, cert, api.Station_Offer_FullMethodName), err); err != nil {
+			s.node.Load().Intake().TurnAway(conn, err)
 		} else {
-			s.node.Load().Intake().ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
+			s.node.Load().Intake().ServeFramed(ctx, from, conn, w.Socket)
 		}
 	case partedProtocol: // even a node that has been removed is told, so that it stops
 		if err := tellTopology(conn, &api.Topology{Histories: s.topology().Histories}); err != nil {
 			return err
 		}
 	case joinProtocol:
-		if err := errors.Join(s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName), conn.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+		if err := errors.Join(s.gate.check(id, cert, peerLink), conn.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
 			return err
 		}
 		s.doorman.take(conn, s.Credential)
 	case mesh.Protocol, lastMesh, node.SnapshotProtocol:
-		if err := s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
+		if err := s.gate.check(id, cert, peerLink); err != nil {
 			return err
 		}
 		if err := checkRelease(s.topology(), id.NodeID(), state.NegotiatedProtocol); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -56,12 +57,15 @@ func (h *heap) observe(live, scannable, allocated uint64) {
 // doubling it would waste gigabytes. It grows with the fleet, as traffic does, and with the copies
 // that wait in a surge, which are expensive to collect. And a node with few meters, whose
 // tables leave much of its memory unused, spends some on collecting less often.
+// On a machine that is nearly full, it is no more than fits.
 func (h heap) headroom(memory uint64) uint64 {
 	const least, most, seconds, roomy = 192 << 20, 2 << 30, 5, 5 << 30
 	const usualScanned = 256 << 20 // what an ordinary storm comes to
 	unused := max(min(memory/3, roomy), h.live) - h.live
 	surge := 5 * (max(h.scanned, usualScanned) - usualScanned)
-	return min(max(least, h.live/32, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused)), most)
+	storm := min(4*h.scanned, h.live/16, 2*least) // with only the least, marking takes a tenth of a storm's CPU
+	wanted := max(h.live/32, storm, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused))
+	return max(least, min(wanted, most, space.GarbageRoom(memory, h.live)))
 }
 
 // limit is the most that the runtime should hold of the system's memory, given what

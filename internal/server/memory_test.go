@@ -1,6 +1,10 @@
 package server
 
-import "testing"
+import (
+	"testing"
+
+	"fernmoor.example/reweave/internal/core/space"
+)
 
 func TestHeadroomGrowsOnlyWhereItPaysAndFits(t *testing.T) {
 	const mb, gb = 1 << 20, 1 << 30
@@ -9,7 +13,7 @@ func TestHeadroomGrowsOnlyWhereItPaysAndFits(t *testing.T) {
 		memory, want uint64
 	}{
 		"a large fleet's import":    {heap{live: 5500 * mb, scanned: 30 * mb, churn: gb}, 64 * gb, 192 * mb},
-		"its usual storm":           {heap{live: 5800 * mb, scanned: 200 * mb, churn: gb}, 16 * gb, 192 * mb},
+		"its usual storm":           {heap{live: 5800 * mb, scanned: 200 * mb, churn: gb}, 16 * gb, 5800 * mb / 16},
 		"its worst storm":           {heap{live: 6 * gb, scanned: 456 * mb, churn: gb}, 16 * gb, 1000 * mb},
 		"twice that fleet's storm":  {heap{live: 12 * gb, scanned: 200 * mb, churn: gb}, 16 * gb, 384 * mb},
 		"a small fleet's flood":     {heap{live: gb, scanned: 30 * mb, churn: gb}, 16 * gb, gb},
@@ -48,6 +52,20 @@ func TestTheLimitLeavesTheHeadroomAtAnySize(t *testing.T) {
 		goal -= goal / 100 * 3
 		if left := int64(goal - live); left < headroom-mb || left > headroom+mb {
 			t.Errorf("%d GB are collected after %d MB of garbage", live/gb, left/mb)
+		}
+	}
+}
+
+// The guards let an import or a rebuild fill a node up to a point, and a surge must not then have it killed for its garbage.
+func TestGarbageFitsBesideAllThatTheGuardsAdmit(t *testing.T) {
+	const mb, gb = 1 << 20, 1 << 30
+	const beside = 100 * mb
+	for _, memory := range []uint64{6 * gb, 16 * gb, 64 * gb} {
+		for live := uint64(4 * gb); *space.SpareMemory(memory, live) > 0; live += 64 * mb {
+			h := heap{live: live, scanned: 600 * mb, churn: gb}
+			if limit := uint64(h.limit(h.headroom(memory), beside)); limit > memory {
+				t.Fatalf("with %d MB in use, a node may take %d MB of a machine's %d", live/mb, limit/mb, memory/mb)
+			}
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	err = conn.HandshakeContext(ctx)
 	if err == nil {
 		top, state := p.topology(), conn.ConnectionState()
-		err = cmp.Or(admissible(top, state.PeerCertificates[0]), checkRelease(top, peer, state.NegotiatedProtocol))
+		err = cmp.Or(trusted(top, state.PeerCertificates[0]), checkRelease(top, peer, state.NegotiatedProtocol))
 		if err == nil && state.NegotiatedProtocol == joinProtocol {
 			err = cmp.Or(tellTopology(conn, top), fmt.Errorf("node %d is still joining", peer))
 		} else if err == nil && state.NegotiatedProtocol == partedProtocol {

@@ -91,6 +91,9 @@ func filtersOf(request any) (attrs []any) {
 		if len(r.Stations) > 0 {
 			attrs = append(attrs, "stations", listOf(r.Stations, func(eui uint64) string { return frame.EUI64(eui).String() }))
 		}
+		if s := r.Selection; s != nil {
+			attrs = append(attrs, "dev_euis", listOf(s.DevEuis, func(eui uint64) string { return frame.EUI64(eui).String() }), "since_unix_ms", s.SinceUnixMs, "until_unix_ms", s.UntilUnixMs)
+		}
 		if r.ConfirmedRepeatsOnly {
 			attrs = append(attrs, "confirmed_repeats_only", true)
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/probe"
+	"fernmoor.example/reweave/internal/recall"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/spool"
 )
@@ -35,10 +37,11 @@ type Config struct {
 	Gateway       frame.EUI64  // as the station's credential names it
 	Triage        Triage
 	SpoolDir      string
-	SpoolBytes    int64
+	SpoolBytes    int64 // or 0 to go by the free space
 	Connect       Connect
-	HTTP          string       // where to serve metrics and health, or ""
-	Log           *slog.Logger // from QueueLog
+	Memory        *recall.Memory // in which Connect's uplink keeps acknowledged reports, or nil
+	HTTP          string         // where to serve metrics and health, or ""
+	Log           *slog.Logger   // from QueueLog
 }
 
 // heard is what one datagram holds for an outbox.
@@ -46,6 +49,7 @@ type heard struct {
 	reports  []*api.Report
 	position *api.Position
 	at       time.Time
+	late     []frame.DevAddr // whose downlinks the gateway has refused as too late
 }
 
 // inlet is the way to an outbox.
@@ -63,17 +67,23 @@ func (in inlet) put(h heard) {
 	}
 }
 
+// agent serves one gateway.
 type agent struct {
 	Config
 	counts                  counters
 	relay                   *relay
 	toCluster               inlet
+	thrift                  thrift
 	malformed, wrongGateway *complaint
+}
+
+func newAgent(config Config) *agent {
+	return &agent{Config: config, malformed: newComplaint(), wrongGateway: newComplaint()}
 }
 
 // Run serves until ctx ends. What is unacknowledged then stays in the spool.
 func Run(ctx context.Context, config Config) error {
-	a := &agent{Config: config, malformed: newComplaint(), wrongGateway: newComplaint()}
+	a := newAgent(config)
 	stopProbes, err := probe.Serve(a.HTTP, newMonitor(&a.counts))
 	if err != nil {
 		return errors.Join(err, a.Forwarder.Close())
@@ -81,37 +91,58 @@ func Run(ctx context.Context, config Config) error {
 	defer stopProbes()
 	a.Log.Info("listening for the packet forwarder", "address", a.Forwarder.LocalAddr(), "gateway", a.Gateway, "network_server", a.NetworkServer)
 	tasks, ctx := errgroup.WithContext(ctx)
-	clusterBytes := a.SpoolBytes
-	if a.NetworkServer != "" {
-		serverBytes, log := a.SpoolBytes/4, a.Log.With("for", "network server")
-		clusterBytes -= serverBytes
-		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
-		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
-		tasks.Go(func() error {
-			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), serverBytes, 0, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
-		})
-	}
-	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
-	tasks.Go(func() error { return a.toCluster.serve(a.SpoolDir, clusterBytes, maxLive, a.Connect, a.Log) })
+	a.start(ctx, tasks, a.allow)
 	tasks.Go(a.listen)
 	tasks.Go(func() error {
-		each(time.Tick(totalsEvery), ctx.Done(), func() { a.counts.log(a.Log) })
+		each(time.Tick(totalsEvery), ctx.Done(), func() { logTotals(a.Log, &a.counts) })
 		return a.Forwarder.Close()
 	})
 	err = tasks.Wait()
 	a.relay.wait()
-	a.counts.log(a.Log)
+	logTotals(a.Log, &a.counts)
 	return err
 }
 
+// start adds the tasks of the gateway's outboxes, which last until close. Each gets so many quarters of its room.
+func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(quarters int64) allowance) {
+	forCluster := allow(4)
+	if a.NetworkServer != "" {
+		log := a.Log.With("for", "network server")
+		forCluster = allow(3)
+		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
+		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
+		tasks.Go(func() error {
+			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(1), 0, a.thrift, nil, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
+		})
+	}
+	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
+	tasks.Go(func() error {
+		return a.toCluster.serve(a.SpoolDir, forCluster, maxLive, a.thrift, a.Memory, a.Connect, a.Log)
+	})
+}
+
+// close follows the last take.
+func (a *agent) close() {
+	a.relay.close()
+	close(a.toCluster.queue)
+}
+
 // serve runs an outbox until the inlet's queue is closed.
-func (in inlet) serve(dir string, limit int64, liveRoom int, connect Connect, log *slog.Logger) error {
-	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return openSpool(dir, limit, now, spool.ThisBoot()) }, liveRoom, in.counts, log)
-	var err error
-	if out.uplink, err = connect(out.answered); err != nil {
+func (in inlet) serve(dir string, size allowance, liveRoom int, thrift thrift, memory *recall.Memory, connect Connect, log *slog.Logger) error {
+	acked := newRemembered(memory, dir, log) // before any node can ask for them
+	out, err := connectOutbox(dir, size, liveRoom, connect, in.counts, log)
+	if err != nil {
 		return err
 	}
+	out.acked, out.thrift = acked, thrift
 	return out.run(in.queue)
+}
+
+func connectOutbox(dir string, size allowance, liveRoom int, connect Connect, counts *outboxCounters, log *slog.Logger) (_ *outbox, err error) {
+	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return openSpool(dir, size.most, now, spool.ThisBoot()) }, liveRoom, counts, log)
+	out.capacity.allowance = size
+	out.uplink, err = connect(out.answered)
+	return out, err
 }
 
 func openSpool(dir string, limit int64, now time.Time, boot spool.Boot) (*spool.Spool, error) {
@@ -122,10 +153,9 @@ func openSpool(dir string, limit int64, now time.Time, boot spool.Boot) (*spool.
 	return s, s.ResumeClock(boot)
 }
 
-// listen never waits for the disk, the log or either uplink.
+// listen reads datagrams until the socket is closed.
 func (a *agent) listen() error {
-	defer close(a.toCluster.queue)
-	defer a.relay.close()
+	defer a.close()
 	buf := make([]byte, semtech.MaxDatagram)
 	for {
 		n, from, err := a.Forwarder.ReadFromUDPAddrPort(buf)
@@ -134,29 +164,39 @@ func (a *agent) listen() error {
 		} else if err != nil {
 			return err
 		}
-		d, err := semtech.Parse(buf[:n])
-		if err != nil {
+		if d, err := semtech.Parse(buf[:n]); err != nil {
 			a.countMalformed(err)
-			continue
-		}
-		a.counts.heardUnix.Store(time.Now().Unix())
-		// The forwarder stops reading its radio while it waits for a PUSH_ACK, and
-		// may be set to quit when PULL_ACKs stay away, as they would in an outage.
-		if d.Kind == semtech.PushData || d.Kind == semtech.PullData {
-			_, _ = a.Forwarder.WriteToUDPAddrPort(d.Ack().Bytes(), from) // UDP promises no more
-		}
-		if d.Kind == semtech.PushData {
-			a.push(d)
 		} else {
-			a.relay.pass(d, from)
+			a.take(d, from, time.Now())
 		}
 	}
 }
 
-func (a *agent) push(d semtech.Datagram) {
-	now := time.Now()
+// take never waits for the disk, the log or either uplink. It is safe for concurrent use, and the JSON is only lent.
+func (a *agent) take(d semtech.Datagram, from netip.AddrPort, came time.Time) {
+	a.counts.heardUnix.Store(came.Unix())
+	if d.Kind != semtech.PushData {
+		a.relay.pass(d, from) // so that the way for downlinks is open once a PULL_DATA is answered
+	}
+	// The forwarder stops reading its radio while it waits for a PUSH_ACK, and
+	// may be set to quit when PULL_ACKs stay away, as they would in an outage.
+	if d.Kind == semtech.PushData || d.Kind == semtech.PullData {
+		_, _ = a.Forwarder.WriteToUDPAddrPort(d.Ack().Bytes(), from) // UDP promises no more
+	}
+	if d.Kind == semtech.TxAck && semtech.CameLate(d.JSON) {
+		a.counts.lateDownlinks.Add(1)
+		if a.relay != nil {
+			a.toCluster.put(heard{late: []frame.DevAddr{a.relay.addressees.Of(d.Token)}})
+		}
+	}
+	if d.Kind == semtech.PushData {
+		a.push(d, came)
+	}
+}
+
+func (a *agent) push(d semtech.Datagram, came time.Time) {
 	if gateway := frame.EUI64(d.Gateway); gateway != a.Gateway {
-		a.wrongGateway.log(a.Log, slog.LevelError, "the packet forwarder's gateway_ID is not the credential's: readings arrive, but meters get no acknowledgement",
+		a.wrongGateway.log(a.Log, slog.LevelError, "the packet forwarder's gateway_ID is not the credential's: readings arrive, but meters get no acknowledgement. Several gateways need `reweave shared-agent`",
 			"gateway_ID", gateway, "credential", a.Gateway)
 	}
 	push, err := semtech.ParsePush(d.JSON)
@@ -172,10 +212,13 @@ func (a *agent) push(d semtech.Datagram) {
 	a.counts.reported.Add(uint64(len(sorted.Reports)))
 	a.counts.passed.Add(uint64(len(sorted.Passed)))
 	a.counts.noise.Add(uint64(sorted.Noise))
+	if time.Since(came) >= semtech.LongestRoundTrip { // in a shared agent's queue; toResend says why no join may come late
+		sorted.Passed, push.Unclassed = withoutJoins(sorted.Passed), withoutJoins(push.Unclassed)
+	}
 	a.relay.push(d, sorted.Passed, push.Stat)
 	a.relay.push(d, push.Unclassed, "") // apart, so that a strict server does not drop their neighbours
 	if len(sorted.Reports) > 0 || push.Position != nil {
-		a.toCluster.put(heard{sorted.Reports, push.Position, now})
+		a.toCluster.put(heard{reports: sorted.Reports, position: push.Position, at: came})
 	}
 }
 

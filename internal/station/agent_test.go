@@ -28,10 +28,14 @@ import (
 // fakeUplink holds what it is offered until the test answers.
 type fakeUplink struct {
 	answered func([]uint64, Answer)
+	backlog  client.Backlog
+	turn     time.Time // zero if it gives none
 
 	mu       sync.Mutex
 	pending  map[uint64]offer
 	position *api.Position
+	spool    *api.Spool
+	late     []frame.DevAddr
 }
 
 type offer struct {
@@ -71,6 +75,21 @@ func (u *fakeUplink) SetPosition(p *api.Position) {
 	defer u.mu.Unlock()
 	u.position = p
 }
+
+func (u *fakeUplink) NoteLateAnswer(addr frame.DevAddr) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.late = append(u.late, addr)
+}
+
+func (u *fakeUplink) SetSpool(s *api.Spool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.spool = s
+}
+
+func (u *fakeUplink) SetBacklog(b client.Backlog) { u.backlog = b }
+func (u *fakeUplink) Turn() (time.Time, bool)     { return u.turn, !u.turn.IsZero() }
 
 func (u *fakeUplink) Close() {}
 
@@ -299,7 +318,7 @@ func TestAnExpiredCredentialIsWaitedOut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	uplink, err := Cluster(credential, nil, new(Learned), slog.New(slog.DiscardHandler))(func([]uint64, Answer) {})
+	uplink, err := Cluster(credential, nil, new(Learned), nil, slog.New(slog.DiscardHandler))(func([]uint64, Answer) {})
 	if err != nil {
 		t.Fatal(err)
 	}

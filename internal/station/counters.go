@@ -1,6 +1,7 @@
 package station
 
 import (
+	"context"
 	"log/slog"
 	"sync/atomic"
 )
@@ -14,22 +15,40 @@ type counters struct {
 	malformed       atomic.Uint64 // datagrams and rxpk objects
 	heardUnix       atomic.Int64  // when the packet forwarder last sent a datagram
 	downlinks       atomic.Uint64
+	lateDownlinks   atomic.Uint64
 	cluster, server outboxCounters
 }
 
 type outboxCounters struct {
 	acked      atomic.Uint64
 	rejected   atomic.Uint64 // for good
-	turnedAway atomic.Uint64 // neither spooled nor acknowledged: lost
-	spoolBytes atomic.Int64  // at present
-	stalled    atomic.Bool   // some reports have not been answered in time
-	noSpool    atomic.Bool   // it cannot be opened
+	turnedAway atomic.Uint64 // lost, since the spool could not take them or has given them up
+	spoolLimit atomic.Int64
+	spoolBytes atomic.Int64 // at present
+	stalled    atomic.Bool  // some reports have not been answered in time
+	noSpool    atomic.Bool  // it cannot be opened
 }
 
-func (c *counters) log(log *slog.Logger) {
-	log.Info("totals", "received", c.received.Load(), "reported", c.reported.Load(), "passed", c.passed.Load(),
-		"noise", c.noise.Load(), "malformed", c.malformed.Load(), "downlinks", c.downlinks.Load(), "acked", c.cluster.acked.Load(),
-		"rejected", c.cluster.rejected.Load(), "turned_away", c.cluster.turnedAway.Load(),
-		"passed_late", c.server.acked.Load(), "never_passed", c.server.turnedAway.Load()+c.server.rejected.Load(),
-		"spool_bytes", c.cluster.spoolBytes.Load()+c.server.spoolBytes.Load())
+// spooled is the size of both spools.
+func (c *counters) spooled() int64 { return c.cluster.spoolBytes.Load() + c.server.spoolBytes.Load() }
+
+// totals names them as the log does.
+func (c *counters) totals() []slog.Attr {
+	count := func(name string, n *atomic.Uint64) slog.Attr { return slog.Uint64(name, n.Load()) }
+	return []slog.Attr{count("received", &c.received), count("reported", &c.reported), count("passed", &c.passed),
+		count("noise", &c.noise), count("malformed", &c.malformed), count("downlinks", &c.downlinks), count("late_downlinks", &c.lateDownlinks),
+		count("acked", &c.cluster.acked), count("rejected", &c.cluster.rejected), count("turned_away", &c.cluster.turnedAway),
+		count("passed_late", &c.server.acked), slog.Uint64("never_passed", c.server.turnedAway.Load()+c.server.rejected.Load()),
+		slog.Uint64("spool_bytes", uint64(c.spooled()))}
+}
+
+// logTotals gives the sums over some gateways.
+func logTotals(log *slog.Logger, all ...*counters) {
+	sums := new(counters).totals()
+	for _, c := range all {
+		for i, total := range c.totals() {
+			sums[i].Value = slog.Uint64Value(sums[i].Value.Uint64() + total.Value.Uint64())
+		}
+	}
+	log.LogAttrs(context.Background(), slog.LevelInfo, "totals", sums...)
 }

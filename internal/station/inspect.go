@@ -29,6 +29,7 @@ type inspected struct {
 	Marks           uint32  `json:"marks"`
 	SuspectChunks   []int   `json:"suspect_chunks"`
 	CRC             string  `json:"crc"`
+	ReceivedCRC     *uint16 `json:"received_crc,omitempty"`
 	FrequencyHz     uint32  `json:"frequency_hz"`
 	SpreadingFactor uint32  `json:"sf"`
 	BandwidthKHz    uint32  `json:"bandwidth_khz"`
@@ -102,6 +103,9 @@ func (t Triage) describe(station string, r *api.Report) inspected {
 		CRC:         strings.ToLower(strings.TrimPrefix(r.Crc.String(), "RADIO_CRC_")),
 		FrequencyHz: r.FrequencyHz, SpreadingFactor: modulation.SpreadingFactor, BandwidthKHz: modulation.BandwidthKHz,
 		RSSI: r.RssiDbm, SNR: float64(r.SnrQuarterDb) / 4, Tmst: r.Tmst, Frame: hex.EncodeToString(r.Frame),
+	}
+	if crc, found := r.ReceivedCRC(); found {
+		line.ReceivedCRC = &crc
 	}
 	layout := t.layout(r)
 	if layout == nil {

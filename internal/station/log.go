@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -58,4 +59,32 @@ func (h queuedHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
 
 func (h queuedHandler) WithGroup(name string) slog.Handler {
 	return queuedHandler{h.Handler.WithGroup(name), h.queue}
+}
+
+// fewOfAKind passes on only so many lines a minute with one message, since what ails one of a shared agent's gateways often ails all.
+type fewOfAKind struct {
+	slog.Handler
+	limits *sync.Map // of *rate.Limiter, by message
+}
+
+// FewOfAKind returns a logger that does so.
+func FewOfAKind(to *slog.Logger) *slog.Logger {
+	return slog.New(fewOfAKind{to.Handler(), new(sync.Map)})
+}
+
+func (h fewOfAKind) Handle(ctx context.Context, r slog.Record) error {
+	const few = 5
+	limit, _ := h.limits.LoadOrStore(r.Message, rate.NewLimiter(rate.Every(time.Minute/few), few))
+	if !limit.(*rate.Limiter).Allow() {
+		return nil
+	}
+	return h.Handler.Handle(ctx, r)
+}
+
+func (h fewOfAKind) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return fewOfAKind{h.Handler.WithAttrs(attrs), h.limits}
+}
+
+func (h fewOfAKind) WithGroup(name string) slog.Handler {
+	return fewOfAKind{h.Handler.WithGroup(name), h.limits}
 }

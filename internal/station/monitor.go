@@ -2,6 +2,7 @@ package station
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,12 @@ type monitor struct {
 
 func newMonitor(c *counters) monitor {
 	m := monitor{c, prometheus.NewRegistry()}
-	with := promauto.With(m.registry)
+	c.register(m.registry)
+	return m
+}
+
+func (c *counters) register(registry prometheus.Registerer) {
+	with := promauto.With(registry)
 	count := func(name, help string, labels prometheus.Labels, n *atomic.Uint64) {
 		with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(n.Load()) })
 	}
@@ -35,21 +41,26 @@ func newMonitor(c *counters) monitor {
 			count("reweave_agent_reports_total", "Reports that the agent is done with. Those turned away are lost.", prometheus.Labels{"to": to, "outcome": outcome}, n)
 		}
 		gauge("reweave_agent_spool_bytes", "Size of the spool.", prometheus.Labels{"to": to}, &out.spoolBytes)
+		gauge("reweave_agent_spool_limit_bytes", "Size at which the spool is full.", prometheus.Labels{"to": to}, &out.spoolLimit)
 	}
+	count("reweave_agent_downlinks_total", "Downlinks passed to the packet forwarder.", nil, &c.downlinks)
+	count("reweave_agent_late_downlinks_total", "Downlinks that the packet forwarder refused because they had missed their time.", nil, &c.lateDownlinks)
 	gauge("reweave_agent_last_datagram_timestamp_seconds", "When the packet forwarder last sent anything, or 0.", nil, &c.heardUnix)
-	return m
 }
 
 func (m monitor) Metrics() prometheus.Gatherer { return m.registry }
 
-func (m monitor) Problem() (err error) {
-	if m.counts.cluster.stalled.Load() {
+func (m monitor) Problem() error { return problemOf(m.counts) }
+
+// problemOf some gateways counts a silence only if it is that of all, since one that is down is no fault of its agent's.
+func problemOf(all ...*counters) (err error) {
+	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.stalled.Load() }) {
 		err = errors.New("reports wait in the spool for the cluster")
 	}
-	if m.counts.cluster.noSpool.Load() || m.counts.server.noSpool.Load() {
+	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.noSpool.Load() || c.server.noSpool.Load() }) {
 		err = errors.Join(err, errors.New("the spool cannot be opened"))
 	}
-	if time.Since(time.Unix(m.counts.heardUnix.Load(), 0)) > forwarderSilence {
+	if !slices.ContainsFunc(all, func(c *counters) bool { return time.Since(time.Unix(c.heardUnix.Load(), 0)) <= forwarderSilence }) {
 		err = errors.Join(err, errors.New("the packet forwarder is silent"))
 	}
 	return err

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/station/spool"
 	"fernmoor.example/reweave/internal/suspend"
 )
@@ -16,18 +18,12 @@ import (
 const (
 	liveFor = api.BacklogAfterMs * time.Millisecond
 	// maxLive is 10 s of four times a busy station's traffic.
-	maxLive    = 2048
-	maxBacklog = 1024
+	maxLive = 2048
 	// maxUnwritten reports wait in memory for a stalled disk.
 	maxUnwritten = 8192
 	tick         = 100 * time.Millisecond
-	// backlogPerTick makes 500 a second. That clears an hour's outage of a busy
-	// station in 6 minutes, leaves a thin uplink room for live reports, and is
-	// less than `reweave forward` may send to a network server for one gateway.
-	backlogPerTick = 50
-	// Backlog that has been refused for so long makes room for other backlog. If that has been refused
-	// too, it waits longer, or a shard's outage would have its reports sent round at full speed.
-	yieldAfter, rotateAfter = 3 * time.Second, 15 * time.Second
+	// lastAnswers is how long a stopping agent waits for them.
+	lastAnswers = time.Second
 	// retryEvery is how often a spool that cannot be opened, or an expired credential, is looked at again.
 	retryEvery = time.Second
 	// A run's first id is one of firstIDs from leastID on. That leaves it 2^32 more, below the 2^35 that keeps a report small.
@@ -41,6 +37,10 @@ type Uplink interface {
 	OfferUncertain(report *api.Report, guess time.Time) error
 	Withdraw(id uint64) bool
 	SetPosition(*api.Position)
+	NoteLateAnswer(frame.DevAddr)
+	SetSpool(*api.Spool)
+	SetBacklog(client.Backlog)
+	Turn() (upTo time.Time, paced bool)
 	Close()
 }
 
@@ -66,6 +66,7 @@ type Connect func(answered func(ids []uint64, answer Answer)) (Uplink, error)
 // Only write and tidy touch the disk, and never under mu, so live reports and
 // their answers flow while it is stalled.
 type outbox struct {
+	thrift
 	uplink                 Uplink
 	liveRoom               int                  // with none, every report goes as backlog, in order
 	sleptSoFar             func() time.Duration // in all the gateway's suspends
@@ -73,24 +74,31 @@ type outbox struct {
 	log                    *slog.Logger
 	diskTrouble, lost, bad *complaint
 
-	disk    sync.Mutex                                // guards the next six and handles, and is taken before mu
-	open    func(now time.Time) (*spool.Spool, error) // which may give a spool despite an error
-	spool   *spool.Spool                              // nil until it has been opened
-	openAt  time.Time
-	notOurs bool
-	clockAt time.Time     // since when the spool has been told of no jump of the wall clock
-	slept   time.Duration // as of then
-	wake    chan struct{} // there is work for write
-	fatal   chan error
+	disk     sync.Mutex                                // guards the next eight and handles, and is taken before mu
+	open     func(now time.Time) (*spool.Spool, error) // which may give a spool despite an error
+	spool    *spool.Spool                              // nil until it has been opened
+	openAt   time.Time
+	notOurs  bool
+	clockAt  time.Time     // since when the spool has been told of no jump of the wall clock
+	slept    time.Duration // as of then
+	capacity capacity
+	acked    *remembered
+	wake     chan struct{} // there is work for write
+	fatal    chan error
 
 	mu        sync.Mutex
 	nextID    uint64
+	heard     uint64              // reports, in all
 	live      map[uint64]*pending // offered, by id
 	byAge     []uint64            // live's ids, oldest first, among answered ones
 	backlog   map[uint64]*pending // offered, by id
 	loaded    []spool.Entry       // backlog yet to be offered
 	unwritten []*pending
 	finished  []*pending // to be settled if answered, or else parked
+
+	tidying, stepping beat
+	loadedAt          time.Time // when the spool was last asked for backlog
+	sinceLoad         progress
 }
 
 // pending is a report that the outbox holds in memory.
@@ -124,8 +132,8 @@ func (o *outbox) run(in <-chan heard) (err error) {
 	var tasks sync.WaitGroup
 	o.nudge() // to open the spool
 	tasks.Go(func() { each(o.wake, stop, func() { o.write(time.Now()) }) })
-	tasks.Go(func() { each(time.Tick(tick), stop, func() { o.complainOfDisk(spool.Sync(o.tidy(time.Now()))) }) })
-	tasks.Go(func() { each(time.Tick(tick), stop, func() { o.step(time.Now()) }) })
+	tasks.Go(func() { o.keep(&o.tidying, stop, o.tidyAndSync) })
+	tasks.Go(func() { o.keep(&o.stepping, stop, func() { o.step(time.Now()) }) })
 	for more := true; more && err == nil; {
 		var h heard
 		select {
@@ -136,6 +144,7 @@ func (o *outbox) run(in <-chan heard) (err error) {
 	}
 	close(stop)
 	tasks.Wait()
+	o.awaitLive()
 	o.uplink.Close()
 	for _, p := range o.live {
 		o.finish(p)
@@ -143,7 +152,21 @@ func (o *outbox) run(in <-chan heard) (err error) {
 	if o.write(time.Now()); o.spool == nil {
 		return err
 	}
+	o.complainOfDisk(o.acked.close(o.spool))
 	return errors.Join(err, o.spool.Close(time.Now()))
+}
+
+// awaitLive gives the reports in flight a moment, so that an agent with a working uplink leaves an empty spool.
+func (o *outbox) awaitLive() {
+	for range lastAnswers / tick {
+		o.mu.Lock()
+		waiting := len(o.live)
+		o.mu.Unlock()
+		if waiting == 0 || o.counts.stalled.Load() || o.counts.acked.Load() == 0 {
+			return
+		}
+		time.Sleep(tick)
+	}
 }
 
 // each calls work at every signal, until stop is closed.
@@ -162,12 +185,18 @@ func (o *outbox) add(h heard) {
 	if h.position != nil {
 		o.uplink.SetPosition(h.position)
 	}
+	for _, addr := range h.late {
+		o.uplink.NoteLateAnswer(addr)
+	}
 	slept := o.sleptSoFar()
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.tidying.rest(false)
+	o.stepping.rest(false)
 	for _, report := range h.reports {
 		report.Id = o.nextID
 		o.nextID++
+		o.heard++
 		p := &pending{Entry: spool.Entry{Report: report, Heard: h.at}, slept: slept}
 		if len(o.unwritten) < maxUnwritten {
 			p.place, o.unwritten = toBeWritten, append(o.unwritten, p)
@@ -178,7 +207,19 @@ func (o *outbox) add(h heard) {
 			o.finish(p)
 		}
 	}
-	o.nudge()
+	if o.isWriteDue(h.at) {
+		o.nudge()
+	}
+}
+
+// isWriteDue needs mu. No report may be parked before it is written.
+func (o *outbox) isWriteDue(now time.Time) bool {
+	if o.writeAfter == 0 {
+		return true
+	}
+	unanswered := func(p *pending) bool { return !p.answered }
+	first := slices.IndexFunc(o.unwritten, unanswered)
+	return first >= 0 && (now.Sub(o.unwritten[first].Heard) >= o.writeAfter || slices.ContainsFunc(o.finished, unanswered))
 }
 
 func (o *outbox) nudge() {
@@ -192,15 +233,15 @@ func (o *outbox) nudge() {
 func (o *outbox) finish(p *pending) {
 	switch {
 	case p.place == inMemoryOnly && !p.answered:
-		o.countLost()
+		o.countLost(1)
 	case p.place == withSpool, !p.answered:
 		o.finished = append(o.finished, p)
 	}
 }
 
-func (o *outbox) countLost() {
-	o.lost.log(o.log, slog.LevelError, "reports are being lost: the spool cannot take them, and they are not acknowledged",
-		"turned_away", o.counts.turnedAway.Add(1))
+func (o *outbox) countLost(reports uint64) {
+	o.lost.log(o.log, slog.LevelError, "reports are being lost: the spool cannot keep them, and they are not acknowledged",
+		"turned_away", o.counts.turnedAway.Add(reports))
 }
 
 func (o *outbox) complainOfDisk(err error) {
@@ -224,7 +265,7 @@ func (o *outbox) answered(ids []uint64, answer Answer) {
 		case !ok: // it was withdrawn just now
 			continue
 		case answer == Refused:
-			p.refused = true
+			p.refused, o.sinceLoad.refused = true, true
 			continue
 		case answer == Acked:
 			o.counts.acked.Add(1)
@@ -232,17 +273,20 @@ func (o *outbox) answered(ids []uint64, answer Answer) {
 			o.bad.log(o.log, slog.LevelError, "giving up reports that are rejected as malformed", "rejected", o.counts.rejected.Add(1))
 		}
 		delete(from, id)
-		p.answered = true
+		p.answered, o.sinceLoad.settled = true, true
 		o.finish(p)
 	}
 }
 
 // takeWork returns what the spool has yet to be told.
-func (o *outbox) takeWork() (unwritten, finished []*pending) {
+func (o *outbox) takeWork(now time.Time) (unwritten, finished []*pending) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.forgetAnswered()
-	unwritten, finished, o.unwritten, o.finished = o.unwritten, o.finished, nil, nil
+	if o.isWriteDue(now) {
+		unwritten, o.unwritten = o.unwritten, nil
+	}
+	finished, o.finished = o.finished, nil
 	for _, p := range unwritten {
 		p.place = withSpool
 	}
@@ -266,7 +310,7 @@ func (o *outbox) openSpool(now time.Time) {
 	if o.notOurs = errors.Is(err, spool.ErrNotOurs); o.notOurs {
 		o.fatal <- err
 	} else {
-		o.complainOfDisk(err)
+		o.complainOfDisk(errors.Join(err, o.acked.open(o.spool != nil, now)))
 	}
 }
 
@@ -276,11 +320,11 @@ func (o *outbox) write(now time.Time) {
 	defer o.disk.Unlock()
 	o.openSpool(now)
 	o.watchClock(now)
-	unwritten, finished := o.takeWork()
+	unwritten, finished := o.takeWork(now)
 	if o.spool == nil { // as with any failed disk
 		for _, p := range finished {
 			if !p.answered {
-				o.countLost()
+				o.countLost(1)
 			}
 		}
 		return
@@ -290,6 +334,10 @@ func (o *outbox) write(now time.Time) {
 		p.Handle, err = o.spool.Append(p.Report, p.Heard.Add(p.slept-o.slept))
 		o.complainOfDisk(err)
 	}
+	if reports := o.spool.GivenUp(); reports > 0 {
+		o.complainOfDisk(spool.ErrFull)
+		o.countLost(reports)
+	}
 	for _, p := range finished {
 		switch {
 		case p.answered:
@@ -297,7 +345,7 @@ func (o *outbox) write(now time.Time) {
 		case !p.refusedSince.IsZero():
 			o.spool.Defer(p.Handle, now)
 		case !o.spool.Park(p.Handle):
-			o.countLost()
+			o.countLost(1)
 		}
 	}
 }
@@ -308,14 +356,14 @@ func (o *outbox) tidy(now time.Time) []string {
 	o.write(now)
 	o.disk.Lock()
 	defer o.disk.Unlock()
-	if o.spool == nil {
+	if o.measure(now); o.spool == nil {
 		return nil
 	}
 	toSync, err := o.spool.Tidy(now)
-	o.complainOfDisk(err)
+	o.complainOfDisk(errors.Join(err, o.acked.tidy(o.spool, o.counts.stalled.Load(), now)))
 	o.counts.spoolBytes.Store(o.spool.Used())
 	o.mu.Lock()
-	runningLow := len(o.loaded) < 2*backlogPerTick
+	runningLow := o.wantsBacklog(now)
 	o.mu.Unlock()
 	var entries []spool.Entry
 	if runningLow {
@@ -330,6 +378,17 @@ func (o *outbox) tidy(now time.Time) []string {
 		o.log.Info("the backlog is cleared")
 	}
 	return toSync
+}
+
+// measure needs disk.
+func (o *outbox) measure(now time.Time) {
+	o.mu.Lock()
+	heard := o.heard
+	o.mu.Unlock()
+	news, err := o.capacity.update(o.spool, heard, o.counts, now)
+	if o.complainOfDisk(err); news != nil {
+		o.uplink.SetSpool(news)
+	}
 }
 
 // watchClock needs disk.
@@ -382,8 +441,11 @@ func (o *outbox) step(now time.Time) {
 		o.forgetAnswered()
 	}
 	o.expire(now)
+	if len(o.unwritten) > 0 && o.isWriteDue(now) { // tidy may be waiting for a sync
+		o.nudge()
+	}
 	o.deferRefused(now)
-	if len(o.loaded) > 0 && o.untoldJump(now) == 0 {
+	if len(o.loaded) == 0 || o.untoldJump(now) == 0 {
 		o.offerBacklog()
 	}
 }
@@ -405,39 +467,5 @@ func (o *outbox) expire(now time.Time) {
 		o.uplink.Withdraw(id)
 		delete(o.live, id)
 		o.finish(p)
-	}
-}
-
-// deferRefused keeps the backlog of a shard that is waiting from taking every place.
-func (o *outbox) deferRefused(now time.Time) {
-	patience := yieldAfter
-	if len(o.loaded) > 0 && o.loaded[0].WasDeferred() {
-		patience = rotateAfter
-	}
-	crowded := len(o.loaded) > 0 && len(o.backlog) > maxBacklog-backlogPerTick
-	for id, p := range o.backlog {
-		switch {
-		case !p.refused:
-		case p.refusedSince.IsZero():
-			p.refusedSince = now
-		case crowded && now.Sub(p.refusedSince) >= patience && o.uplink.Withdraw(id):
-			delete(o.backlog, id)
-			o.finish(p)
-		}
-	}
-}
-
-func (o *outbox) offerBacklog() {
-	for range min(backlogPerTick, maxBacklog-len(o.backlog), len(o.loaded)) {
-		e := o.loaded[0]
-		o.counts.stalled.Store(true)
-		offer := o.uplink.Offer
-		if e.Uncertain {
-			offer = o.uplink.OfferUncertain
-		}
-		if offer(e.Report, e.Heard) != nil {
-			return // for now, as when an id from an earlier run is in use
-		}
-		o.backlog[e.Report.Id], o.loaded = &pending{Entry: e, place: withSpool}, o.loaded[1:]
 	}
 }

@@ -36,7 +36,7 @@ func newBench(t *testing.T, limit int64) *bench {
 	t.Cleanup(func() { store.Close(b.now) })
 	b.outbox = newOutbox(func(time.Time) (*spool.Spool, error) { return store, nil }, maxLive, new(outboxCounters), slog.New(slog.NewTextHandler(&b.log, nil)))
 	b.link = &fakeUplink{answered: b.answered, pending: map[uint64]offer{}}
-	b.uplink = b.link
+	b.uplink, b.capacity.most = b.link, limit
 	return b
 }
 
@@ -217,7 +217,7 @@ func (b *bench) restart(t *testing.T, pause, wrongBy time.Duration) {
 func (b *bench) begin(t *testing.T, open func(time.Time) (*spool.Spool, error)) {
 	b.outbox = newOutbox(open, maxLive, new(outboxCounters), b.outbox.log)
 	b.link = &fakeUplink{answered: b.answered, pending: map[uint64]offer{}}
-	b.uplink = b.link
+	b.uplink, b.capacity.most = b.link, 1<<20
 	b.tidy(b.now)
 	b.step(b.now)
 	t.Cleanup(func() { b.spool.Close(b.now) })
@@ -354,5 +354,59 @@ func TestARunsIDsAreSmallAndFarFromThoseOfTheLastRelease(t *testing.T) {
 		if id := newOutbox(nil, 0, nil, nil).nextID; id < lastReleaseBeginsBelow+longRun || id+longRun > 1<<35 {
 			t.Fatalf("a run begins at %d", id)
 		}
+	}
+}
+
+func TestAnOutboxThatWaitsWritesOnlyWhatIsNotSoonAnswered(t *testing.T) {
+	b := newBench(t, 1<<20)
+	b.writeAfter = sharedWriteAfter
+	if b.pass(t, 3*time.Second, time.Second); b.spool.Used() > 0 {
+		t.Errorf("with an uplink it wrote %d bytes", b.spool.Used())
+	}
+	if b.pass(t, sharedWriteAfter+tick, 0); b.spool.Used() == 0 {
+		t.Error("with none it wrote nothing")
+	}
+	b.liveRoom = 0 // so that each new report is parked at once
+	b.pass(t, 2*time.Second, 0)
+	b.pass(t, 2*liveFor, time.Hour)
+	for n := range uint32(len(b.heard) - 10) {
+		if b.acked[n] != 1 {
+			t.Fatalf("report %d was acknowledged %d times", n, b.acked[n])
+		}
+	}
+}
+
+// readsIn10s counts the ticks at which backlog is read, while the cluster takes nothing.
+func (b *bench) readsIn10s(t *testing.T, refuses bool) (reads int) {
+	for range 100 {
+		for id := range b.backlog {
+			if refuses {
+				b.answered([]uint64{id}, Refused)
+			}
+		}
+		before := len(b.backlog) + len(b.loaded)
+		if b.pass(t, tick, 0); len(b.backlog)+len(b.loaded) > before {
+			reads++
+		}
+	}
+	return reads
+}
+
+func TestASharedAgentReadsLittleBacklogInAnOutageAndNoneWhileItIsBehind(t *testing.T) {
+	b, behind := newBench(t, 1<<20), true
+	b.thrift = sharedThrift(func() bool { return behind })
+	b.pass(t, liveFor+time.Second, 0)
+	if reads := b.readsIn10s(t, false); reads != 0 {
+		t.Errorf("it was read %d times while new frames waited", reads)
+	}
+	behind = false
+	if reads := b.readsIn10s(t, false); reads != 1 {
+		t.Errorf("it was read %d times while the cluster was silent", reads)
+	}
+	if reads := b.readsIn10s(t, true); reads == 0 || reads > 6 {
+		t.Errorf("it was read %d times while the cluster refused all", reads)
+	}
+	if b.pass(t, time.Minute, time.Hour); len(b.acked) != len(b.heard) {
+		t.Errorf("%d of %d are acknowledged in the end", len(b.acked), len(b.heard))
 	}
 }

@@ -20,8 +20,9 @@ import (
 //
 // A nil relay is that of a station with no network server.
 type relay struct {
-	up, down *semtech.Link
-	puller   atomic.Pointer[netip.AddrPort] // the forwarder's downlink socket
+	up, down   *semtech.Link
+	puller     atomic.Pointer[netip.AddrPort] // the forwarder's downlink socket
+	addressees semtech.Addressees
 	// The agent answers the forwarder itself, so only it can tell that the server is silent.
 	unanswered atomic.Int32 // PULL_DATA in a row
 	silent     func()
@@ -56,12 +57,14 @@ func newRelay(ctx context.Context, server semtech.LookUp, local *net.UDPConn, to
 		r.unanswered.Store(0)
 		if to := r.puller.Load(); to != nil && d.Kind == semtech.PullResp {
 			counts.downlinks.Add(1)
+			r.addressees.Note(d)
 			_, _ = local.WriteToUDPAddrPort(d.Bytes(), *to) // UDP promises no more
 		}
 	}})
 	r.expiry.Go(func() {
 		// The keep-alives show that a link is slow before its first frame does.
-		each(time.Tick(tick), r.stop, func() { r.expire(r.up.Patience(r.down.Patience(serverPatience))) })
+		due := time.NewTimer(serverPatience)
+		each(due.C, r.stop, func() { due.Reset(max(r.expire(r.up.Patience(r.down.Patience(serverPatience))), tick)) })
 	})
 	return r
 }
@@ -113,8 +116,8 @@ func (r *relay) pushTogether(d semtech.Datagram, uplinks []semtech.Uplink, stat 
 	r.up.Send(d)
 }
 
-// expire has the frames resent that have waited for at least so long.
-func (r *relay) expire(patience time.Duration) {
+// expire has the frames resent that have waited for at least so long. It returns how soon the next can have.
+func (r *relay) expire(patience time.Duration) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ; len(r.pushes) > 0 && time.Since(r.pushes[0].at) >= patience; r.pushes = r.pushes[1:] {
@@ -122,6 +125,10 @@ func (r *relay) expire(patience time.Duration) {
 			r.toResend.put(r.pushes[0].heard)
 		}
 	}
+	if len(r.pushes) == 0 {
+		return serverPatience
+	}
+	return min(patience-time.Since(r.pushes[0].at), serverPatience)
 }
 
 // close follows the last push.
@@ -150,6 +157,16 @@ func (r *relay) pass(d semtech.Datagram, from netip.AddrPort) {
 		r.down.Send(d)
 	case d.Kind == semtech.TxAck:
 		r.down.Send(d)
+	}
+}
+
+// confine ends the downlinks to an address from which the gateway may no longer send.
+func (r *relay) confine(to binding) {
+	if r == nil {
+		return
+	}
+	if puller := r.puller.Load(); puller != nil && !to.allows(*puller) {
+		r.puller.CompareAndSwap(puller, nil)
 	}
 }
 

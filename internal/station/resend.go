@@ -3,9 +3,12 @@ package station
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/spool"
 )
@@ -26,6 +29,10 @@ func toResend(gateway uint64, u semtech.Uplink) *api.Report {
 		return nil
 	}
 	return &api.Report{Frame: stored}
+}
+
+func withoutJoins(uplinks []semtech.Uplink) []semtech.Uplink {
+	return slices.DeleteFunc(uplinks, func(u semtech.Uplink) bool { return isJoin(u.Report.Frame) })
 }
 
 // resender is the Uplink of that outbox, which withdraws nothing.
@@ -61,8 +68,12 @@ func (r resender) OfferUncertain(report *api.Report, guess time.Time) error {
 	return r.Offer(report, guess)
 }
 
-func (resender) Withdraw(uint64) bool      { return false }
-func (resender) SetPosition(*api.Position) {}
+func (resender) Withdraw(uint64) bool         { return false }
+func (resender) SetPosition(*api.Position)    {}
+func (resender) NoteLateAnswer(frame.DevAddr) {}
+func (resender) SetSpool(*api.Spool)          {}
+func (resender) SetBacklog(client.Backlog)    {}
+func (resender) Turn() (time.Time, bool)      { return time.Time{}, false }
 
 // resent is a semtech.Outbound that is tried until the server takes or refuses it.
 type resent struct {

@@ -133,11 +133,11 @@ func (t Triage) ours(r *api.Report) bool {
 	if r.Crc == api.RadioCRC_RADIO_CRC_ABSENT {
 		return true
 	}
-	// A plain frame with a bad CRC is never repaired, but its verdict is how an
-	// operator finds the meters that need another profile. Its header may be hit too,
-	// and a pilot that never saw such damage would flatter repair.
+	// A plain frame with a bad CRC may have a damaged header too, so only its length can show that it is a meter's.
+	const mostFOpts = 15
 	plain := frame.Default().Layout(frame.Plain)
-	if r.Crc == api.RadioCRC_RADIO_CRC_BAD && slices.Contains(t.lengths(), len(r.Frame)-plain.Size()+plain.ReadingLen()) {
+	beyondHeader := len(r.Frame) - plain.Size() + plain.ReadingLen()
+	if r.Crc == api.RadioCRC_RADIO_CRC_BAD && slices.ContainsFunc(t.lengths(), func(n int) bool { return n <= beyondHeader && beyondHeader <= n+mostFOpts }) {
 		return true
 	}
 	return plain.Intact(r.Frame) && (len(t.Prefixes) == 0 ||

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 func TestADamagedHeaderDoesNotHideAFrameOfTheFleetsLength(t *testing.T) {
@@ -52,5 +53,14 @@ func TestNoFrameOfTheFleetPassesForAStandardOne(t *testing.T) {
 	}
 	if !passes(damaged[:30]) || !passes(onAir(t, frame.Plain, 0x26011f2a)) {
 		t.Error("a standard frame with no radio CRC does not pass")
+	}
+}
+
+func TestADamagedHeaderDoesNotHideAFrameWithMACCommands(t *testing.T) {
+	for fopts, want := range map[int]int{-1: 0, 0: 1, 3: 1, 15: 1, 16: 0} {
+		r := &api.Report{Frame: make([]byte, 13+40+fopts), Crc: api.RadioCRC_RADIO_CRC_BAD}
+		if got := (Triage{Lengths: frame.Lengths{40}}).Sort([]semtech.Uplink{{Report: r}}); len(got.Reports) != want {
+			t.Errorf("with %d more bytes: %+v", fopts, got)
+		}
 	}
 }

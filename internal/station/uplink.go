@@ -25,12 +25,19 @@ func (l *Learned) lengths() frame.Lengths {
 }
 
 // Cluster connects to a cluster with a station's credential. The servers, if
-// any, replace the credential's.
-func Cluster(credential *client.Credential, servers []string, learned *Learned, log *slog.Logger) Connect {
+// any, replace the credential's. The memory, if any, must be the agent's Config.Memory.
+func Cluster(credential *client.Credential, servers []string, learned *Learned, memory *client.Memory, log *slog.Logger) Connect {
+	return ClusterFor(0, credential, servers, learned, memory, log)
+}
+
+// ClusterFor is Cluster for one of a shared agent's gateways.
+func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []string, learned *Learned, memory *client.Memory, log *slog.Logger) Connect {
 	refused, failed := newComplaint(), newComplaint()
 	return func(answered func(ids []uint64, answer Answer)) (Uplink, error) {
 		options := client.StationOptions{
+			Gateway:    gateway,
 			Servers:    servers,
+			Memory:     memory,
 			MaxPending: 2 * (maxLive + maxBacklog), // the outbox's own bounds come first
 			OnAck:      func(ids []uint64) { answered(ids, Acked) },
 			OnRefusal: func(r *api.Refusal) {
@@ -112,6 +119,31 @@ func (r *renewal) SetPosition(position *api.Position) {
 	if station := r.station.Load(); station != nil { // or else the gateway's next status has it again
 		station.SetPosition(position)
 	}
+}
+
+func (r *renewal) NoteLateAnswer(addr frame.DevAddr) {
+	if station := r.station.Load(); station != nil {
+		station.NoteLateAnswer(addr)
+	}
+}
+
+func (r *renewal) SetSpool(spool *api.Spool) {
+	if station := r.station.Load(); station != nil {
+		station.SetSpool(spool)
+	}
+}
+
+func (r *renewal) SetBacklog(backlog client.Backlog) {
+	if station := r.station.Load(); station != nil {
+		station.SetBacklog(backlog)
+	}
+}
+
+func (r *renewal) Turn() (upTo time.Time, paced bool) {
+	if station := r.station.Load(); station != nil {
+		return station.Turn()
+	}
+	return time.Time{}, true
 }
 
 func (r *renewal) Close() {

@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestExplainAndHistorySayWhatHasExpired(t *testing.T) {
@@ -214,21 +213,32 @@ func TestABacklogClearsTheLossesThatAMeterTookIntoItsNextSession(t *testing.T) {
 	s.transmit(station, 0, m)
 	s.transmit(station, 2, m)
 	s.delivered(2)
+	awaitLost := func(want ...int) {
+		t.Helper()
+		await.Until(t, fmt.Sprintf("a list with %v lost", want), func() bool {
+			worst := decoded[struct{ Meters []struct{ Lost int } }](s, "meters worst --json").Meters
+			return len(worst) == len(want) && (len(want) == 0 || worst[0].Lost == want[0])
+		})
+	}
 	must(s.admin.PutMeters(s.ctx, newMeter(0, 1).joined()))
+	awaitLost(1)
 	s.transmit(station, 1, m)
-	s.delivered(3)
-	worst := decoded[struct{ Meters []struct{ Lost int } }](s, "meters worst --json").Meters
-	knownbug.Expect(t, "worst-keeps-filled-gap", func() error {
-		if len(worst) > 0 {
-			return fmt.Errorf("nothing is lost, and the list has %v", worst)
-		}
-		return nil
-	})
+	awaitLost()
+
+	must(s.admin.PutMeters(s.ctx, newMeter(0, 2).joined()))
+	s.transmit(station, 6, m) // a backlog can also show a gap
+	awaitLost(3)
+	s.transmit(station, 4, m)
+	s.delivered(5)
+	for _, n := range s.Nodes() {
+		s.check(n.Restart(s.ctx))
+	}
+	awaitLost(2)
 }
 
 func TestASimulatedRunLeavesOnlyItsOwnStationsKnown(t *testing.T) {
 	s := newSite(t)
-	s.run("sim run --scenario normal --profile lean --payloads water --meters 4000 --stations 3 --rate 1000 --duration 4s --credential " + s.Dir.Admin())
+	s.run("sim run --scenario normal --profile lean --payloads water --meters 4000 --stations 3 --rate 1000 --duration 4s --second-passes 0 --credential " + s.Dir.Admin())
 	if known := decoded[struct{ Stations []any }](s, "stations list --json").Stations; len(known) != 3 {
 		t.Errorf("%d stations are known", len(known))
 	}

@@ -36,12 +36,20 @@ func (s *site) serveRestored() []*localcluster.Process {
 	return nodes
 }
 
-func (s *site) startRestored(name string) (nodes []*localcluster.Process) {
+func (s *site) startRestored(name string) []*localcluster.Process {
+	var addresses []string
+	for _, lost := range s.Nodes() {
+		addresses = append(addresses, lost.Address)
+	}
+	return s.startAt(name, addresses)
+}
+
+func (s *site) startAt(name string, addresses []string) (nodes []*localcluster.Process) {
 	dir := provision.Dir(filepath.Join(s.work, name))
-	for i, lost := range s.Nodes() {
+	for i, address := range addresses {
 		id := uint32(101 + i)
 		p := &localcluster.Process{Log: dir.Node(id) + ".log",
-			Argv: []string{program, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address}}
+			Argv: []string{program, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", address}}
 		s.check(p.Start())
 		s.Cleanup(func() {
 			p.Kill()
@@ -73,8 +81,8 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 	s.transmit(station, 0, late)
 	// A report that was still held would get its verdict in the restored cluster.
 	await.Until(s, "a kept frame that has its verdict", func() bool {
-		said := s.run("status --json")
-		return strings.Contains(said, `"waiting":1`) && strings.Contains(said, `"held_copies":0`)
+		said, err := s.command("status --json").Output() // which fails for as long as a node stalls
+		return err == nil && strings.Contains(string(said), `"waiting":1`) && strings.Contains(string(said), `"held_copies":0`)
 	})
 	s.Node(1).Kill()
 	s.run("backup site.backup" + withPassphrase)
@@ -103,20 +111,25 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 	if got := counters(s.delivered(61)); got != "map[0:1 1:30 3:30]" {
 		t.Errorf("the feed has the counters %s", got)
 	}
-	// The subscription may have been sent counter 1 after the backup.
+	// The subscription may have been sent counter 1 after the backup, and either reader the kept frame's reading, had its meter been imported.
 	for _, reader := range []string{"--cursors place.json", "--subscription billing"} {
-		if got := counters(s.lines("tail --no-follow " + reader)); got != "map[0:1 3:30]" {
+		if got := counters(s.lines("tail --no-follow " + reader)); got != "map[3:30]" {
 			t.Errorf("tail %s gave the counters %s", reader, got)
+		}
+	}
+	for replay, want := range map[string]string{"tail --cursors place.json --replay": "map[0:1]", "consumers replay billing": "map[0:1 1:30]"} {
+		if got := counters(s.lines(replay)); got != want {
+			t.Errorf("%s gave the counters %s", replay, got)
 		}
 	}
 	// Shard 9 might have come from a split that the restore undid.
 	s.check(s.admin.Confirm(s.ctx, "billing", client.Cursors{0: 0, 9: 5}))
 	var doubted uint64
 	for _, span := range must(s.admin.GetConsumer(s.ctx, "billing")).InDoubt {
-		doubted += span.To - span.From
+		doubted += span.To - span.From - span.Gap
 	}
-	if doubted != 30 {
-		t.Errorf("%d readings are in doubt, want 30", doubted)
+	if doubted != 31 {
+		t.Errorf("%d readings are in doubt, want 31", doubted)
 	}
 
 	await.Until(s, "status to tell of counter 2, which only the lost cluster had", func() bool {

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/long"
 )
 
 func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
@@ -32,10 +33,10 @@ func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
 	}
 }
 
-func TestAShardIsNotSplitTooSmallForItsCrowd(t *testing.T) {
+// crowdASmallShard imports meters at one address, and splits its shard until that is one in 96. It returns the command for the next split.
+func (s *site) crowdASmallShard(meters int) (split string) {
 	const addr = frame.DevAddr(0x26011a01)
-	s := newSite(t)
-	crowd := make([]meter, 86)
+	crowd := make([]meter, meters)
 	for i := range crowd {
 		crowd[i] = newMeter(i, 0)
 		crowd[i].Addr = addr
@@ -45,14 +46,28 @@ func TestAShardIsNotSplitTooSmallForItsCrowd(t *testing.T) {
 	for {
 		await.Until(s, "healthy nodes", func() bool { return s.command("status --nodes-only").Run() == nil })
 		shards := shardmap.Of(must(s.admin.Topology(s.ctx)))
-		split := fmt.Sprint("cluster split ", shards.OfAddr(addr.NwkAddr()))
-		if _, oneIn := shards.Range(shards.OfAddr(addr.NwkAddr())); oneIn < 96 {
-			s.run(split)
-			continue
+		split = fmt.Sprint("cluster split ", shards.OfAddr(addr.NwkAddr()))
+		if _, oneIn := shards.Range(shards.OfAddr(addr.NwkAddr())); oneIn >= 96 {
+			return split
 		}
-		s.refused(split, "86 meters share the address 26011a01")
-		s.run(fmt.Sprintf("meters remove %016x", crowd[0].eui))
 		s.run(split)
-		return
 	}
+}
+
+func TestAShardIsNotSplitTooSmallForItsCrowd(t *testing.T) {
+	s := newSite(t)
+	split := s.crowdASmallShard(86)
+	s.refused(split, "86 meters share the address 26011a01")
+	s.run(fmt.Sprintf("meters remove %016x", newMeter(0, 0).eui))
+	s.run(split)
+}
+
+func TestAnUpgradeIsNotFinalWhileACrowdIsTooLargeForItsShard(t *testing.T) {
+	long.Skip(t)
+	s := newSite(t)
+	s.beginAgainAtLevel4()
+	s.crowdASmallShard(641)
+	s.refused("cluster finalize --yes", "641 meters share the address 26011a01")
+	s.run(fmt.Sprintf("meters remove %016x", newMeter(0, 0).eui))
+	s.run("cluster finalize --yes")
 }

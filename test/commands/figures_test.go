@@ -155,7 +155,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	s := newSite(t)
 	// Each meter sends every hour, and joins again after two readings. The last round was ten minutes ago.
 	const rounds = 10
-	fleet, station, began := s.register(43), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
+	fleet, station, began := s.register(60), s.station(s.credential("station:"+gateway), client.StationOptions{}), time.Now().Add(-(rounds-1)*time.Hour-10*time.Minute)
 	delivered := 0
 	send := func(m meter, firstRound uint32, counters ...uint32) {
 		for _, fcnt := range counters {
@@ -345,7 +345,7 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 	for _, c := range []struct {
 		intervalS  uint32
 		wasPending bool
-	}{{3601, false}, {3601, true}, {0, false}} {
+	}{{3601, false}, {3601, true}, {0, false}, {0, true}} {
 		if got := newlyMissing(func(_, rejoined meter) {
 			s.delivered(delivered)
 			row := rejoined.joined()
@@ -359,23 +359,36 @@ func TestReadingsThatWaitedForARejoinsKeysAreNotMissing(t *testing.T) {
 			t.Errorf("if a rejoin changes the interval, as in %+v, %d are missing, want the 2 from before it", c, got)
 		}
 	}
-	for _, joinedTwice := range []bool{false, true} {
-		knownbug.Expect(t, "interval-changes-in-unused-session", func() error {
-			if got := newlyMissing(func(unused, rejoined meter) {
-				if s.delivered(delivered); joinedTwice {
-					unused = rejoined
-				}
+	every := func(intervalS uint32, m meter) {
+		row := m.joined()
+		row.IntervalS = &intervalS
+		must(s.admin.PutMeters(s.ctx, row))
+	}
+	for name, meanwhile := range map[string]func(old, between meter){
+		"under its old session": func(old, _ meter) { every(3601, old) },
+		"twice":                 func(old, _ meter) { every(7200, old); every(3601, old) },
+		"to none":               func(old, _ meter) { every(0, old) },
+		"by an unused session":  func(_, between meter) { every(3601, between) },
+		"before it is disabled": func(old, _ meter) { every(3601, old); must(s.admin.DisableMeters(s.ctx, old.eui)) },
+	} {
+		for unheard := range 2 {
+			if got := newlyMissing(func(old, between meter) {
+				s.delivered(delivered)
 				used := newMeter(number, 2)
-				send(used, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-				for _, row := range []*api.Meter{unused.joined(), used.joined()} {
-					row.IntervalS = new(uint32(3601))
-					must(s.admin.PutMeters(s.ctx, row))
+				send(used, 5, 0, 1, 2, 3, 4)
+				meanwhile(old, between)
+				enable(used, 0)
+				if send(old, 0, 1); name == "by an unused session" {
+					send(between, 2, []uint32{1, 2, 0}[:3-unheard]...)
+				} else {
+					send(old, 0, []uint32{2, 3, 4}[:3-unheard]...)
 				}
-			}); got > 0 {
-				return fmt.Errorf("every reading came, and %d are missing", got)
+				s.delivered(delivered)
+				enable(used, 0)
+			}); got != unheard {
+				t.Errorf("if a meter's interval is changed %s, and then its rejoin's keys come, %d are missing, want %d", name, got, unheard)
 			}
-			return nil
-		})
+		}
 	}
 }
 

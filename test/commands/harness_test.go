@@ -107,7 +107,7 @@ func (s *site) awaitLeaders() {
 				}
 			}
 		}
-		return settled == 3*len(groups)
+		return settled == len(groups[0].Nodes)*len(groups)
 	})
 }
 

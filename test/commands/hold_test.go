@@ -22,9 +22,7 @@ func TestHeldReadingsGoWhenHistoryWould(t *testing.T) {
 		said, _ := s.command("cluster accept-loss --yes").CombinedOutput()
 		return strings.Contains(string(said), "No group is waiting")
 	})
-	for _, n := range s.Nodes()[1:] {
-		s.check(n.StartEmpty())
-	}
+	s.readmit(2, 3)
 	s.check(s.WaitReady(s.ctx))
 	s.open()
 	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(meters)...)
@@ -41,6 +39,8 @@ func TestHeldReadingsGoWhenHistoryWould(t *testing.T) {
 	// A name that the loss may have taken is told what it misses.
 	s.refused("tail --no-follow --subscription late", "reweave consumers register late")
 	s.refused("consumers list late", "is registered")
-	s.run("consumers register late", "It will not get the 60 readings")
+	for range 2 { // as the client repeats it, if a leader changes meanwhile
+		s.run("consumers register late", "It will not get the 60 readings")
+	}
 	s.run("tail --no-follow --subscription late")
 }

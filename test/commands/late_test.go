@@ -2,7 +2,6 @@ package commands_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // Each request is sent long after its ticket was taken, as if it had lain in a
@@ -158,11 +156,12 @@ func TestALateCallWithNoTicketLeavesANewRegistrationAlone(t *testing.T) {
 	if _, err := direct.Unregister(s.ctx, &api.ConsumerRequest{Name: "billing"}); status.Code(err) != codes.InvalidArgument || !must(s.admin.IsRegistered(s.ctx, "billing")) {
 		t.Fatalf("the late removal gave %v", err)
 	}
-	knownbug.Expect(t, "late-confirmation-without-ticket", func() error {
-		_, err := direct.Confirm(s.ctx, &api.ConfirmRequest{Name: "billing", Cursors: []*api.Cursor{{Shard: reading.Shard, Offset: 1}}})
-		if err == nil && len(s.lines("tail --no-follow --subscription billing")) == 0 {
-			return errors.New("the new registration has missed a reading")
-		}
-		return nil
-	})
+	_, confirmed := direct.Confirm(s.ctx, &api.ConfirmRequest{Name: "billing", Cursors: []*api.Cursor{{Shard: reading.Shard, Offset: 1}}})
+	_, settled := direct.Settle(s.ctx, &api.SettleRequest{Name: "billing", Spans: []*api.Span{{Shard: reading.Shard, To: 1}}})
+	if status.Code(confirmed) != codes.InvalidArgument || status.Code(settled) != codes.InvalidArgument || len(s.lines("tail --no-follow --subscription billing")) != 1 {
+		t.Errorf("the late calls gave %v and %v", confirmed, settled)
+	}
+	if _, err := direct.Confirm(s.ctx, &api.ConfirmRequest{Name: "keeper", Cursors: []*api.Cursor{{Shard: reading.Shard, Offset: 1}}}); err != nil {
+		t.Errorf("a name that was never removed needs a ticket: %v", err)
+	}
 }

@@ -41,8 +41,7 @@ func (s *site) loseAndWait(meanwhile func()) {
 		status, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
 		return err == nil && !slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 1 })
 	})
-	s.check(s.Node(2).StartEmpty())
-	s.check(s.Node(3).StartEmpty())
+	s.readmit(2, 3)
 	s.check(s.WaitReady(s.ctx))
 }
 

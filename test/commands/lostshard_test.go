@@ -67,9 +67,7 @@ func TestAShardThatLosesEveryReplicaAgainBeginsInALaterEra(t *testing.T) {
 		cursor = end
 		return lost
 	}
-	for _, id := range loseAndBeginAgain() {
-		s.check(s.Node(id).StartEmpty())
-	}
+	s.readmit(loseAndBeginAgain()...)
 	holders := s.holdersOfFirstShard()
 	for _, n := range s.Nodes() {
 		if !slices.Contains(holders, n.ID) { // a former member would remember the era

@@ -134,7 +134,7 @@ func TestLostNodesBringBackNoSplitThatTheSurvivorMissed(t *testing.T) {
 	s.run("credential revoke consumer leaked")
 	for _, n := range s.Nodes()[1:] {
 		s.requireGivenUp(n)
-		s.check(n.StartEmpty())
+		s.readmit(n.ID)
 	}
 	await.Until(s, "every node to answer", func() bool { return topology.Silent(must(s.admin.GetStatus(s.ctx, &api.StatusRequest{}))) == nil })
 	await.Until(s, "every shard to go on", func() bool {

@@ -69,7 +69,7 @@ func TestEveryReadingThatASilentMeterOwesIsCounted(t *testing.T) {
 		t.Errorf("the report is %+v", before)
 	}
 	s.run("report", "78.00% of 4,000 came", "880 missing")
-	s.run("report --csv", ",880,0.78000,0.78000\n")
+	s.run("report --csv", ",880,0.78000,0.78000,0,0,0,\n")
 	s.run("report --html", "880 missing")
 	s.run("stations list --csv", ",880,55\n")
 	await.Until(s, "status and the metrics", func() bool {

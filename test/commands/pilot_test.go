@@ -20,7 +20,7 @@ func TestPilot(t *testing.T) {
 	}
 
 	s.write("plain.jsonl", s.run("sim generate --scenario storm --profile plain --payloads water --payloads gas --rate 1000 --duration 1s --stations 12 --max-lag 100ms"))
-	s.run("sim run --profile plain --credential " + s.Dir.Admin() + " plain.jsonl")
+	s.run("sim run --second-passes 0 --profile plain --credential " + s.Dir.Admin() + " plain.jsonl")
 	var report pilot.Report
 	await.Until(t, "the reports to settle", func() bool {
 		_ = os.Remove(filepath.Join(s.work, "damage.jsonl")) // the last try may have written one
@@ -40,7 +40,7 @@ func TestPilot(t *testing.T) {
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
 	s.serveRestored()
 	s.write("later.jsonl", s.run("sim generate --seed 2 --scenario storm --profile plain --payloads water --rate 1000 --duration 1s --stations 12 --max-lag 100ms"))
-	s.run("sim run --seed 2 --profile plain --credential " + s.Dir.Admin() + " later.jsonl")
+	s.run("sim run --second-passes 0 --seed 2 --profile plain --credential " + s.Dir.Admin() + " later.jsonl")
 	await.Until(t, "a pilot of the restored cluster", func() bool {
 		out, err := s.command("pilot --json").Output()
 		return err == nil && json.Unmarshal(out, &report) == nil && report.Basis.Whole

@@ -26,6 +26,7 @@ func TestAShardThatBeginsAgainKeepsReadingsForEveryConsumer(t *testing.T) {
 	}
 	await.Until(s, "every shard to go on", func() bool {
 		_ = s.command("cluster accept-loss --yes").Run() // the nodes may still be starting
+		_ = s.command("credential admit node 2 3").Run()
 		return s.command("status --nodes-only").Run() == nil
 	})
 	s.open()

@@ -2,7 +2,6 @@ package commands_test
 
 import (
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -16,8 +15,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -26,6 +25,17 @@ func (s *site) open() {
 	s.Helper()
 	s.eventually("credential admit --all")
 	s.eventually("cluster recovered --yes --force")
+}
+
+// readmit brings back nodes that were given up.
+func (s *site) readmit(ids ...uint32) {
+	s.Helper()
+	for _, id := range ids {
+		s.eventually(fmt.Sprint("credential admit node ", id))
+	}
+	for _, id := range ids {
+		s.check(s.Node(id).StartEmpty())
+	}
 }
 
 func (s *site) eventually(line string) {
@@ -84,6 +94,7 @@ func TestARestoredClusterDecryptsNothingWithAKeyThatHasChangedSinceItsBackup(t *
 	s.run("restore site.backup new --accept-repeats"+withPassphrase, "TAKE NO REPORTS", "under three hours", "reweave cluster recovered")
 	nodes := s.startRestored("new")
 	s.admitAdmin("new")
+	s.eventually("credential admit station " + gateway)
 	s.awaitHealthy()
 	await.Until(s, "an answer to the station", func() bool { return refusal.Load() != nil || len(s.lines("tail --no-follow")) > 0 })
 	s.delivered(0)
@@ -155,6 +166,7 @@ func TestHoldersThatBeganAfterTheBackupGoOnThroughARestore(t *testing.T) {
 	s.run("restore site.backup new --accept-repeats"+withPassphrase, "Consumer ops/restarted has missed those that it had not read")
 	s.startRestored("new")
 	s.admitAdmin("new")
+	s.eventually("credential admit station " + gateway)
 	await.Until(s, "the reader to be listed", func() bool {
 		said, _ := s.command("status").Output()
 		return strings.Contains(string(said), "Not admitted: consumer:ops")
@@ -222,15 +234,29 @@ func (s *site) revokeByAPI(credentials ...*client.Credential) {
 	}
 }
 
-func TestAnAcceptedLossRevivesNoStationThatAProgramRevoked(t *testing.T) {
+func TestAnAcceptedLossRevivesNoStationOrNodeThatAProgramRevoked(t *testing.T) {
 	s := newSite(t)
-	leaked := s.credential("station:" + gateway)
-	s.loseAndWait(func() { s.revokeByAPI(leaked) })
-	knownbug.Expect(t, "loss-revives-stations-and-nodes", func() error {
-		if _, err := must(api.NewStationClient(s.dial(leaked.ClientTLS())).Offer(s.ctx)).Recv(); status.Code(err) != codes.Unauthenticated {
-			return errors.New("the revoked station is not refused")
-		}
-		return nil
+	leaked, sound, node := s.credential("station:00800000a000dead"), s.credential("station:"+gateway), s.credential("node:4")
+	s.loseAndWait(func() { s.revokeByAPI(leaked, node) })
+	greeting := func(station *client.Credential) codes.Code {
+		_, err := must(api.NewStationClient(s.dial(station.ClientTLS())).Offer(s.ctx)).Recv()
+		return status.Code(err)
+	}
+	if _, err := control.NewPeerClient(s.dial(node.ClientTLS())).GetTopology(s.ctx, &api.GetTopologyRequest{}); status.Code(err) != codes.Unauthenticated {
+		t.Errorf("the revoked node got %v", err)
+	}
+	if greeting(leaked) != codes.Unauthenticated || greeting(sound) != codes.Unauthenticated {
+		t.Fatal("a station that may have been revoked is not refused")
+	}
+	s.refused("cluster recovered --yes", "it refuses 2 credentials of stations")
+	s.run("cluster recovered --yes --force", "Warning: it refuses 2")
+	s.refused("status", "Some stations are refused")
+	s.run("credential admit station " + gateway)
+	await.Until(s, "only the sound station to be let in", func() bool { return greeting(sound) == codes.OK && greeting(leaked) == codes.Unauthenticated })
+	s.revokeByAPI(leaked)
+	await.Until(s, "the alert to end", func() bool {
+		said, _ := s.command("status").Output()
+		return len(said) > 0 && !strings.Contains(string(said), "Some stations are refused")
 	})
 }
 

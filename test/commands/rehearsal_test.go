@@ -123,27 +123,35 @@ func (s *site) checkRehearsalIsRefused() {
 	})
 }
 
-// At level 3, a restore gave its cluster the time for its version, and no name.
-func TestAFinalUpgradeNamesARestoreThatHadNoName(t *testing.T) {
-	s := newSite(t)
+// restoredAt stops a node, and gives it an empty cluster of level 4 whose version is a time.
+func (s *site) restoredAt(top *api.Topology, n *localcluster.Node, unix uint64) {
+	n.Kill()
+	first := proto.CloneOf(top)
+	first.Version, first.Level = unix, levels.Fourth
+	s.check(errors.Join(os.RemoveAll(n.Data), hosted.Bootstrap(loop.System, vfs.System, n.Data, n.ID, first, must(s.Authority.StorageKey(n.ID)))))
+}
+
+// beginAgainAtLevel4 returns the topology that the cluster had.
+func (s *site) beginAgainAtLevel4() *api.Topology {
 	top := must(s.admin.Topology(s.ctx))
-	restoredAt := func(n *localcluster.Node, unix uint64) {
-		n.Kill()
-		first := proto.CloneOf(top)
-		first.Version, first.Level = unix, levels.Fourth
-		s.check(errors.Join(os.RemoveAll(n.Data), hosted.Bootstrap(loop.System, vfs.System, n.Data, n.ID, first, must(s.Authority.StorageKey(n.ID)))))
-	}
 	for _, n := range s.Nodes() {
-		restoredAt(n, 1_800_003_600)
+		s.restoredAt(top, n, 1_800_003_600)
 		s.check(os.Remove(marks.Path(marks.Dir, s.Admin.ClusterID(), n.ID)))
 	}
 	for _, n := range s.Nodes() {
 		s.check(n.Start())
 	}
 	s.check(s.WaitReady(s.ctx))
+	return top
+}
+
+// At level 3, a restore gave its cluster the time for its version, and no name.
+func TestAFinalUpgradeNamesARestoreThatHadNoName(t *testing.T) {
+	s := newSite(t)
+	top := s.beginAgainAtLevel4()
 	s.run("cluster finalize --yes")
 
-	restoredAt(s.Node(3), 1_800_000_000)
+	s.restoredAt(top, s.Node(3), 1_800_000_000)
 	s.check(s.Node(3).Start())
 	await.Until(s, "each side to refuse the other", func() bool {
 		cluster := must(s.admin.GetStatus(s.ctx, &api.StatusRequest{}))

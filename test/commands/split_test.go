@@ -136,14 +136,16 @@ func TestWhatOperatorsAskReachesBackPastSplits(t *testing.T) {
 	s.transmit(station, 0, fleet...)
 	s.offerDamaged(station, m, 1, 1)
 	s.delivered(21)
+	thirdHeard := time.Now()
+	time.Sleep(5 * time.Second) // explain places a damaged copy by the readings' times, which can be so far off
 	s.transmit(station, 4, m)
-	s.offerDamaged(station, m, 5, 40) // which is still held at the split
 	late := newMeter(20, 0)
 	s.transmit(station, 0, late)
 	s.awaitFigures(figures{22, 1, 2})
 
+	s.offerDamaged(station, m, 5, 40) // which is still held at the split
 	s.run("cluster split")
-	s.transmit(station, 3, m) // which takes a loss back
+	s.check(errors.Join(station.Offer(m.report(3), thirdHeard), station.Flush(s.oneStep()))) // which takes a loss back
 	s.run("cluster split")
 	s.transmit(station, 6, m)
 	s.run("meters add "+late.arguments()+" --profile strong --fport 2 --confirmed", "added")
@@ -187,6 +189,20 @@ func TestWhatOperatorsAskReachesBackPastSplits(t *testing.T) {
 			t.Errorf("%s still gives the erased meter:\n%s", command, said)
 		}
 	}
+}
+
+func TestALateReadingInAChildHidesNoFailedCopy(t *testing.T) {
+	s := newSite(t)
+	m, station := s.register(1)[0], s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.transmit(station, 0, m)
+	s.transmit(station, 2, m)
+	s.run(fmt.Sprint("cluster split ", must(s.admin.GetMeter(s.oneStep(), m.eui)).Sessions[0].Shard))
+	s.offerDamaged(station, m, 3, 40)
+	await.Until(s, "the failed copy", func() bool { return strings.Contains(s.run("meters history "+m.name()), "1 failed copies") })
+	s.transmit(station, 1, m)
+	s.transmit(station, 4, m)
+	s.delivered(4)
+	s.run("explain "+m.name()+" 3", "1 undelivered transmission")
 }
 
 func TestABackupOutlastsSplits(t *testing.T) {

@@ -23,9 +23,7 @@ func TestAfterALossEvenAnUnharmedShardsChildrenBeginInTheNewestEra(t *testing.T)
 		s.Node(id).Kill()
 	}
 	s.acceptLoss()
-	for _, id := range lost {
-		s.check(s.Node(id).StartEmpty())
-	}
+	s.readmit(lost...)
 	await.Until(s, "the era's record, and the splits", func() bool {
 		top, err := s.admin.Topology(s.ctx)
 		return err == nil && top.NewestEra > 0 && s.command("cluster split 0 1 2 3 4 5").Run() == nil

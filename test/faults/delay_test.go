@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,15 @@ import (
 // delay holds each packet on some links for least to most, keeping their order.
 // Not every kernel has netem, so they are routed through a TUN device.
 func (r *rig) delay(least, most time.Duration, links ...link) (undo func()) {
-	name, table := r.table(), strconv.Itoa(int(1000+r.subnet))
+	return r.delayCounting(new(atomic.Int64), least, most, links...)
+}
+
+var delayLines atomic.Int32
+
+// delayCounting also adds up the packets' bytes, with their IP headers.
+func (r *rig) delayCounting(bytes *atomic.Int64, least, most time.Duration, links ...link) (undo func()) {
+	table := strconv.Itoa(int(1000 + delayLines.Add(1)))
+	name := "delay" + table
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	r.must(err)
 	request, err := unix.NewIfreq(name)
@@ -44,6 +53,7 @@ func (r *rig) delay(least, most time.Duration, links ...link) (undo func()) {
 			if err != nil {
 				return // closed
 			}
+			bytes.Add(int64(size))
 			held <- packet{slices.Clone(buffer[:size]), time.Now().Add(least + rand.N(most-least))}
 		}
 	})

@@ -162,6 +162,7 @@ func (n *node) dial(id pki.Identity, more ...grpc.DialOption) *grpc.ClientConn {
 type batch[B any] interface {
 	*B
 	GetNextOffset() uint64
+	GetHistory() uint64
 	GetChildren() []uint32
 }
 
@@ -178,10 +179,11 @@ func (c children) Error() string { return fmt.Sprint("the shard goes on in ", []
 // readFromNode follows one shard's feed on one node, until done accepts the
 // cursor, or the error is its children. It tries again after UNAVAILABLE.
 func readFromNode[B any, P batch[B]](ctx context.Context, open openFeed[B], shard uint32, from *uint64, record func(time.Time, *B), done func(next uint64) bool) error {
+	var history uint64
 	for {
 		request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}}
 		if from != oldest {
-			request = &api.ReadRequest{Cursors: []*api.Cursor{{Shard: shard, Offset: *from}}}
+			request = &api.ReadRequest{Cursors: []*api.Cursor{{Shard: shard, Offset: *from, History: history}}}
 		}
 		request.FollowsSplits = true
 		streaming, cancel := context.WithCancel(ctx)
@@ -194,7 +196,7 @@ func readFromNode[B any, P batch[B]](ctx context.Context, open openFeed[B], shar
 			}
 			record(time.Now(), b)
 			next := P(b).GetNextOffset()
-			from = &next
+			from, history = &next, P(b).GetHistory()
 			if done(next) {
 				cancel()
 				return nil

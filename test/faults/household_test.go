@@ -76,10 +76,7 @@ func (h *household) insist(call func(context.Context) error) error {
 }
 
 func (h *household) tryPut(row *api.Meter) error {
-	return h.insist(func(ctx context.Context) error {
-		_, err := h.rig.admin.PutMeters(ctx, row)
-		return err
-	})
+	return h.insist(func(ctx context.Context) error { return h.rig.putMeters(ctx, row) })
 }
 
 func (h *household) put(row *api.Meter) {

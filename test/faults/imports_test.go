@@ -120,10 +120,7 @@ func (h *household) putAll(fleet []*household) {
 	for _, m := range fleet {
 		rows = append(rows, m.row())
 	}
-	if err := h.insist(func(ctx context.Context) error {
-		_, err := h.rig.admin.PutMeters(ctx, rows...)
-		return err
-	}); err != nil {
+	if err := h.insist(func(ctx context.Context) error { return h.rig.putMeters(ctx, rows...) }); err != nil {
 		h.errorf("put: %v", err)
 	}
 }

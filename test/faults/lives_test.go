@@ -86,9 +86,19 @@ const (
 	counterReset = api.Reason_REASON_COUNTER_RESET
 )
 
-// offerToNobody offers frames that no session verifies. Another meter may have their address.
+// offerToNobody offers frames that no session verifies. Only where another may have their address can they be anything but unknown.
 func (h *household) offerToNobody(copies []heard) {
-	h.want(h.offer(0, copies...), unknownMeter, badTag, wrongLength, wrongProfile)
+	verdicts, allowed := h.offer(0, copies...), []fmt.Stringer{unknownMeter}
+	if h.rig.mayHaveSessionAt(h.session.Addr) {
+		allowed = append(allowed, badTag, wrongLength, wrongProfile)
+	}
+	for _, v := range verdicts {
+		if len(allowed) > 1 && v.GetReport().GetCrc() == api.RadioCRC_RADIO_CRC_GOOD && v.DevEui == 0 {
+			h.want([]*api.Verdict{v}, append(allowed, unconfirmed)...) // a plain frame's verdict must not tell that an unpaid guess failed
+		} else {
+			h.want([]*api.Verdict{v}, allowed...)
+		}
+	}
 }
 
 func (h *household) rejoin() {

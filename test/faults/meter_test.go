@@ -4,6 +4,7 @@ package faults
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -68,8 +69,22 @@ func (r *rig) register(next uint32, meters ...*meter) {
 		row := apiMeter(m.eui, m.session, next)
 		row.Handover, list = true, append(list, row)
 	}
-	_, err := r.admin.PutMeters(r.ctx, list...)
-	r.must(err)
+	r.must(r.putMeters(r.ctx, list...))
+}
+
+// putMeters registers hand-made meters.
+func (r *rig) putMeters(ctx context.Context, rows ...*api.Meter) error {
+	for _, row := range rows {
+		r.occupied.Store(frame.DevAddr(row.DevAddr), true)
+	}
+	_, err := r.admin.PutMeters(ctx, rows...)
+	return err
+}
+
+// mayHaveSessionAt is false only if no meter has ever been registered at an address.
+func (r *rig) mayHaveSessionAt(addr frame.DevAddr) bool {
+	_, handMade := r.occupied.Load(addr)
+	return handMade || attached() || slices.ContainsFunc(slices.Collect(r.fleet.MetersAt(addr)), func(m uint32) bool { return int(m) < r.meters })
 }
 
 // heard is a copy of a transmission.

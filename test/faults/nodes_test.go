@@ -58,10 +58,17 @@ func (r *rig) command(argv ...string) string {
 }
 
 func (r *rig) startCluster() {
+	argv := []string{r.program, "cluster", "init", "--shards", strconv.Itoa(r.shards), string(r.dir)}
 	for id := range uint32(r.setup.nodes) {
-		r.newNode(id + 1)
+		n := r.newNode(id + 1)
+		if argv = append(argv, n.address); r.sites {
+			argv[len(argv)-1] += fmt.Sprint("@site", n.site())
+		}
 	}
-	r.command(append([]string{r.program, "cluster", "init", "--shards", strconv.Itoa(r.shards), string(r.dir)}, r.addresses()...)...)
+	if r.replicas != 0 {
+		argv = append(argv, "--replicas", strconv.Itoa(r.replicas))
+	}
+	r.command(argv...)
 	var err error
 	r.authority, err = pki.LoadAuthority(r.dir.Authority())
 	r.must(err)

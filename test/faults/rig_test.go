@@ -32,6 +32,8 @@ const patience = 60 * time.Second
 // setup says how a rig differs from the usual one.
 type setup struct {
 	nodes, shards    int
+	replicas         int  // if not the usual number
+	sites            bool // the nodes are dealt out to three zones
 	meters, stations int
 	rate             float64 // packets a second; negative for none
 	serveFlags       []string
@@ -59,7 +61,7 @@ type setup struct {
 	portable bool
 }
 
-// manyShards is what a cluster of three has after two splits, or if the last release made it.
+// manyShards is what a cluster of three has after two splits, or if release 0.3 made it.
 const manyShards = 48
 
 const smallDisk = 256 << 20
@@ -87,6 +89,7 @@ type rig struct {
 	admin     *client.Client
 	nodes     []*node // by id, from 0
 	fleet     sim.Fleet
+	occupied  sync.Map              // the addresses at which hand-made meters have been registered
 	forwarder *localcluster.Process // to the agents' network server
 
 	load

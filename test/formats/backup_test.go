@@ -24,23 +24,33 @@ import (
 // restore puts a cluster from the stored backup in the stored cluster's place.
 func (s *site) restore() {
 	dir := provision.Dir(s.path("restored"))
-	args := []string{"restore", s.path("backup"), string(dir), "--accept-repeats"}
 	for _, lost := range s.Nodes() {
 		lost.Kill()
-		args = append(args, lost.Address)
 	}
-	s.reweave(args...)
-	for i, lost := range s.Nodes() {
-		id := uint32(101 + i)
+	s.reweave(append([]string{"restore", s.path("backup"), string(dir), "--accept-repeats"}, s.Servers()...)...)
+	s.startRestored(dir, s.Servers())
+}
+
+func (s *site) startNodes(dir provision.Dir, firstID int, addresses []string) (nodes []*localcluster.Process) {
+	for i, address := range addresses {
+		id := uint32(firstID + i)
 		p := &localcluster.Process{Log: dir.Node(id) + ".log", Argv: []string{
-			clustertest.Binary(s), "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address, longHistory,
+			clustertest.Binary(s), "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", address, longHistory,
 		}}
 		s.check(p.Start())
 		s.Cleanup(p.Kill)
+		nodes = append(nodes, p)
 	}
+	return nodes
+}
+
+// startRestored runs the nodes that a restore has made, and admits the lost cluster's credentials.
+func (s *site) startRestored(dir provision.Dir, addresses []string) (nodes []*localcluster.Process) {
+	nodes = s.startNodes(dir, 101, addresses)
 	await.Until(s, "the old credentials' admission", func() bool {
 		return exec.CommandContext(s.ctx, clustertest.Binary(s), "credential", "admit", "--all", "--credential", dir.Admin()).Run() == nil
 	})
+	return nodes
 }
 
 // The backup was taken between the rounds, which are of equal size.

@@ -38,7 +38,7 @@ const (
 )
 
 // versions are the directories of golden files.
-var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4", "testdata/v5"}
+var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4", "testdata/v5", "testdata/v6"}
 
 func inEachVersion(t *testing.T, test func(t *testing.T, golden string)) {
 	t.Parallel()
@@ -127,7 +127,11 @@ const longHistory = "--history=2000000h"
 
 func start(t *testing.T, config localcluster.Config) *site {
 	config.ServeFlags = func(uint32) []string { return []string{longHistory} }
-	s := &site{T: t, Cluster: clustertest.Start(t, config)}
+	return siteOf(t, clustertest.Start(t, config))
+}
+
+func siteOf(t *testing.T, cluster *localcluster.Cluster) *site {
+	s := &site{T: t, Cluster: cluster}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	s.ctx, s.admin = ctx, must(client.New(s.Admin, client.Options{}))

@@ -43,7 +43,7 @@ func TestFreeze(t *testing.T) {
 	if err := os.Mkdir(*freezeInto, 0o755); err != nil {
 		t.Fatal(err)
 	}
-	s := startOnSmallDisk(t, shards, 32)
+	s := startOnSmallDisk(t, shards, 32).withBuried()
 	s.check(os.WriteFile(filepath.Join(*freezeInto, "schema.txt"), []byte(schemaText()), 0o644))
 	s.check(os.WriteFile(filepath.Join(*freezeInto, "messages.jsonl"), sampleVectors(), 0o644))
 
@@ -54,6 +54,7 @@ func TestFreeze(t *testing.T) {
 	await.Until(s, "round 0 is resolved", func() bool { return held(s.totals()) == 0 })
 	s.checkpoint(s.Nodes()...)
 	s.reweave("backup", s.path("backup"), "--credential", s.Dir.Admin())
+	s.freezeShelf()
 	s.live(1)
 	totals := s.totals()
 	s.check(os.Mkdir(s.path("answers"), 0o700))
@@ -76,6 +77,7 @@ func TestFreeze(t *testing.T) {
 	s.recordSnapshots(filepath.Join(*freezeInto, "snapshots.zip"))
 	freezeSplit(t, filepath.Join(*freezeInto, "split-cluster.zip"))
 	freezeGap(t, filepath.Join(*freezeInto, "gap-cluster.zip"))
+	freezeRestored(t, filepath.Join(*freezeInto, "restored-cluster.zip"))
 }
 
 func held(totals []*api.ShardTotals) (copies uint64) {
@@ -95,10 +97,14 @@ func startOnSmallDisk(t *testing.T, shards, megabytes int) *site {
 	s := start(t, config)
 	s.issueForCenturies()
 	s.Close()
-	s = start(t, config)
-	s.bury()
-	s.Close()
 	return start(t, config)
+}
+
+// withBuried returns the cluster, started again, once the buried meters have come and gone.
+func (s *site) withBuried() *site {
+	s.hastily(s.bury)
+	s.Close()
+	return start(s.T, localcluster.Config{Dir: string(s.Dir)})
 }
 
 const centuries = 250 * 365 * 24 * time.Hour

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -42,9 +41,6 @@ func TestAStoredLogWithAGapKeepsWhatFollowsIt(t *testing.T) {
 		moveToFreePorts(t, dir)
 		wipe(t, filepath.Join(dir, "node1", "data"))
 		s := start(t, localcluster.Config{Dir: dir})
-		stored := slices.Collect(strings.Lines(string(must(os.ReadFile(s.path("readings.jsonl"))))))
-		if got := s.allReadings(len(stored)); !slices.Equal(got, stored) {
-			t.Errorf("the readings have changed:\n got %.2000s\nwant %.2000s", got, stored)
-		}
+		s.wantStoredReadings()
 	})
 }

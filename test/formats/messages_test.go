@@ -153,7 +153,8 @@ func sample(f protoreflect.FieldDescriptor) protoreflect.Value {
 	}
 	return protoreflect.ValueOf(map[protoreflect.Kind]any{
 		protoreflect.BoolKind: true, protoreflect.StringKind: string(f.Name()), protoreflect.BytesKind: []byte(f.Name()),
-		protoreflect.DoubleKind: float64(n) / 8, protoreflect.Sint32Kind: int32(-n), protoreflect.Int64Kind: n << 32,
+		protoreflect.DoubleKind: float64(n) / 8, protoreflect.FloatKind: float32(n) / 8, protoreflect.Int32Kind: int32(-n), protoreflect.Sint64Kind: -n << 32,
+		protoreflect.Sint32Kind: int32(-n), protoreflect.Int64Kind: n << 32,
 		protoreflect.Uint32Kind: uint32(n), protoreflect.Fixed32Kind: uint32(n),
 		protoreflect.Uint64Kind: uint64(n) << 32, protoreflect.Fixed64Kind: uint64(n) << 32,
 	}[f.Kind()])

@@ -33,7 +33,7 @@ func (s *site) nodeCredential(id uint32) *pki.Credential {
 
 // wipe leaves a stopped node only its topology.
 func wipe(t testing.TB, data string) {
-	for _, dir := range []string{"replicas", "feeds", "tables", "tombstones"} {
+	for _, dir := range []string{"replicas", "feeds", "tables", "tombstones", "cold"} {
 		if err := os.RemoveAll(filepath.Join(data, dir)); err != nil {
 			t.Fatal(err)
 		}
@@ -151,7 +151,11 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		sender := s.replaceNode3("reweave-peer/4")
+		protocol := "reweave-peer/4"
+		if atLevel5(golden) { // which refuses a node of 0.5
+			protocol = "reweave-peer/5"
+		}
+		sender := s.replaceNode3(protocol)
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {

@@ -19,6 +19,7 @@ import (
 
 func atLevel3(golden string) bool { return slices.Index(versions, golden) >= 3 }
 func atLevel4(golden string) bool { return slices.Index(versions, golden) >= 4 }
+func atLevel5(golden string) bool { return slices.Index(versions, golden) >= 5 }
 
 // From v4 on, split-cluster.zip has a cluster whose one shard was split. Its meters are as frozen as it is.
 const (
@@ -58,9 +59,18 @@ func (s *site) allReadings(count int) (lines []string) {
 	return lines
 }
 
+// wantStoredReadings requires tail to print the lines that it printed before the cluster was frozen.
+func (s *site) wantStoredReadings() []string {
+	stored := slices.Collect(strings.Lines(string(must(os.ReadFile(s.path("readings.jsonl"))))))
+	if got := s.allReadings(len(stored)); !slices.Equal(got, stored) {
+		s.Errorf("the readings have changed:\n got %.2000s\nwant %.2000s", got, stored)
+	}
+	return stored
+}
+
 // freezeSplit leaves the sealed parent, its children and an erasure in checkpoints, and the last readings in the log.
 func freezeSplit(t *testing.T, path string) {
-	s := startOnSmallDisk(t, 1, 80)
+	s := startOnSmallDisk(t, 1, 80).withBuried()
 	registered, unknown := splitFleet()
 	for _, one := range registered {
 		m := one.meter()
@@ -90,10 +100,7 @@ func TestTheStoredSplitClusterOpensWhole(t *testing.T) {
 		dir := unpack(t, filepath.Join(golden, "split-cluster.zip"))
 		moveToFreePorts(t, dir)
 		s := start(t, localcluster.Config{Dir: dir})
-		stored := slices.Collect(strings.Lines(string(must(os.ReadFile(s.path("readings.jsonl"))))))
-		if got := s.allReadings(len(stored)); !slices.Equal(got, stored) {
-			t.Errorf("the readings have changed:\n got %.2000s\nwant %.2000s", got, stored)
-		}
+		stored := s.wantStoredReadings()
 		registered, unknown := splitFleet()
 		if info := must(s.admin.GetMeter(s.ctx, registered[1].eui)); info.Sessions[0].IntervalS != splitInterval {
 			t.Errorf("a meter is now %v", info)

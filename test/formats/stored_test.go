@@ -24,6 +24,8 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/long"
+	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -37,8 +39,15 @@ func openStored(t *testing.T, golden string) *site {
 func openUnpacked(t *testing.T, dir string) *site {
 	moveToFreePorts(t, dir)
 	s := start(t, localcluster.Config{Dir: dir})
-	await.Until(s, "the cluster leaves the old levels", func() bool { return topology.TakesReports(must(s.admin.Topology(s.ctx)).Level) })
+	s.awaitLevel4()
 	return s
+}
+
+func (s *site) awaitLevel4() {
+	await.Until(s, "the cluster leaves the old levels", func() bool {
+		top, err := s.admin.Topology(s.ctx)
+		return err == nil && topology.TakesReports(top.Level)
+	})
 }
 
 func unpackStored(t *testing.T, golden string) (dir string) {
@@ -46,6 +55,7 @@ func unpackStored(t *testing.T, golden string) (dir string) {
 }
 
 func unpack(t *testing.T, path string) (dir string) {
+	long.Skip(t)
 	dir = t.TempDir()
 	archive := must(zip.OpenReader(path))
 	defer archive.Close()
@@ -196,12 +206,16 @@ func (s *site) finalize() {
 // A node gets round a file that it cannot read, so only its log tells.
 func (s *site) wantNoDamageLogged() {
 	for _, n := range s.Nodes() {
-		for line := range strings.Lines(string(must(os.ReadFile(n.Log)))) {
-			var entry struct{ Level, Msg string }
-			s.check(json.Unmarshal([]byte(line), &entry))
-			if entry.Level == "ERROR" || regexp.MustCompile(`corrupt|damage|rebuild`).MatchString(entry.Msg) {
-				s.Errorf("node %d: %s", n.ID, line)
-			}
+		s.wantNoDamageIn(n.Log)
+	}
+}
+
+func (s *site) wantNoDamageIn(log string) {
+	for line := range strings.Lines(string(must(os.ReadFile(log)))) {
+		var entry struct{ Level, Msg string }
+		s.check(json.Unmarshal([]byte(line), &entry))
+		if entry.Level == "ERROR" || regexp.MustCompile(`corrupt|damage|rebuild`).MatchString(entry.Msg) {
+			s.Errorf("%s: %s", filepath.Base(log), line)
 		}
 	}
 }
@@ -253,4 +267,20 @@ func (s *site) wantNewReadings(before []*api.ShardTotals, want map[string]bool) 
 	if len(want) > 0 {
 		s.Errorf("not delivered: %v", want)
 	}
+}
+
+func TestAShardThatIsDamagedOnEveryNodeDoesNotHoldTheLevelBack(t *testing.T) {
+	t.Parallel()
+	dir := unpackStored(t, "testdata/v4")
+	paths := must(filepath.Glob(filepath.Join(dir, "node*/data/replicas/checkpoints/0")))
+	if len(paths) != 3 {
+		t.Fatalf("the checkpoints are %v", paths)
+	}
+	for _, path := range paths {
+		must(0, os.Truncate(path, 4096))
+	}
+	moveToFreePorts(t, dir)
+	s := siteOf(t, &localcluster.Cluster{Admin: must(client.LoadCredential(provision.Dir(dir).Admin()))})
+	s.startNodes(provision.Dir(dir), 1, s.Admin.Servers())
+	s.awaitLevel4()
 }

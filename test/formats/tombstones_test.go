@@ -26,8 +26,8 @@ func buriedSessions() (all []session) {
 	return all
 }
 
-// bury runs the nodes in this process for a while, since a real one takes days to archive a session.
-func (s *site) bury() {
+// hastily runs the nodes in this process during some steps, since a real one takes days to archive a session.
+func (s *site) hastily(steps func()) {
 	ctx, stop := context.WithCancel(s.ctx)
 	var nodes sync.WaitGroup
 	for _, n := range s.Nodes() {
@@ -44,17 +44,21 @@ func (s *site) bury() {
 	}
 	defer nodes.Wait()
 	defer stop()
+	steps()
+}
+
+func (s *site) bury() {
 	var meters []*api.Meter
 	var euis []uint64
 	for i, one := range buriedSessions() {
 		meters, euis = append(meters, one.meter()), append(euis, one.eui)
-		meters[i].NextFcnt = nextCounter
+		meters[i].NextFcnt, meters[i].Handover = nextCounter, true // or its unused counters would keep its row for a week
 	}
-	must(s.admin.PutMeters(ctx, meters...))
-	must(s.admin.RemoveMeters(ctx, euis...))
+	must(s.admin.PutMeters(s.ctx, meters...))
+	must(s.admin.RemoveMeters(s.ctx, euis...))
 	for _, eui := range euis {
 		await.Until(s, "a removed meter is forgotten", func() bool {
-			_, err := s.admin.GetMeter(ctx, eui)
+			_, err := s.admin.GetMeter(s.ctx, eui)
 			return status.Code(err) == codes.NotFound
 		})
 	}

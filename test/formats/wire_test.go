@@ -21,6 +21,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -232,7 +233,7 @@ func TestReplicationMessagesKeepTheirBytes(t *testing.T) {
 	for number, kind := range kinds {
 		wire := slices.Concat([]byte{1, byte(number)}, fromHex("03 02 e807 04 05 06 07 08 09 0a 0b 01 05 00 02 6869"))
 		want := consensus.Message{
-			Kind: kind, Flags: 3, Trust: consensus.Trusted, Boot: 1000, Echo: 4, Term: 5,
+			Kind: kind, Flags: 3, Trust: quorum.Trusted, Boot: 1000, Echo: 4, Term: 5,
 			Log: consensus.EntryID{Term: 6, Index: 7}, Commit: 8, Hint: 9, Config: consensus.EntryID{Term: 10, Index: 11},
 		}
 		entry := &pb.Entry{Term: new(uint64(5)), Index: new(uint64(8)), Type: pb.EntryNormal.Enum(), Data: []byte("hi")}

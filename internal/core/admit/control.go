@@ -51,6 +51,8 @@ type Decision struct {
 	Level Level
 	// Limit is the reports in flight at which live ones begin to be refused, and BacklogLimit that at which backlog is.
 	Limit, BacklogLimit int
+	// Load is 1 when the node has no room for more backlog.
+	Load float64
 	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
 	ShortOfCPU bool
 	// CloseLots is how many lots the node would have the cluster close.
@@ -177,7 +179,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	}
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
-	d.ShortOfCPU = d.Level >= Defer || c.full
+	d.ShortOfCPU, d.Load = d.Level >= Defer || c.full, c.load(s, queued)
 	if s.LotsClosed || refusing && c.spent > burstFor*3/4 { // a passing peak closes no lot
 		d.CloseLots = c.lotsToClose(usual)
 	}
@@ -213,4 +215,18 @@ func (c *Controller) pressureOfSearch(s Signals) float64 {
 		pressure = max(pressure, float64(Batch)+0.9)
 	}
 	return min(pressure, mostPressureOfSearch)
+}
+
+// load is the largest of a node's measures, each against what backlog may bring it to. Those bounds lie just
+// under the level Batch, so that backlog costs live reports neither a queue nor a search.
+// Slow disks and links make a queue with no load at all, so more is allowed while most reports are live.
+func (c *Controller) load(s Signals, queued float64) float64 {
+	const shortQueue, longQueue, searchWait = 80 * time.Millisecond, 300 * time.Millisecond, 120 * time.Millisecond
+	const searchUse, coreUse = 0.85, 0.85
+	live := min(c.offered/max(c.rate, 1), 1)
+	load := max(queued/(shortQueue.Seconds()+live*(longQueue-shortQueue).Seconds()), s.SearchWait.Seconds()/searchWait.Seconds(), c.searchUse/searchUse)
+	if s.Cores > 0 {
+		load = max(load, c.cores/float64(s.Cores)/coreUse)
+	}
+	return load
 }

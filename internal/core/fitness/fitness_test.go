@@ -267,3 +267,22 @@ func TestStationsThatCannotReachANewNodeAreSoonLeftInPeace(t *testing.T) {
 		t.Error("it moves none, although the new node now gets some")
 	}
 }
+
+func TestASiteThatIsCutOffSendsItsStationsAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers       []uint32
+		unreachable uint32
+		first, then Door
+	}{
+		"two of five":                      {[]uint32{2, 3, 4, 5}, 6, Leaving, Shut},
+		"two of five that serve one shard": {[]uint32{2, 3, 4, 5}, 5, Leaving, Open},
+		"two of three that are electing":   {[]uint32{2, 3}, 6, Open, Open},
+	} {
+		r := newRig()
+		r.after(time.Second)
+		r.Peers, r.Unreachable, r.Alive = c.peers, c.unreachable, map[uint32]*control.Beacon{2: {Unreachable: c.unreachable}}
+		if first, then := r.look().Door, r.after(timing.Patience).Door; first != c.first || then != c.then {
+			t.Errorf("%s: the door is %v, and then %v", name, first, then)
+		}
+	}
+}

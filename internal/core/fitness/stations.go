@@ -50,7 +50,8 @@ func (m *muster) judge(o *Observations, passed time.Duration) (goesOn bool) {
 // stranded: it only learns of a new leader a moment before or after they do.
 type door struct {
 	serving     bool
-	stranded    time.Duration // for how long it has heard nobody, or others have reached shards that it cannot
+	stranded    time.Duration // for how long it has been marooned, or others have reached shards that it cannot
+	outnumbered time.Duration // for how long it has heard only a minority
 	waking      time.Duration // what is left of wakingFor
 	unreachable uint32        // shards, at the last look
 }
@@ -61,7 +62,7 @@ func (d *door) judge(o *Observations, passed time.Duration) Door {
 		d.waking = wakingFor
 	}
 	cutOff := slices.ContainsFunc(o.Peers, func(peer uint32) bool { return o.Alive[peer] == nil })
-	alone, better := len(o.Alive) == 0, false
+	alone, better := d.marooned(o, passed), false
 	for _, peer := range o.Alive {
 		better = better || peer.Unreachable < o.Unreachable
 	}
@@ -84,6 +85,16 @@ func (d *door) judge(o *Observations, passed time.Duration) Door {
 		return Leaving
 	}
 	return Open
+}
+
+// marooned says that the node hears nobody, or only a minority that serves no shard, as in a site that is cut off.
+// Its peers are then no better off, so their beacons do not show that stations should leave.
+// The minority's leaders are not believed until they have had time to step down, which they take if commits were slow.
+func (d *door) marooned(o *Observations, passed time.Duration) bool {
+	if d.outnumbered += passed; 2*len(o.Alive) >= len(o.Peers) || o.Detour {
+		d.outnumbered = 0
+	}
+	return len(o.Alive) == 0 || d.outnumbered > 0 && (d.outnumbered <= timing.Patience || o.Unreachable == o.Shards)
 }
 
 // crowding is what a node remembers while it has too many stations.

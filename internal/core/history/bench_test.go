@@ -22,7 +22,7 @@ func BenchmarkLayouts(b *testing.B) {
 			next := f.send(3000)
 			got := n.play(next)
 			for b.Loop() {
-				n.models.refit(next[0].kind(), n.models.find(next[0].kind()))
+				n.models.refit(next[0].kind(), n.models.find(next[0].kind()), nearAhead)
 			}
 			b.ReportMetric(got.surprise(), "bits")
 			b.ReportMetric(100*got.share(got.found), "%found")

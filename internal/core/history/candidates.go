@@ -47,7 +47,7 @@ func candidates(rows []row) [][]candidate {
 			}
 		}
 	}
-	screen, logs := rows[:min(len(rows), screenRows)], logEnds(shifts)
+	screen, logs := rows[:min(len(rows), screenRows)], logEnds(shifts, rows[0].gap < 0)
 	for i := range n {
 		for _, j := range []int{i - 1, i + 1} {
 			if j >= 0 && j < n && shifts[j].rule == shifted {
@@ -125,7 +125,7 @@ func mostRight(all []guess, i int, changes []*row, limit int) (best []guess) {
 }
 
 // logEnds lists the ways in which entries may be leaving logs, given each byte's shift.
-func logEnds(shifts []guess) (ends []entries) {
+func logEnds(shifts []guess, backwards bool) (ends []entries) {
 	for i, g := range shifts {
 		if g.rule != shifted || g.by%8 != 0 {
 			continue
@@ -133,6 +133,9 @@ func logEnds(shifts []guess) (ends []entries) {
 		bytes, way := int(g.by/8), 1
 		if bytes < 0 {
 			bytes, way = -bytes, -1
+		}
+		if backwards {
+			way = -way
 		}
 		inLog := func(j int) bool { return j >= 0 && j < len(shifts) && shifts[j].by == g.by }
 		if !inLog(i - 2*way) {

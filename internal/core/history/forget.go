@@ -9,7 +9,9 @@ func (ms *Models) Forget(meters []uint64) (dropped bool) {
 		hashes[uint32(mix(meter))] = true
 	}
 	for _, l := range *ms.learners.Load() {
-		dropped = l.forget(hashes) || dropped
+		for _, l := range l.byDistance() {
+			dropped = l.forget(hashes) || dropped
+		}
 	}
 	return dropped
 }

@@ -10,7 +10,7 @@ func TestAForgottenMetersReadingsAreNotSaved(t *testing.T) {
 	for meter, reading := range map[uint64]string{1: "erased..", 2: "remains."} {
 		trace := make(Trace, TraceSize(kind.Len))
 		trace.Push(0, []byte(reading))
-		ms.add(kind).offer(meter, trace, 1, []byte(reading))
+		ms.add(kind).offer(meter, trace, 1, []byte(reading), false)
 	}
 	if !ms.Forget([]uint64{1}) || ms.Forget([]uint64{1}) {
 		t.Error("its sample should be dropped once")
@@ -25,7 +25,7 @@ func TestAKindWhoseMetersAreAllForgottenCanStillBeFitted(t *testing.T) {
 	for meter := range uint64(2 * leastRows) {
 		trace := make(Trace, TraceSize(kind.Len))
 		trace.Push(0, []byte("erased.."))
-		ms.add(kind).offer(meter, trace, 1, []byte("erased.."))
+		ms.add(kind).offer(meter, trace, 1, []byte("erased.."), false)
 		meters = append(meters, meter)
 	}
 	ms.Forget(meters)

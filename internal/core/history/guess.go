@@ -60,6 +60,8 @@ func (g *guess) shift(v *view) byte {
 func (g *guess) number(v *view) byte {
 	value := g.read(v.x)
 	switch {
+	case g.rule == summed && v.periods < 0:
+		value -= g.sum(v)
 	case g.rule == summed:
 		value += g.sum(v)
 	case g.rule == trending && v.lastGap() > 0:
@@ -132,7 +134,7 @@ func (g *guess) lastStep(v *view, value int64) int64 {
 
 func (g *guess) sum(v *view) (sum int64) {
 	i, stride := int(g.log.first), int(g.log.stride)
-	for range min(int(g.log.count)*v.periods, v.n) {
+	for range min(int(g.log.count)*max(v.periods, -v.periods), v.n) {
 		high := i
 		if stride != 1 && stride != -1 {
 			high -= g.down()

@@ -20,9 +20,11 @@ type Index struct {
 }
 
 type table struct {
-	meters  int
-	probes  int // the most entries that a meter may have
-	words   []uint32
+	meters int
+	probes int // the most entries that a meter may have
+	buckets
+	// annex, while there is one, takes the entries that the same bucket here has no room for.
+	annex   atomic.Pointer[buckets]
 	masks   atomic.Pointer[[]*maskUse] // replaced, never changed
 	entered atomic.Int64               // readings
 	wanted  atomic.Int64               // entries that they had use for
@@ -58,8 +60,8 @@ func NewIndex() *Index {
 }
 
 func newTable(meters, probes int) *table {
-	buckets := int(float64(meters) * float64(probes) / leastProbes / metersPerBucket)
-	t := &table{meters: meters, probes: probes, words: hugepage.Make[uint32](buckets * bucketWords)}
+	count := int(float64(meters) * float64(probes) / leastProbes / metersPerBucket)
+	t := &table{meters: meters, probes: probes, buckets: hugepage.Make[uint32](count * bucketWords)}
 	t.masks.Store(new([]*maskUse))
 	return t
 }
@@ -82,18 +84,51 @@ func (ix *Index) Reserve(meters int) (refill bool) {
 	if meters == t.meters && probes == t.probes {
 		return false
 	}
+	dropped := ix.Bytes()
+	ix.table.Store(newTable(leastMeters, leastProbes))
+	hugepage.Reclaim(dropped) // no guard of a node's memory reckons with two tables
 	ix.table.Store(newTable(meters, probes))
 	return true
 }
 
+// Lodge doubles the room, with no refill, while many traces are entered beside those that Reserve knows of, or the meters are leaping. It
+// reports whether it has given that room back. Some entries have then gone with it, so the index should be refilled.
+func (ix *Index) Lodge(extra int, leaping bool) (refill bool) {
+	ix.mu.Lock()
+	defer ix.mu.Unlock()
+	t := ix.table.Load()
+	if leaping {
+		extra += t.meters
+	}
+	if extra > t.meters/16 && t.annex.Load() == nil {
+		t.annex.Store(new(buckets(hugepage.Make[uint32](len(t.buckets)))))
+	}
+	return extra < t.meters/32 && t.annex.Swap(nil) != nil
+}
+
 // Bytes returns the size of the index in memory.
-func (ix *Index) Bytes() int { return 4 * len(ix.table.Load().words) }
+func (ix *Index) Bytes() int {
+	t := ix.table.Load()
+	return 4 * len(t.buckets) * len(t.storeys(new([2]buckets)))
+}
+
+// storeys returns its own buckets, and the annex's if it has one.
+func (t *table) storeys(space *[2]buckets) []buckets {
+	all := append(space[:0], t.buckets)
+	if annex := t.annex.Load(); annex != nil {
+		all = append(all, *annex)
+	}
+	return all
+}
 
 // A Query asks for the meters that were expected to send a fingerprint, other than those at one address.
 type Query struct {
 	fingerprint uint64
 	known       frame.NwkAddr
 }
+
+// AtAnyAddress returns a query that leaves out none.
+func (q Query) AtAnyAddress() Query { return Query{q.fingerprint, ^frame.NwkAddr(0)} }
 
 // Queries appends one for each mask that fits a cipher text. They leave out a known address.
 func (ix *Index) Queries(dst []Query, cipher []byte, known frame.NwkAddr) []Query {
@@ -105,24 +140,37 @@ func (ix *Index) Queries(dst []Query, cipher []byte, known frame.NwkAddr) []Quer
 	return dst
 }
 
+// QueriesOf is Queries for a frame that may have a cipher text of any length. cipher returns nil for one that it cannot have.
+func (ix *Index) QueriesOf(dst []Query, cipher func(n int) []byte, known frame.NwkAddr) []Query {
+	for _, m := range *ix.table.Load().masks.Load() {
+		if text := cipher(m.n); text != nil {
+			dst = append(dst, Query{m.fingerprint(text), known})
+		}
+	}
+	return dst
+}
+
 // Warm starts to fetch what some queries will read. Nearly all of a look-up is its cache misses, which then overlap.
 func (ix *Index) Warm(queries []Query) {
-	t := ix.table.Load()
-	for _, q := range queries {
-		t.bucket(q.fingerprint).touch()
+	for _, t := range ix.table.Load().storeys(new([2]buckets)) {
+		for _, q := range queries {
+			t.bucket(q.fingerprint).touch()
+		}
 	}
 }
 
 // Senders appends the addresses that answer some queries, each once.
 func (ix *Index) Senders(dst []frame.NwkAddr, queries []Query) []frame.NwkAddr {
-	t, start := ix.table.Load(), len(dst)
-	for _, q := range queries {
-		b, want := t.bucket(q.fingerprint), entry(q.fingerprint, 0)
-		nibbles := b.nibbles()
-		for k := range bucketEntries {
-			e := b.entry(k, nibbles)
-			if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && addr != q.known && !slices.Contains(dst[start:], addr) {
-				dst = append(dst, addr)
+	start := len(dst)
+	for _, t := range ix.table.Load().storeys(new([2]buckets)) {
+		for _, q := range queries {
+			b, want := t.bucket(q.fingerprint), entry(q.fingerprint, 0)
+			nibbles := b.nibbles()
+			for k := range bucketEntries {
+				e := b.entry(k, nibbles)
+				if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && addr != q.known && !slices.Contains(dst[start:], addr) {
+					dst = append(dst, addr)
+				}
 			}
 		}
 	}
@@ -162,9 +210,11 @@ func (ix *Index) count(t *table, readings int) int64 {
 
 type bucket [bucketWords]uint32
 
-func (t *table) bucket(fingerprint uint64) *bucket {
-	k, _ := bits.Mul64(fingerprint, uint64(len(t.words)/bucketWords))
-	return (*bucket)(t.words[k*bucketWords:])
+type buckets []uint32
+
+func (all buckets) bucket(fingerprint uint64) *bucket {
+	k, _ := bits.Mul64(fingerprint, uint64(len(all)/bucketWords))
+	return (*bucket)(all[k*bucketWords:])
 }
 
 func entry(fingerprint uint64, addr frame.NwkAddr) uint64 {
@@ -201,15 +251,16 @@ func (b *bucket) setNibbles(old, nibbles uint64) {
 	}
 }
 
-// insert puts e first, unless it is there. In a full bucket the oldest makes way.
-func (b *bucket) insert(e uint64) {
+// insert puts e first, unless it is there. In a full bucket the oldest makes way, and is returned.
+func (b *bucket) insert(e uint64) (ousted uint64) {
 	nibbles := b.nibbles()
 	if b.find(e, nibbles) >= 0 {
-		return
+		return 0
 	}
 	hole := b.find(0, nibbles)
 	if hole < 0 {
 		hole = bucketEntries - 1
+		ousted = b.entry(hole, nibbles)
 	}
 	for k := hole; k > 0; k-- {
 		atomic.StoreUint32(&b[k], atomic.LoadUint32(&b[k-1]))
@@ -217,12 +268,15 @@ func (b *bucket) insert(e uint64) {
 	atomic.StoreUint32(&b[0], uint32(e))
 	moved := uint64(1)<<(4*hole+4) - 1
 	b.setNibbles(nibbles, nibbles&^moved|nibbles<<4&moved|e>>32)
+	return ousted
 }
 
-func (b *bucket) remove(e uint64) {
+func (b *bucket) remove(e uint64) (found bool) {
 	nibbles := b.nibbles()
-	if k := b.find(e, nibbles); k >= 0 {
+	k := b.find(e, nibbles)
+	if k >= 0 {
 		atomic.StoreUint32(&b[k], 0)
 		b.setNibbles(nibbles, nibbles&^(15<<(4*k)))
 	}
+	return k >= 0
 }

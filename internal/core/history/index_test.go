@@ -2,6 +2,8 @@ package history
 
 import (
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 
@@ -9,7 +11,7 @@ import (
 )
 
 func (ix *Index) entries() (count int) {
-	for words := range slices.Chunk(ix.table.Load().words, bucketWords) {
+	for words := range slices.Chunk(ix.table.Load().buckets, bucketWords) {
 		b := (*bucket)(words)
 		for k := range bucketEntries {
 			if b.entry(k, b.nibbles()) != 0 {
@@ -159,5 +161,22 @@ func TestAnUnusedMaskIsRetired(t *testing.T) {
 		if masks := *table.masks.Load(); (len(masks) == 1) != (round > maskLife) {
 			t.Fatalf("%d masks after %d rounds", len(masks), round)
 		}
+	}
+}
+
+func TestAnIndexThatGrowsIsNotInMemoryTwice(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	held := func() int {
+		var m runtime.MemStats
+		runtime.ReadMemStats(&m)
+		return int(m.HeapSys - m.HeapReleased)
+	}
+	ix := NewIndex()
+	ix.Reserve(4_000_000)
+	debug.FreeOSMemory()
+	before, old := held(), ix.Bytes()
+	ix.Reserve(5_000_000)
+	if grown := held() - before; grown > old/2 {
+		t.Errorf("the heap grew by %d bytes, as the index went from %d to %d", grown, old, ix.Bytes())
 	}
 }

@@ -29,7 +29,7 @@ func fitFamily(rows []row) *family {
 	f := new(family)
 	for _, group := range regroup(rows, groups, byLook) {
 		if len(group) >= leastRows {
-			f.layouts = append(f.layouts, layout{lookOf(group), fitModel(group)})
+			f.layouts = append(f.layouts, layout{lookOf(group), fitModel(group, nil)})
 		}
 	}
 	f.met = make([]atomic.Uint32, len(f.layouts)+1)

@@ -16,6 +16,9 @@ type leaf struct {
 	below [4]uint8 // how many of them earlier words hold
 	mass  []uint16 // of massUnit
 	floor float32  // the chance that is spread over all 256 values
+	// ones[1<<j+g] is the mass of the offsets that set bit j, if the guess's bits up to j are g, which is below 1<<j. ones[0]
+	// is all of the mass. It is nil where the masses are few, or decimal.
+	ones *[256]uint16
 }
 
 // A rival has its chance only when it disagrees with the main guess.
@@ -190,6 +193,31 @@ func (c *column) leaf(d *draft, rows []uint16, lively bool) *leaf {
 		l.mass = append(l.mass, uint16(mass))
 		kept += mass
 	}
-	l.floor = float32(massUnit-kept) / massUnit
+	if l.floor = float32(massUnit-kept) / massUnit; len(l.mass) > fewMasses && !l.main.decimal {
+		l.sumOnes()
+	}
 	return l
+}
+
+const fewMasses = 4
+
+func (l *leaf) sumOnes() {
+	var folded [256]uint16 // by the offset's bits up to j
+	l.ones = new([256]uint16)
+	for offset := range folded {
+		folded[offset] = l.massAt(byte(offset))
+	}
+	for bit := 128; bit > 0; bit /= 2 {
+		var sum uint16
+		for _, mass := range folded[bit : 2*bit] {
+			sum += mass
+		}
+		for g := range bit {
+			l.ones[bit+g], sum = sum, sum+folded[bit-1-g]-folded[2*bit-1-g]
+		}
+		for offset := range bit {
+			folded[offset] += folded[bit+offset]
+		}
+	}
+	l.ones[0] = folded[0]
 }

@@ -7,11 +7,15 @@ import (
 	"sync/atomic"
 )
 
-// A learner is all that is known of one kind.
+// A learner is all that is known of one kind, at one distance.
 type learner struct {
 	family  atomic.Pointer[family]
 	offered atomic.Uint32 // readings since the last call of Fit
 	stride  atomic.Uint32 // one reading in this many is sampled
+
+	// These are only in the learner of near readings.
+	distant distant
+	leaps   leaps
 
 	mu        sync.Mutex
 	reservoir reservoir
@@ -46,6 +50,11 @@ func newLearner(capacity int) *learner {
 	return l
 }
 
+// byDistance is for a learner of near readings.
+func (l *learner) byDistance() [nearAhead + 1]*learner {
+	return [...]*learner{farAhead: l.distant[farAhead], behind: l.distant[behind], nearAhead: l}
+}
+
 // strideAfter thins a burst, as when a log is replayed, before Fit has seen it.
 func (l *learner) strideAfter(offered uint32) uint32 {
 	return max(l.stride.Load(), offered/layoutSamples)
@@ -73,7 +82,7 @@ func (l *learner) skip(meter uint64, fcnt uint32) bool {
 	return true
 }
 
-func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte) {
+func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte, overtaken bool) {
 	stride := l.strideAfter(l.offered.Add(1))
 	// A rare layout, or a new one, is sampled more often than a common one.
 	draw, rarity := lotOf(meter, fcnt).draw(stride), 1.0
@@ -86,19 +95,21 @@ func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte) {
 	if draw >= rarity {
 		return
 	}
-	s := sample{meter: uint32(mix(meter)), gap: uint16(t.Gap(fcnt)), data: slices.Concat(t, reading)}
+	s := sample{meter: uint32(mix(meter)), gap: uint16(t.Gap(fcnt)), overtaken: overtaken, data: slices.Concat(t, reading)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.reservoir.add(s)
 }
 
-func (l *learner) tick() {
+// tick returns the readings that were offered since its last call.
+func (l *learner) tick() int {
 	offered := l.offered.Swap(0)
 	l.recent += float64(offered) - l.recent/turnoverFits
 	l.idle++
 	if offered > 0 {
 		l.idle = 0
 	}
+	return int(offered)
 }
 
 // A need is how much a kind wants refitting.
@@ -137,7 +148,7 @@ func (l *learner) samples() []sample {
 }
 
 // fit fits the sample, which is of n-byte readings.
-func (l *learner) fit(n int) *family {
+func (l *learner) fit(n int, fitRows func([]row) *family) *family {
 	l.mu.Lock()
 	samples := slices.Clone(l.reservoir.samples)
 	l.reservoir.fresh, l.meters = 0, len(l.reservoir.held)
@@ -148,7 +159,7 @@ func (l *learner) fit(n int) *family {
 	}
 	rows := rowsOf(samples, n)
 	l.rows = len(rows)
-	return fitFamily(rows)
+	return fitRows(rows)
 }
 
 // adopt takes over saved samples, unless it has as many.

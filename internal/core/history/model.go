@@ -15,6 +15,8 @@ type Model struct {
 	probes []probe
 	gaps   [maxProbes + 1]float64 // see gapShares
 	bits   float32                // the mean surprise of a reading
+	// distant is its kind's, unless it is distant itself.
+	distant distant
 }
 
 const (
@@ -26,10 +28,14 @@ const (
 )
 
 // fitModel returns nil if the rows are unpredictable. They must be in
-// no particular order.
-func fitModel(rows []row) *Model {
+// no particular order. For distant ones, usual is the model of their layout's near readings,
+// which knows the period, and the steps that overflow their numbers in a long gap.
+func fitModel(rows []row, usual *Model) *Model {
 	n := rows[0].n
 	m := &Model{period: usualGap(rows), trees: make([]*node, n)}
+	if usual != nil {
+		m.period = usual.period
+	}
 	order := make([]uint16, len(rows))
 	for r := range rows {
 		rows[r].ask(rows[r].gap, m.period)
@@ -38,6 +44,9 @@ func fitModel(rows []row) *Model {
 	columns, drafts := make([]*column, n), make([]*draft, n)
 	foreseen := float32(8 * n)
 	for i, list := range candidates(rows) {
+		if usual != nil && !slices.ContainsFunc(list, func(c candidate) bool { return c.guess == usual.sketches[0].guesses[i] }) {
+			list = append(list, candidate{guess: usual.sketches[0].guesses[i]})
+		}
 		columns[i] = newColumn(rows, i, list)
 		drafts[i] = columns[i].draft(order)
 		foreseen -= drafts[i].bits / float32(len(rows))

@@ -72,21 +72,42 @@ func (ms *Models) add(kind Kind) *learner {
 		kind.Type = ""
 	}
 	l := newLearner(capacity(kind.Len, 1/float64(len(learners)+1), nil))
+	for r := range l.distant {
+		l.distant[r] = newLearner(l.reservoir.capacity)
+	}
 	learners[kind] = l
 	ms.learners.Store(&learners)
 	return l
 }
 
-// Learn offers a delivered reading, with the meter's trace from before it was
+// Learn offers a meter's newest reading, with its trace from before that was
 // pushed. At most it copies them: the work is left to Fit. Meter is any number
 // that tells meters apart.
 func (ms *Models) Learn(kind Kind, meter uint64, t Trace, fcnt uint32, reading []byte) {
-	if !kind.fits(t) || len(reading) != kind.Len || t.Gap(fcnt) <= 0 {
-		return
+	if l := ms.offer(kind, meter, t, fcnt, reading, false); l != nil && t.Gap(fcnt) >= leastLeap && t.Gap(fcnt) != int(t[gapAt]) {
+		l.leaps.note(t.Gap(fcnt))
 	}
-	if l := ms.add(kind); l != nil {
-		l.offer(meter, t, fcnt, reading)
+}
+
+// LearnOvertaken is Learn for a reading that came after a later one. The trace is of any other, on either side.
+func (ms *Models) LearnOvertaken(kind Kind, meter uint64, t Trace, fcnt uint32, reading []byte) {
+	ms.offer(kind, meter, t, fcnt, reading, true)
+}
+
+// offer returns the kind's learner, if it is predictable.
+func (ms *Models) offer(kind Kind, meter uint64, t Trace, fcnt uint32, reading []byte, overtaken bool) *learner {
+	if !kind.fits(t) || len(reading) != kind.Len || t.Gap(fcnt) == 0 {
+		return nil
 	}
+	l, r := ms.add(kind), distanceOf(t, t.Gap(fcnt))
+	predictable := l != nil && l.family.Load() != nil
+	if predictable || l != nil && r == nearAhead {
+		l.byDistance()[r].offer(meter, t, fcnt, reading, overtaken)
+	}
+	if !predictable {
+		return nil
+	}
+	return l
 }
 
 // Skip reports whether neither Learn nor the Index has any use for a reading, which then
@@ -133,18 +154,20 @@ func (ms *Models) familyOf(kind Kind) *family {
 // Fit refits the kinds whose samples have changed enough, which takes up to a few
 // tenths of a second each. Call it about once a second, away from anything urgent:
 // it is also the models' clock. It reports whether some meters have fingerprints
-// for the first time, so that the Index should be refilled from the traces.
+// for the first time, or have leapt, so that the Index should be refilled from the traces.
 func (ms *Models) Fit() (refill bool) {
 	ms.fitting.Lock()
 	defer ms.fitting.Unlock()
 	learners := *ms.learners.Load()
 	readings := 1.0
 	for _, l := range learners {
-		l.tick()
+		l.distant[behind].tick()
+		refill = l.leaps.tick(l.tick()+l.distant[farAhead].tick()) || refill
 		readings += l.recent
 	}
 	type work struct {
-		kind Kind
+		kind     Kind
+		distance distance
 		need
 	}
 	var due []work
@@ -154,11 +177,13 @@ func (ms *Models) Fit() (refill bool) {
 			continue
 		}
 		share := max(1/float64(len(learners)), l.recent/readings)
-		if need := l.plan(capacity(kind.Len, share, l.family.Load())); need.staleness >= 1 {
-			due = append(due, work{kind, need})
+		for r, one := range l.byDistance() {
+			if need := one.plan(capacity(kind.Len, share, l.family.Load())); need.staleness >= 1 {
+				due = append(due, work{kind, distance(r), need})
+			}
 		}
 	}
-	slices.SortFunc(due, func(a, b work) int { return cmp.Or(cmp.Compare(b.staleness, a.staleness), a.kind.compare(b.kind)) })
+	slices.SortStableFunc(due, func(a, b work) int { return cmp.Or(cmp.Compare(b.staleness, a.staleness), a.kind.compare(b.kind)) })
 	ms.credit = min(ms.credit+rowsPerFit, layoutSamples)
 	for _, w := range due {
 		if !w.growing {
@@ -167,7 +192,7 @@ func (ms *Models) Fit() (refill bool) {
 			}
 			ms.credit -= w.cost
 		}
-		refill = ms.refit(w.kind, learners[w.kind]) || refill
+		refill = ms.refit(w.kind, learners[w.kind], w.distance) || refill
 	}
 	return refill
 }
@@ -181,13 +206,20 @@ func (ms *Models) drop(kind Kind) {
 }
 
 // refit reports whether one of the kind's layouts has only masks that are new to the kind.
-func (ms *Models) refit(kind Kind, l *learner) (refill bool) {
-	f := l.fit(kind.Len)
+func (ms *Models) refit(kind Kind, near *learner, r distance) (refill bool) {
+	l, fitRows := near.byDistance()[r], fitFamily
+	if r != nearAhead {
+		fitRows = cmp.Or(near.family.Load(), new(family)).fitDistant
+	}
+	f := l.fit(kind.Len, fitRows)
 	had, used := l.family.Load().masks(), ms.masks(kind.Len)
 	predictable := false
 	for _, layout := range f.layouts {
 		if m := layout.model; m != nil {
 			used, predictable = m.chooseMasks(had, used), true
+			if r == nearAhead {
+				m.distant = near.distant
+			}
 			kept := slices.ContainsFunc(m.masks, func(m *mask) bool { return slices.ContainsFunc(had, m.equal) })
 			refill = refill || len(m.masks) > 0 && !kept
 		}
@@ -196,7 +228,7 @@ func (ms *Models) refit(kind Kind, l *learner) (refill bool) {
 		f = nil
 	}
 	l.family.Store(f)
-	return refill
+	return refill && (r == nearAhead || r == farAhead && near.leaps.likeliest() != nil)
 }
 
 // masks returns those that the models for n-byte readings use.

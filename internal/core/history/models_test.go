@@ -10,7 +10,7 @@ import (
 func TestNothingIsSpentOnRandomReadings(t *testing.T) {
 	f := newFleet(1, 50, randomBytes)
 	n := newNode()
-	if got := n.play(f.send(1500)); got.predicted > 0 || n.refills > 0 || slices.Max(n.index.table.Load().words) != 0 {
+	if got := n.play(f.send(1500)); got.predicted > 0 || n.refills > 0 || slices.Max(n.index.table.Load().buckets) != 0 {
 		t.Errorf("%v, with %d refills", got, n.refills)
 	}
 }

@@ -87,27 +87,31 @@ func (b *Byte) eachMass(visit func(v byte, mass uint16)) {
 	}
 }
 
+// Floor returns the chance that every value has at least.
+func (b *Byte) Floor() float32 { return b.floor }
+
+// AboveFloor visits what some values have beyond that. A value may come more than once.
+func (b *Byte) AboveFloor(visit func(v byte, chance float32)) {
+	b.eachMass(func(v byte, mass uint16) { visit(v, b.scale*float32(mass)) })
+	for k, rival := range b.rivals {
+		if b.chances[k] > 0 {
+			visit(rival, b.chances[k])
+		}
+	}
+}
+
 // Table fills in the chance of every value.
 func (b *Byte) Table(p *[256]float32) {
 	for v := range p {
 		p[v] = b.floor
 	}
-	b.eachMass(func(v byte, mass uint16) { p[v] += b.scale * float32(mass) })
-	for k, rival := range b.rivals {
-		p[rival] += b.chances[k]
-	}
+	b.AboveFloor(func(v byte, chance float32) { p[v] += chance })
 }
 
 // Ones returns the chance that each bit is set, the least significant first.
 func (b *Byte) Ones() (p [8]float32) {
-	// Each bit has a 16-bit lane, which the masses cannot overflow.
-	var lanes [2]uint64
-	b.eachMass(func(v byte, mass uint16) {
-		lanes[0] += nibbleLanes[v&15] * uint64(mass)
-		lanes[1] += nibbleLanes[v>>4] * uint64(mass)
-	})
-	for j := range p {
-		p[j] = 128*b.floor + b.scale*float32(uint16(lanes[j/4]>>(j%4*16)))
+	for j, mass := range b.massOfOnes() {
+		p[j] = 128*b.floor + b.scale*float32(mass)
 	}
 	for k, chance := range b.chances {
 		for j := 0; j < len(p) && chance > 0; j++ {
@@ -115,6 +119,27 @@ func (b *Byte) Ones() (p [8]float32) {
 		}
 	}
 	return p
+}
+
+func (b *Byte) massOfOnes() (masses [8]uint16) {
+	if ones := b.leaf.ones; ones != nil {
+		for j := range masses {
+			// Where the guess has the bit set, the other offsets leave it so.
+			mass, set := ones[1<<j|b.guessed&(1<<j-1)], -uint16(b.guessed>>j&1)
+			masses[j] = mass + set&(ones[0]-2*mass)
+		}
+		return masses
+	}
+	// Each bit has a 16-bit lane, which the masses cannot overflow.
+	var lanes [2]uint64
+	b.eachMass(func(v byte, mass uint16) {
+		lanes[0] += nibbleLanes[v&15] * uint64(mass)
+		lanes[1] += nibbleLanes[v>>4] * uint64(mass)
+	})
+	for j := range masses {
+		masses[j] = uint16(lanes[j/4] >> (j % 4 * 16))
+	}
+	return masses
 }
 
 var nibbleLanes = func() (lanes [16]uint64) {

@@ -20,8 +20,10 @@ const (
 // A sample may have no gaps by luck, so a few are made up.
 func gapShares(rows []row) (shares [maxProbes + 1]float64) {
 	const madeUp = 0.03
+	// The gaps in a backlog close as other stations fill them.
+	rows = slices.DeleteFunc(slices.Clone(rows), func(r row) bool { return r.overtaken && r.periods != 1 })
 	for r := range rows {
-		if rows[r].periods < len(shares) {
+		if rows[r].periods > 0 && rows[r].periods < len(shares) {
 			shares[rows[r].periods] += (1 - madeUp) / float64(len(rows))
 		}
 	}

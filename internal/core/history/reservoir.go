@@ -8,9 +8,10 @@ import (
 
 // A sample is one delivered reading and the trace before it. It is immutable.
 type sample struct {
-	meter uint32 // a hash
-	gap   uint16
-	data  []byte // the trace, then the reading
+	meter     uint32 // a hash
+	gap       uint16 // the low bits of Trace.Gap
+	overtaken bool   // which is not saved
+	data      []byte // the trace, then the reading
 }
 
 // A reservoir is a bounded sample of one kind's readings, in which no meter has
@@ -110,8 +111,8 @@ func rowsOf(samples []sample, n int) []row {
 	for _, s := range samples {
 		held[s.meter]++
 		if held[s.meter] <= most {
-			r := row{unpack(s.data[:TraceSize(n)], space), s.data[TraceSize(n):], s.meter}
-			r.ask(int(s.gap), 1)
+			r := row{unpack(s.data[:TraceSize(n)], space), s.data[TraceSize(n):], s.meter, s.overtaken}
+			r.ask(int(s.gap+lateCounters)-lateCounters, 1)
 			rows, space = append(rows, r), space[featureCount(n):]
 		}
 	}

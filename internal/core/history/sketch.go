@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -20,21 +21,21 @@ const (
 // A sketch is the cheap part of a model, for gaps in one range: a single guess for
 // each byte, and the bits that it nearly always gets right.
 type sketch struct {
-	guesses []guess
-	errors  [][8]float32 // how often each bit of each guess is wrong
-	sure    []byte
-	count   int     // of sure bits
-	moving  []uint8 // the bytes with sure bits that do not just stay as they were
+	guesses    []guess
+	errors     [][8]float32 // how often each bit of each guess is wrong
+	sure, firm []byte
+	count      int     // of sure bits
+	moving     []uint8 // the bytes with sure bits that do not just stay as they were
 }
 
 // sketchPeriods is the shortest gap of each sketch, in periods.
 var sketchPeriods = [...]int{1, 2, 3, 5, 9}
 
-// sureError is how often a sure bit may be wrong.
-const sureError = 0.2
+// These are how often a sure bit may be wrong, and a firm one.
+const sureError, firmError = 0.2, 0.003
 
 func sketchFor(periods int) (k int) {
-	for k+1 < len(sketchPeriods) && sketchPeriods[k+1] <= periods {
+	for k+1 < len(sketchPeriods) && sketchPeriods[k+1] <= max(periods, -periods) {
 		k++
 	}
 	return k
@@ -46,6 +47,9 @@ func (m *Model) fitSketches(rows []row, columns []*column) {
 		k := sketchFor(rows[r].periods)
 		groups[k] = append(groups[k], r)
 	}
+	if len(groups[0]) < leastRows/2 { // the rows are distant ones
+		groups[0] = slices.Concat(groups[:]...)
+	}
 	for k, group := range groups {
 		if k > 0 && len(group) < leastRows/2 {
 			// Guesses allow for the gap, so a nearer sketch is still mostly right.
@@ -55,14 +59,17 @@ func (m *Model) fitSketches(rows []row, columns []*column) {
 		s := &m.sketches[k]
 		for i, c := range columns {
 			g, errors := c.steadiest(group)
-			var sure byte
+			var sure, firm byte
 			for j, e := range errors {
 				if e < sureError {
 					sure |= 1 << j
 				}
+				if e < firmError {
+					firm |= 1 << j
+				}
 			}
 			s.guesses, s.errors, s.sure = append(s.guesses, g), append(s.errors, errors), append(s.sure, sure)
-			s.count += bits.OnesCount8(sure)
+			s.count, s.firm = s.count+bits.OnesCount8(sure), append(s.firm, firm)
 			if sure != 0 && g != c.candidates[asItWas].guess {
 				s.moving = append(s.moving, uint8(i))
 			}
@@ -113,6 +120,14 @@ func (s *sketch) likeness(guessed, got []byte) float64 {
 	return float64(s.count-2*wrong) / math.Sqrt(float64(max(s.count, 1)))
 }
 
+// Guess writes a cheap guess at the reading numbered fcnt to dst, in about 0.2 µs. It returns the bits of
+// it that are hardly ever wrong, which the caller must not change.
+func (m *Model) Guess(dst []byte, t Trace, fcnt uint32) (firm []byte) {
+	var space viewSpace
+	v := unpack(t, space[:])
+	return m.guessAt(dst, &v, t.Gap(fcnt)).firm
+}
+
 // Likeness compares a decrypted reading, which may be damaged, with the guess for fcnt.
 func (m *Model) Likeness(t Trace, fcnt uint32, reading []byte) float64 {
 	var space viewSpace
@@ -123,19 +138,23 @@ func (m *Model) Likeness(t Trace, fcnt uint32, reading []byte) float64 {
 
 // Match returns which of count counters, starting at from, makes one of a
 // transmission's cipher texts most like the guess. It stops at one that is Certain.
-// It skips counters that the trace has passed, and cipher texts of other lengths.
+// It skips the trace's own counter, and cipher texts of other lengths.
 func (m *Model) Match(t Trace, stream *frame.KeyStream, from uint32, count int, ciphers [][]byte) (fcnt uint32, likeness float64) {
 	var space viewSpace
 	var room [maxLen]byte
 	v := unpack(t, space[:])
 	guessed := room[:v.n]
 	fcnt = from
+	distance, model := nearAhead, m
 	for k := range uint32(count) {
 		gap := t.Gap(from + k)
-		if gap <= 0 {
+		if gap == 0 {
 			continue
 		}
-		s := m.guessAt(guessed, &v, gap)
+		if r := distanceOf(t, gap); r != distance {
+			distance, model = r, m.within(r, &v)
+		}
+		s := model.guessAt(guessed, &v, gap)
 		stream.XOR(guessed, from+k)
 		for _, cipher := range ciphers {
 			if len(cipher) != v.n {

@@ -47,6 +47,15 @@ func (t Trace) parts() (last, changed, earlier, steps []byte) {
 // Known reports whether the trace holds a reading.
 func (t Trace) Known() bool { return len(t) > pushesAt && t[pushesAt] != 0 }
 
+// Settled reports whether it has had two readings. It then has bits in all its parts but earlier.
+func (t Trace) Settled() bool { return t.Known() && t[pushesAt] >= 2 }
+
+// Sound is Known for bytes from elsewhere, which may have any length.
+func (t Trace) Sound() bool { return t.Known() && len(t) < len(readingLens) && readingLens[len(t)] > 0 }
+
+// Renumber gives the last reading another counter.
+func (t Trace) Renumber(fcnt uint32) { binary.LittleEndian.PutUint16(t, uint16(fcnt)) }
+
 // Last returns the last reading. It points into the trace.
 func (t Trace) Last() []byte { return t[lastAt : lastAt+int(readingLens[len(t)])] }
 

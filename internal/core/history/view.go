@@ -12,7 +12,7 @@ const maxLen = frame.MaxReadingLen
 // one-byte features.
 type view struct {
 	n       int
-	gap     int // counters since the last reading
+	gap     int // counters since the last reading; negative for an earlier one
 	periods int // the same in readings of this kind, which may not use every counter
 	x       []byte
 }
@@ -67,12 +67,15 @@ func bytesOf(b byte) uint64 {
 
 // ask sets the gap. A period is the usual gap between readings of this kind.
 func (v *view) ask(gap, period int) {
-	v.gap = max(gap, 1)
+	v.gap = max(gap, -gap, 1)
 	v.periods = v.gap
 	if period > 1 {
 		v.periods = max((v.gap+period/2)/period, 1)
 	}
 	v.x[perByte*v.n+periodsFeature] = byte(min(v.periods, 255))
+	if gap < 0 {
+		v.gap, v.periods = gap, -v.periods
+	}
 }
 
 func (v *view) last() []byte     { return v.x[:v.n] }
@@ -83,6 +86,7 @@ func (v *view) lastGap() int     { return int(v.x[perByte*v.n+lastGapFeature]) }
 // A row is a view and the reading that really came.
 type row struct {
 	view
-	reading []byte
-	meter   uint32
+	reading   []byte
+	meter     uint32
+	overtaken bool
 }

@@ -24,6 +24,26 @@ func (s *bitset) setSpan(of span) {
 	}
 }
 
+// before returns the last set bit below one, or -1.
+func (s *bitset) before(at int) int {
+	for at--; at >= 0; at = at&^63 - 1 {
+		if rest := s[at>>6] << (63 - at&63); rest != 0 {
+			return at - bits.LeadingZeros64(rest)
+		}
+	}
+	return -1
+}
+
+// after returns the first set bit above one, or the end.
+func (s *bitset) after(at, end int) int {
+	for at++; at < end; at = at | 63 + 1 {
+		if rest := s[at>>6] >> (at & 63); rest != 0 {
+			return at + bits.TrailingZeros64(rest)
+		}
+	}
+	return end
+}
+
 func (s *bitset) load(data []byte) {
 	var padded [8 * maxWords]byte
 	copy(padded[:], data)
@@ -67,6 +87,15 @@ func exp2(x float32) float32 {
 	whole := uint32(x)
 	m := x - float32(whole)
 	return math.Float32frombits(whole<<23) * (1 + m - 0.343*m*(1-m))
+}
+
+// larger and smaller are max and min for numbers that are not negative, at a third of the cost.
+func larger(a, b float32) float32 {
+	return math.Float32frombits(max(math.Float32bits(a), math.Float32bits(b)))
+}
+
+func smaller(a, b float32) float32 {
+	return math.Float32frombits(min(math.Float32bits(a), math.Float32bits(b)))
 }
 
 func abs(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }

@@ -145,6 +145,8 @@ type prices struct {
 	gap    []float32 // of each later one, by the cells between
 	rest   []float32 // of the cells after the last
 	random []float32 // of the value in each cell of a burst
+	// eight has, if each cell is a bit, that of a flip and those among the next seven, but for what leads up to it.
+	eight *[256]float32
 }
 
 func newPrices(c *chain) prices {
@@ -165,6 +167,13 @@ func newPrices(c *chain) prices {
 	for k := range c.cells() {
 		p.random = append(p.random, float32(len(c.bitsOf(k))))
 	}
+	if c.width == 1 {
+		p.eight = &[256]float32{1: 1}
+		for flips := uint(3); flips < 256; flips += 2 {
+			gap := bits.TrailingZeros(flips >> 1)
+			p.eight[flips] = 1 + p.gap[gap] + p.eight[flips>>(gap+1)]
+		}
+	}
 	return p
 }
 
@@ -173,20 +182,22 @@ const neverCost = 1e6
 
 // cost returns the cost of a damaged copy having exactly these flips.
 func (p *prices) cost(flips []uint64) (cost float32) {
-	if p.width > 1 {
-		var hit [maxCellWords]uint64
+	table, next := p.lead, 0
+	if p.eight != nil {
 		for w, v := range flips {
-			for ; v != 0; v &= v - 1 {
-				k := p.cellOf[64*w+bits.TrailingZeros64(v)]
-				hit[k>>6] |= 1 << (k & 63)
+			for v != 0 {
+				at := bits.TrailingZeros64(v) & 63
+				some := uint8(v >> at)
+				cost += table[64*w+at-next] + p.eight[some]
+				table, next, v = p.gap, 64*w+at+bits.Len8(some), v&^(0xff<<at)
 			}
 		}
-		flips = hit[:p.words()]
-	}
-	table, next := p.lead, 0
-	for w, v := range flips {
-		for ; v != 0; v &= v - 1 {
-			k := 64*w + bits.TrailingZeros64(v)
+	} else {
+		var hit [maxCellWords]uint64
+		for at := range ones(flips) {
+			hit[p.cellOf[at]>>6] |= 1 << (p.cellOf[at] & 63)
+		}
+		for k := range ones(hit[:p.words()]) {
 			cost += table[k-next] + p.random[k]
 			table, next = p.gap, k+1
 		}

@@ -23,6 +23,8 @@ type code struct {
 	columns     []vec // what flipping each bit does to them
 
 	addrAt    []uint16 // the frame bit of each bit of the NwkAddr
+	bareAt    []uint16 // of the prefix, where it is not folded
+	parityAt  []uint16 // of the chunks' checks, where each is one bit
 	readingAt []uint16 // and of the reading
 	readingOf []uint16 // the reverse, for the bits in inReading
 	inReading bitset
@@ -51,6 +53,20 @@ func codeFor(l *frame.Layout) *code {
 	return c.(*code)
 }
 
+// codeCache spares one goroutine the look-up for the few layouts that a fleet has, one for each data rate.
+type codeCache [8]struct {
+	layout *frame.Layout
+	*code
+}
+
+func (c *codeCache) of(l *frame.Layout) *code {
+	last := &c[l.Size()%len(c)]
+	if last.layout != l {
+		last.layout, last.code = l, codeFor(l)
+	}
+	return last.code
+}
+
 func newCode(l *frame.Layout) *code {
 	c := &code{layout: l, bits: 8 * l.Size(), words: (l.Size() + 7) / 8, equations: l.Spec().CheckBits() + headerBits}
 	for k := range l.Chunks() {
@@ -58,10 +74,16 @@ func newCode(l *frame.Layout) *code {
 		for i := 8 * from; i < 8*to; i++ {
 			c.columns, c.chunkOf = append(c.columns, compact(l.Column(i))), append(c.chunkOf, uint8(k))
 		}
+		if l.Spec().ChunkCheckBits == 1 {
+			c.parityAt = append(c.parityAt, uint16(8*to-1))
+		}
 	}
 	for at := range c.bits {
 		if l.Field(at) == frame.FieldAddr {
 			c.addrAt = append(c.addrAt, uint16(at))
+		}
+		if c.hitsEnd(c.columns[at]) {
+			c.bareAt = append(c.bareAt, uint16(at))
 		}
 	}
 	c.readingOf = make([]uint16, c.bits)
@@ -93,13 +115,18 @@ func (c *code) global() int { return c.layout.Spec().ChecksumBits() + headerBits
 
 func (c *code) unfolded() int { return frame.PrefixBits - c.layout.Spec().FoldedAddrBits }
 
+// hitsEnd reports whether a syndrome has any of those.
+func (c *code) hitsEnd(s vec) bool {
+	return s.Lo&(1<<frame.PrefixBits-1)>>c.layout.Spec().FoldedAddrBits != 0
+}
+
 // evidence returns how unlikely it is, in bits, that other damage gives the same
 // syndrome. Most damage leaves most of the local equations at zero.
 func (c *code) evidence(marks frame.Marks, syndrome vec) float32 {
 	const someMarks, hitEnd = 1.5, 2.5
 	spec := c.layout.Spec()
 	n := float32(c.global()+max(spec.ChunkCheckBits-1, 0)*marks.Count()) + someMarks
-	if syndrome.Lo&(1<<frame.PrefixBits-1)>>spec.FoldedAddrBits != 0 {
+	if c.hitsEnd(syndrome) {
 		n += float32(c.unfolded()) + hitEnd
 	}
 	return n

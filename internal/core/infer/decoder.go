@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/repair"
 )
@@ -9,7 +8,7 @@ import (
 // A decoder holds the scratch space of searches with a prediction.
 type decoder struct {
 	*code
-	of         *frame.Layout // the code's
+	codes      codeCache
 	shares     repair.Shares
 	prediction history.Prediction
 	expected   []byte       // its likeliest reading, before any copy has refined it
@@ -19,10 +18,10 @@ type decoder struct {
 	copies []heard
 	heard  [maxCopies]heard
 
-	plan             plan
-	sparing, hurried bool // see repair.Hints
-	work, limit      int
-	sure             bool // an offer is so likely that looking further is wasted
+	plan        plan
+	hints       repair.Hints
+	work, limit int
+	sure        bool // an offer is so likely that looking further is wasted
 
 	views     []*view
 	groupNorm float32 // see view.norm
@@ -43,9 +42,7 @@ type decoder struct {
 // first. Full and Deep leave out what Quick gives, if that was tried. The result is valid
 // until the next call.
 func (d *decoder) candidates(copies []repair.Copy, m *Match, hints *repair.Hints, effort repair.Effort, quickTried bool) []repair.Candidate {
-	if d.of != m.Layout {
-		d.of, d.code = m.Layout, codeFor(m.Layout)
-	}
+	d.code = d.codes.of(m.Layout)
 	m.Model.Predict(&d.prediction, m.Trace, m.FCnt)
 	d.expected = resize(d.expected, len(d.prediction.Bytes))
 	for i := range d.expected {
@@ -61,7 +58,7 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, hints *repair.Hints
 		d.ones[i] = d.prediction.Bytes[i].Ones()
 	}
 	d.shares, d.work, d.offers, d.offered = hints.DamagePrior.Shares(), 0, d.offers[:0], d.offered[:0]
-	d.views, d.groupNorm, d.sparing, d.hurried = d.views[:0], neverCost, hints.Sparing, hints.Hurried
+	d.views, d.groupNorm, d.hints = d.views[:0], neverCost, *hints
 	d.search(repair.Quick, 0)
 	if effort != repair.Quick {
 		if quickTried {

@@ -1,6 +1,8 @@
 package infer
 
 import (
+	"cmp"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/repair"
@@ -9,20 +11,52 @@ import (
 // Sender is a meter that may have sent a frame, in one of its formats. A meter
 // that sends on port 0 or 226 encrypts with its network key, and cannot be one.
 type Sender struct {
-	Layout  *frame.Layout // of any profile but plain
+	Layout  *frame.Layout // a Picker passes over plain ones
 	Session uint64
 	Addr    frame.DevAddr
 	Next    uint32 // one more than the highest counter delivered or imported
 	AppKey  frame.Key
 	Trace   history.Trace  // which must not change while the Sender or a Match of it is in use
 	Model   *history.Model // for that trace; nil if it cannot be predicted
+	// Usual is the header of its usual frames. If they are confirmed, it waits for an answer.
+	Usual frame.Header
+	// Elsewhere is nil if its frames can only lie just ahead of Next.
+	Elsewhere *Elsewhere
+}
+
+// Elsewhere has a sender's other counters, as in a backlog or after an outage. It is immutable.
+type Elsewhere struct {
+	// PickNear tries the Likely ones, and Pick then the Possible ones, in order.
+	Likely, Possible []Stretch
+	// Bookmarks are traces of earlier readings.
+	Bookmarks []history.Trace
+}
+
+// Stretch is some counters in a row.
+type Stretch struct {
+	From  uint32
+	Count int
+}
+
+// Nearest returns the trace that predicts a counter best. Of two that are as near, that is the earlier.
+func (s *Sender) Nearest(fcnt uint32) history.Trace {
+	distance := func(t history.Trace) uint { return uint(max(2*t.Gap(fcnt), 1-2*t.Gap(fcnt)) - 2) } // its own counter comes last
+	best := s.Trace
+	if s.Elsewhere != nil {
+		for _, t := range s.Elsewhere.Bookmarks {
+			if distance(t) < distance(best) {
+				best = t
+			}
+		}
+	}
+	return best
 }
 
 // Match is the likeliest sender and counter of a transmission. The zero value is
 // none. It is immutable.
 type Match struct {
-	Sender
-	FCnt uint32
+	Sender // with the trace that is nearest to FCnt, and the model for that distance
+	FCnt   uint32
 	// Likeness is how much more like the prediction than chance the best copy is,
 	// in standard deviations.
 	Likeness float64
@@ -41,10 +75,32 @@ func (m *Match) fits(data []byte) bool {
 	return m.Layout.Addr(data) == m.Addr && m.Layout.Counter(data) == m.FCnt&0xff
 }
 
-// The counters that Pick tries, from a sender's next. Nearly every frame has one
-// of the first, so all senders get those before any gets the rest. The last is as
-// far as verify.Near looks.
-var counterRanges = [...]span{{0, 2}, {2, 28}}
+// A stage is some of the counters that Pick tries. Nearly every frame has one
+// of the first, so all senders get those before any gets the rest.
+type stage int
+
+const (
+	likelyCounters stage = iota
+	nearCounters         // as far as verify.Near looks
+	possibleCounters
+)
+
+func (s *Sender) counters(space []Stretch, of stage) []Stretch {
+	e := cmp.Or(s.Elsewhere, &nowhere)
+	switch of {
+	case likelyCounters:
+		return append(append(space, Stretch{s.Next, 2}), e.Likely...)
+	case nearCounters:
+		return append(space, Stretch{s.Next + 2, 26})
+	default:
+		return e.Possible
+	}
+}
+
+var nowhere Elsewhere
+
+// plausibleAfar is enough likeness among hundreds of counters. A wrong one has it once in 300,000 tries.
+const plausibleAfar = 4.5
 
 // plausibleNext is enough likeness for the very next counter. Another meter has it
 // once in 160 tries, which is as often as he is Plausible with any of the others.
@@ -53,27 +109,28 @@ const plausibleNext = 2.5
 // A Picker finds who sent a transmission. Use one for each goroutine. The zero
 // value is ready.
 type Picker struct {
-	streams []*frame.KeyStream
+	streams []frame.KeyStream // of the senders that may have sent the copies
 	ciphers [repair.MaxCopies][]byte
 }
 
 // Pick returns the better of best and the senders' best match with any of the
 // copies. Senders with no model, or of another length, cost nothing. The others
-// cost a key expansion, which is its only allocation unless it finds a match.
+// cost a key expansion. It allocates nothing unless it finds a match.
 func (p *Picker) Pick(best Match, copies []repair.Copy, senders []Sender) Match {
-	return p.pick(best, copies, senders, counterRanges[:])
+	return p.pick(best, copies, senders, possibleCounters)
 }
 
 // PickNear is Pick for senders that have missed one reading at most. Where none
 // of them sent the copies, it takes a fifth of the time.
 func (p *Picker) PickNear(best Match, copies []repair.Copy, senders []Sender) Match {
-	return p.pick(best, copies, senders, counterRanges[:1])
+	return p.pick(best, copies, senders, likelyCounters)
 }
 
-func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, ranges []span) Match {
+func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, last stage) Match {
 	p.streams = resize(p.streams, len(senders))
 	defer clear(p.streams)
-	for _, counters := range ranges {
+	var space [8]Stretch
+	for stage := range last + 1 {
 		for i := range senders {
 			s := &senders[i]
 			if best.Certain() {
@@ -83,14 +140,23 @@ func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, ranges
 			if len(ciphers) == 0 {
 				continue
 			}
-			if p.streams[i] == nil {
-				p.streams[i] = (&frame.Session{Addr: s.Addr, AppSKey: s.AppKey}).KeyStream(1)
+			if stage == likelyCounters {
+				p.streams[i] = *(&frame.Session{Addr: s.Addr, AppSKey: s.AppKey}).KeyStream(1)
 			}
-			fcnt, likeness := s.Model.Match(s.Trace, p.streams[i], s.Next+uint32(counters.from), counters.to-counters.from, ciphers)
-			if likeness > best.Likeness && (likeness >= history.Plausible || fcnt == s.Next && likeness >= plausibleNext) {
-				best = Match{Sender: *s, FCnt: fcnt, Likeness: likeness, stream: make([]byte, s.Layout.ReadingLen())}
-				best.Layout = s.Layout.At(int(copies[0].SF))
-				p.streams[i].XOR(best.stream, fcnt)
+			least := history.Plausible
+			if stage == possibleCounters {
+				least = plausibleAfar
+			}
+			for _, some := range s.counters(space[:0], stage) {
+				fcnt, likeness := s.Model.Match(s.Nearest(some.From), &p.streams[i], some.From, some.Count, ciphers)
+				if likeness > best.Likeness && (likeness >= least || fcnt == s.Next && likeness >= plausibleNext) {
+					best = Match{Sender: *s, FCnt: fcnt, Likeness: likeness, stream: make([]byte, s.Layout.ReadingLen())}
+					best.Layout, best.Trace, best.Elsewhere = s.Layout.At(int(copies[0].SF)), s.Nearest(fcnt), nil
+					best.Model = s.Model.At(best.Trace, fcnt)
+					if p.streams[i].XOR(best.stream, fcnt); best.Certain() {
+						return best
+					}
+				}
 			}
 		}
 	}
@@ -99,7 +165,7 @@ func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, ranges
 
 // ciphersFor returns the encrypted readings in those copies that s could have sent.
 func (p *Picker) ciphersFor(s *Sender, copies []repair.Copy) [][]byte {
-	if s.Model == nil || s.Layout.Profile() == frame.Plain || len(s.Trace) != history.TraceSize(s.Layout.ReadingLen()) {
+	if s.Model == nil || !s.Layout.HasChecks() || len(s.Trace) != history.TraceSize(s.Layout.ReadingLen()) {
 		return nil
 	}
 	n := 0

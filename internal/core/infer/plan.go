@@ -48,11 +48,14 @@ func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 // search runs the rounds of an effort from the given one on.
 func (d *decoder) search(effort repair.Effort, from int) {
 	d.plan, d.sure = plans[effort], false
-	if effort != repair.Quick && !d.sparing && len(d.copies) == 1 && d.layout.Profile() == frame.Full {
+	if effort != repair.Quick && !d.hints.Sparing && len(d.copies) == 1 && d.layout.Profile() == frame.Full {
 		d.plan.work, d.plan.rounds = loneFullWork, len(rounds)
 	}
-	if d.hurried {
+	if d.hints.Hurried || d.hints.Brief {
 		d.plan.work = min(d.plan.work, hurriedWork)
+	}
+	if d.hints.Brief {
+		d.plan.least, d.plan.candidates = plans[repair.Quick].least, plans[repair.Quick].candidates
 	}
 	d.limit = d.work + d.plan.work
 	for r := from; r < d.plan.rounds && !d.done(); r++ {

@@ -45,7 +45,11 @@ func (d *decoder) consider(v *view, t *trail, flips *bitset, ceiling float32) {
 	}
 	*slot = seen
 	d.work += 120
-	odds := ceiling - t.prices.cost(flips[:d.words]) - d.changeCost(v, flips)
+	odds := ceiling - t.prices.cost(flips[:d.words])
+	if odds+v.mostSaved < leastOdds {
+		return
+	}
+	odds -= d.changeCost(v, flips)
 	for i := 0; i < len(v.helpers) && odds >= leastOdds; i++ {
 		odds -= d.damageCost(frame, &v.helpers[i])
 	}

@@ -5,7 +5,8 @@
 // who sent a frame, where most damage is, and what belongs there. The keyless checks
 // settle what is left.
 //
-// A [Picker] finds the sender, and a [Searcher] the candidates. The package is pure,
+// A [Picker] finds the sender, a [Glimpser] the frame if that is easy, and a [Searcher] all candidates.
+// The package is pure,
 // and counts work rather than time. It never holds a network key, so the tag cannot
 // help to build a candidate, and still judges each alone.
 package infer
@@ -22,7 +23,9 @@ import (
 // package repair where that may find more. Use one for each goroutine.
 type Searcher struct {
 	blind     *repair.Solver
+	glimpser  Glimpser
 	decoder   decoder
+	expected  []byte
 	copies    []repair.Copy
 	out, both []repair.Candidate
 	frames    []byte // of both
@@ -80,11 +83,11 @@ func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints 
 	}
 	plain := s.glance(copies, m, hints)
 	if len(plain) > 0 && effort == repair.Quick {
-		s.decoder.expected = s.decoder.expected[:0]
 		return plain
 	}
 	s.out = append(s.out[:0], s.decoder.candidates(copies, m, &hints, effort, len(plain) == 0)...)
-	if s.decoder.sure || m.Certain() && effort != repair.Quick && !s.needsBlind(m) {
+	s.expected = s.decoder.expected
+	if s.decoder.sure || m.Certain() && effort != repair.Quick && (hints.Brief || !s.needsBlind(m)) {
 		return s.out
 	}
 	if m.Certain() {
@@ -101,10 +104,16 @@ func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints 
 	return s.out[:min(len(s.out), repair.MaxCandidates)]
 }
 
-// glance returns the sender's frame if several copies show it between them. That needs
-// no prediction, and takes a fraction of the time.
+// glance returns the sender's frame if its damage is plain to see, or several copies show it between them. That takes a fraction of the time.
 func (s *Searcher) glance(copies []repair.Copy, m *Match, hints repair.Hints) []repair.Candidate {
-	if len(copies) < 2 || !m.Certain() {
+	if !m.Certain() {
+		return nil
+	}
+	if rebuilt := s.glimpser.Glimpse(copies, m); rebuilt != nil {
+		s.out, s.expected = append(s.out[:0], repair.Candidate{Frame: rebuilt, Likely: true}), s.glimpser.Expected()
+		return s.out
+	}
+	if s.expected = nil; len(copies) < 2 {
 		return nil
 	}
 	found := s.blind.Glance(m.Layout, s.withSender(copies, m), hints)
@@ -116,7 +125,7 @@ func (s *Searcher) glance(copies []repair.Copy, m *Match, hints repair.Hints) []
 
 // Expected returns the reading that history expected in the last search, whose match must
 // have been Found. It is empty if that needed no prediction, and valid until the next.
-func (s *Searcher) Expected() []byte { return s.decoder.expected }
+func (s *Searcher) Expected() []byte { return s.expected }
 
 func rankOf(c repair.Candidate) int {
 	if c.Likely {

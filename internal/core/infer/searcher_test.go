@@ -44,6 +44,21 @@ func TestABurstThatNothingShowsIsFoundBesideOneThatShows(t *testing.T) {
 	}
 }
 
+func TestAFlippedParityBitIsFoundBesideABurst(t *testing.T) {
+	const checkOfSecondChunk = 8*27 - 1
+	r := newRig(t, frame.Lean, 40)
+	got := r.share(100, func() *transmission {
+		sent := r.hear(r.send(nil), span{15, 24})
+		c := &sent.copies[0]
+		c.Frame[checkOfSecondChunk/8] ^= 1 << (checkOfSecondChunk % 8)
+		c.Marks = r.layout.Marks(c.Frame)
+		return sent
+	}, repair.Quick, repair.Full)
+	if got < 90 {
+		t.Errorf("recovered %d%%", got)
+	}
+}
+
 func TestAnAlarmIsNotTakenForDamage(t *testing.T) {
 	alarm := func(s *sim.Sent) { copy(s.Payload[30:], "\xde\xad\xbe\xef") }
 	for _, p := range profiles {
@@ -73,10 +88,10 @@ func TestCopiesThatShowTheFrameBetweenThemNeedNoPrediction(t *testing.T) {
 	for range 100 {
 		sent := r.hear(r.hear(r.send(nil), span{10, 14}), span{30, 35})
 		m := r.match(sent)
-		if !r.recovers(sent, m, repair.Quick) {
+		if r.searcher.decoder.work = 0; !r.recovers(sent, m, repair.Quick) {
 			t.Fatalf("%x was not recovered", sent.frame)
 		}
-		if len(r.searcher.Expected()) == 0 {
+		if r.searcher.decoder.work == 0 {
 			plain++
 			// Had the glance been wrong, history's own first guess would still be tried.
 			if !r.recovers(sent, m, repair.Full) {

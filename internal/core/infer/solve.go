@@ -1,7 +1,7 @@
 package infer
 
 import (
-	"math"
+	"encoding/binary"
 	"math/bits"
 	"sort"
 )
@@ -24,6 +24,8 @@ const (
 type move struct {
 	at   uint16
 	cost uint8 // log2 of the odds against it, in steps
+	// likely says that the bit is probably wrong, so that the move is to leave it as it is.
+	likely bool
 }
 
 // halves returns the cost in half bits, which is fine enough to compare solutions.
@@ -41,9 +43,10 @@ type system struct {
 	guess  bitset // the flips that are likelier than not
 	target vec    // what the other flips must add up to
 
-	posed           []doubt
+	likely          []uint16
 	unsorted, moves []move
-	lo, hi          [maxMoves + 1]uint64 // the moves' columns, and then the target
+	columns         *columns
+	pivotOf         [maxMoves]uint8
 
 	pivots  [128]move // by the equation that each settles
 	planes  [4]vec    // their costs, by binary digit
@@ -56,11 +59,6 @@ type system struct {
 type spare struct {
 	move
 	pivots vec // that undo its effect on the equations
-}
-
-// stepsAgainst returns the cost of what has chance p, which is at most a half.
-func stepsAgainst(p float32) uint32 { // a float's bits are nearly its logarithm
-	return (math.Float32bits((1-p)/p) - 127<<23) / (1 << 23 / stepsPerBit)
 }
 
 // A doubt is a bit with the chance that it is wrong.
@@ -87,27 +85,26 @@ func doubtsOf(doubts []doubt, g *grid, wrong []float32) []doubt {
 // a burst. Ties go to the cells from first on.
 func (s *system) pose(c *code, h *heard, doubts []doubt, erased []float32, first int) {
 	copy(s.guess[:c.words], h.addrFlips[:])
-	s.target, s.posed = h.target, resize(s.posed, len(doubts))
-	posed, n := s.posed, 0
+	s.unsorted, s.likely = resize(s.unsorted, len(doubts)), resize(s.likely, len(doubts))
 	from := sort.Search(len(doubts), func(i int) bool { return int(doubts[i].cell) >= first })
-	for _, part := range [...][]doubt{doubts[from:], doubts[:from]} {
-		for _, b := range part {
-			p := erased[b.cell] * b.chance
-			if p > 0.5 {
-				s.guess.flip(int(b.at))
-				p, s.target = 1-p, s.target.Xor(c.columns[b.at])
-			}
-			posed[n].at, posed[n].chance = b.at, p
-			n += count(p > leastChance)
-		}
+	widest.weigh(s.unsorted, doubts[from:], erased)
+	widest.weigh(s.unsorted[len(doubts)-from:], doubts[:from], erased)
+
+	unsorted, likely, n, flips := s.unsorted, s.likely, 0, 0
+	for _, m := range unsorted {
+		unsorted[n], likely[flips] = m, m.at
+		n, flips = n+count(m.cost < costLimit), flips+count(m.likely)
 	}
-	s.unsorted, s.moves = resize(s.unsorted, n), resize(s.moves, n)
-	unsorted, moves := s.unsorted, s.moves
+	target := h.target
+	for _, at := range likely[:flips] {
+		s.guess.flip(int(at))
+		target = target.Xor(c.columns[at])
+	}
+	s.target, s.moves, unsorted = target, resize(s.moves, n), unsorted[:n]
+	moves := s.moves
 	var starts [costLimit + 1]uint16
-	for i := range unsorted {
-		cost := stepsAgainst(posed[i].chance)
-		unsorted[i] = move{posed[i].at, uint8(cost)}
-		starts[cost+1]++
+	for _, m := range unsorted {
+		starts[m.cost+1]++
 	}
 	for cost, sum := 0, uint16(0); cost <= costLimit; cost++ {
 		sum += starts[cost]
@@ -121,75 +118,39 @@ func (s *system) pose(c *code, h *heard, doubts []doubt, erased []float32, first
 
 // eliminate lets the cheapest moves settle the equations, with at most so many
 // more as spares. It returns the solution that uses no spare, if there is one.
-//
-// It works in place. Once a move settles an equation, that equation's bit in the
-// later columns says whether they need the move.
 func (s *system) eliminate(c *code, spares int) (vec, bool) {
-	n, wide := min(len(s.moves), c.equations+spares), c.equations > 64
-	lo, hi := s.lo[:n+1], s.hi[:n+1]
+	if s.columns == nil {
+		s.columns = new(columns)
+	}
+	n := min(len(s.moves), c.equations+spares)
+	lo, hi := s.columns.lo[:n+1], s.columns.hi[:n+1]
 	for i, m := range s.moves[:n] {
 		lo[i], hi[i] = c.columns[m.at].Lo, c.columns[m.at].Hi
 	}
 	lo[n], hi[n] = s.target.Lo, s.target.Hi
-	s.spares, s.planes = s.spares[:0], [len(s.planes)]vec{}
-	s.settled = n
-	var settled vec
+	settled := widest.reduce(s.columns, &s.pivotOf, n, c.equations > 64)
+
+	s.spares, s.settled = s.spares[:0], n
+	var costs [len(s.pivots)]byte
 	for i, m := range s.moves[:n] {
-		var pivot vec
-		switch l, h := lo[i]&^settled.Lo, hi[i]&^settled.Hi; {
-		case l != 0:
-			pivot.Lo, s.pivots[bits.TrailingZeros64(l)] = l&-l, m
-		case h != 0:
-			pivot.Hi, s.pivots[64+bits.TrailingZeros64(h)] = h&-h, m
-		default:
-			if len(s.spares) == 0 {
-				s.settled = i
-			}
-			if len(s.spares) < maxSpares {
-				s.spares = append(s.spares, spare{m, vec{Lo: lo[i], Hi: hi[i]}})
-			}
-			continue
+		if p := s.pivotOf[i]; p != noPivot {
+			s.pivots[p&127], costs[p&127] = m, min((m.cost+uint8(i&3))/(stepsPerBit/2), 15)
+		} else if s.settled = min(s.settled, i); len(s.spares) < maxSpares {
+			s.spares = append(s.spares, spare{m, vec{Lo: lo[i], Hi: hi[i]}})
 		}
-		settled = settled.Xor(pivot)
-		for digits := min((m.cost+uint8(i&3))/(stepsPerBit/2), 15); digits != 0; digits &= digits - 1 {
-			plane := &s.planes[bits.TrailingZeros8(digits)]
-			*plane = plane.Xor(pivot)
-		}
-		if wide {
-			substituteWide(lo[i+1:], hi[i+1:], pivot, vec{Lo: lo[i], Hi: hi[i]}.Xor(pivot))
-		} else {
-			substitute(lo[i+1:], pivot.Lo, lo[i]^pivot.Lo)
-		}
+	}
+	for digit := range s.planes {
+		s.planes[digit] = vec{Lo: planeOf(costs[:64], digit), Hi: planeOf(costs[64:max(64, (c.equations+7)&^7)], digit)}
 	}
 	return vec{Lo: lo[n], Hi: hi[n]}, lo[n]&^settled.Lo|hi[n]&^settled.Hi == 0
 }
 
-// substitute adds rest to the columns that have the pivot's bit.
-//
-//go:noinline
-func substitute(columns []uint64, pivot, rest uint64) {
-	with := func(v uint64) uint64 {
-		sum := v ^ rest
-		if v&pivot == 0 {
-			sum = v
-		}
-		return sum
+// planeOf gathers one binary digit of each of up to 64 bytes, 8 at a time.
+func planeOf(values []byte, digit int) (plane uint64) {
+	for at := 0; at < len(values); at += 8 {
+		plane |= (binary.LittleEndian.Uint64(values[at:]) >> digit & 0x0101010101010101) * 0x0102040810204080 >> 56 << (at & 63)
 	}
-	for ; len(columns) >= 4; columns = columns[4:] {
-		columns[0], columns[1], columns[2], columns[3] = with(columns[0]), with(columns[1]), with(columns[2]), with(columns[3])
-	}
-	for i, v := range columns {
-		columns[i] = with(v)
-	}
-}
-
-func substituteWide(lo, hi []uint64, pivot, rest vec) {
-	hi = hi[:len(lo)]
-	for i := range lo {
-		has := lo[i]&pivot.Lo | hi[i]&pivot.Hi
-		mask := uint64(int64(has|-has) >> 63)
-		lo[i], hi[i] = lo[i]^rest.Lo&mask, hi[i]^rest.Hi&mask
-	}
+	return plane
 }
 
 // list returns about keep solutions: the cheapest, among the about n whose
@@ -221,9 +182,9 @@ func (s *system) list(first vec, n, keep int) []choice {
 	p := &s.planes
 	for i := range choices {
 		c := &choices[i]
-		cost := int(c.cost) + weigh(c.pivots.Lo, p[0].Lo, p[1].Lo, p[2].Lo, p[3].Lo)
+		cost := int(c.cost) + costOf(c.pivots.Lo, p[0].Lo, p[1].Lo, p[2].Lo, p[3].Lo)
 		if c.pivots.Hi != 0 {
-			cost += weigh(c.pivots.Hi, p[0].Hi, p[1].Hi, p[2].Hi, p[3].Hi)
+			cost += costOf(c.pivots.Hi, p[0].Hi, p[1].Hi, p[2].Hi, p[3].Hi)
 		}
 		c.cost = int32(min(cost, len(counts)-1))
 		counts[c.cost]++
@@ -241,8 +202,8 @@ func (s *system) list(first vec, n, keep int) []choice {
 	return best
 }
 
-// weigh adds up the costs of a set of pivots, given their binary digits.
-func weigh(set, ones, twos, fours, eights uint64) int {
+// costOf adds up the costs of a set of pivots, given their binary digits.
+func costOf(set, ones, twos, fours, eights uint64) int {
 	return bits.OnesCount64(set&ones) + 2*bits.OnesCount64(set&twos) + 4*bits.OnesCount64(set&fours) + 8*bits.OnesCount64(set&eights)
 }
 

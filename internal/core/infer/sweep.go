@@ -17,6 +17,7 @@ type sweep struct {
 
 	enters, stays []float32 // the chance of a burst in a cell, after a clear one and after a burst
 	inside        []float32 // and whatever came before; see locate
+	apart         []float32 // and away from the bursts that were drawn; see around
 	summed        []float64 // see hazards
 }
 
@@ -24,12 +25,17 @@ type sweep struct {
 func (s *sweep) run(c *chain, share float32, ratios []float32) {
 	n := c.cells()
 	s.chain, s.enters, s.stays, s.inside, s.summed = c, resize(s.enters, n), resize(s.stays, n), s.inside[:0], s.summed[:0]
+	s.apart = s.apart[:0]
 	// The likelihood of the cells from k on, after a clear cell and after a burst.
 	quiet, burst, scaled := 1.0, 1.0, 0
 	for k, enter := n-1, c.enter; k >= 0; k-- {
 		ratio := 1.0
-		for _, at := range c.bitsOf(k) {
-			ratio *= float64(ratios[at])
+		if c.width == 2 { // as in the usual kind of damage
+			ratio = float64(ratios[2*k]) * float64(ratios[2*k+1])
+		} else {
+			for _, at := range c.bitsOf(k) {
+				ratio *= float64(ratios[at])
+			}
 		}
 		if k == 0 {
 			enter = c.first
@@ -54,7 +60,7 @@ func (s *sweep) locate() []float32 {
 		in, some := float32(0), 1/(1-s.none)
 		for k, enter := range s.enters {
 			in = enter + in*(s.stays[k]-enter)
-			s.inside[k] = min(in*some, 1)
+			s.inside[k] = smaller(in*some, 1)
 		}
 	}
 	return s.inside
@@ -94,21 +100,27 @@ func (s *sweep) draw(bursts []span, n uint32) []span {
 			wait /= bold
 		}
 		// The burst starts in the cell in which the wait runs out.
-		for end, step := hazards[k]+float64(wait), 1<<bits.Len(uint(cells))>>1; step > 0; step >>= 1 {
-			if next := min(k+step, cells); hazards[next] < end {
-				k = next
-			}
-		}
-		if k == cells {
+		end := hazards[k] + float64(wait)
+		if hazards[cells] < end {
 			break
+		}
+		for step := 1 << bits.Len(uint(cells)) >> 1; step > 0; step >>= 1 {
+			k += step & -count(hazards[min(k+step, cells)] < end)
 		}
 		from, u := k, uniform(2*len(bursts)+1)
 		k++
-		for burst := float32(1); k < cells; k++ {
-			burst *= s.stays[k]
-			if burst <= u {
+		burst := float32(1)
+		for ; k+4 <= cells; k += 4 {
+			four := s.stays[k : k+4]
+			further := burst * (four[0] * four[1] * (four[2] * four[3]))
+			if further <= u {
 				break
 			}
+			burst = further
+		}
+		for _, stay := range s.stays[k:min(k+3, cells)] {
+			burst *= stay
+			k += count(burst > u)
 		}
 		bursts = append(bursts, span{from, k})
 	}
@@ -126,10 +138,11 @@ func hazard(p float32) float32 {
 // hazards returns, for each k, the sum of the first k cells' hazards of a burst.
 func (s *sweep) hazards() []float64 {
 	if len(s.summed) == 0 {
-		s.summed = append(s.summed, 0)
+		summed, sum := resize(s.summed, len(s.enters)+1), 0.0
 		for k, enter := range s.enters {
-			s.summed = append(s.summed, s.summed[k]+float64(hazard(enter)))
+			summed[k], sum = sum, sum+float64(hazard(enter))
 		}
+		s.summed, summed[len(s.enters)] = summed, sum
 	}
 	return s.summed
 }
@@ -149,20 +162,24 @@ func (s *sweep) around(erased []float32, bursts []span) {
 		copy(erased, inside)
 		return
 	}
-	for k, in := range inside {
-		erased[k] = in * (elsewhere + (1-elsewhere)*in*in)
+	if len(s.apart) == 0 {
+		s.apart = resize(s.apart, len(inside))
+		for k, in := range inside {
+			s.apart[k] = in * (elsewhere + (1-elsewhere)*in*in)
+		}
 	}
+	copy(erased, s.apart)
 	for _, b := range bursts {
 		for k := b.from; k < b.to; k++ {
 			erased[k] = 1
 		}
 		for k, p := b.to, float32(beyond); k < len(inside) && p > 0.01; k++ {
 			p *= s.stays[k]
-			erased[k] = max(erased[k], p)
+			erased[k] = larger(erased[k], p)
 		}
 		for k, p := b.from-1, float32(beyond); k >= 0 && p > 0.01; k-- {
-			p *= min(1, inside[k]*s.stays[k+1]/(inside[k+1]+1e-20))
-			erased[k] = max(erased[k], p)
+			p *= smaller(1, inside[k]*s.stays[k+1]/(inside[k+1]+1e-20))
+			erased[k] = larger(erased[k], p)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"math"
 	"slices"
 
 	"fernmoor.example/reweave/frame"
@@ -53,16 +54,20 @@ func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 }
 
 // unknowns returns about how many bits are unknown in the bursts.
-func (d *decoder) unknowns(v *view, t *trail, bursts []span) (n float32) {
+func (d *decoder) unknowns(t *trail, bursts []span) (n float32) {
 	if len(t.unknown) == 0 {
-		t.unknown = append(t.unknown, 0)
-		for k := range t.cells() {
-			sum := t.unknown[k]
-			for _, at := range t.bitsOf(k) {
-				sum += 1 - abs(2*v.wrong[at]-1)
-			}
-			t.unknown = append(t.unknown, sum)
+		unknown, sum := slices.Grow(t.unknown, t.cells()+1)[:len(t.unknown)+t.cells()+1], float32(0)
+		clear(unknown[len(t.unknown):])
+		for _, b := range t.doubts {
+			sum += 1 - abs(2*b.chance-1)
+			unknown[b.cell+1] = sum
 		}
+		var last uint32 // its bits, which order it too
+		for k, sum := range unknown {
+			last = max(last, math.Float32bits(sum))
+			unknown[k] = math.Float32frombits(last)
+		}
+		t.unknown = unknown
 		d.work += d.bits
 	}
 	for _, b := range bursts {
@@ -84,7 +89,7 @@ func (d *decoder) fresh(v *view, t *trail, bursts []span, most float32) bool {
 	if cells.bit(t.cells()-1) == 1 {
 		equations += d.unfolded()
 	}
-	if v.base.marks&^chunks != 0 || d.unknowns(v, t, bursts) > float32(equations)+most+0.5 {
+	if v.base.marks&^chunks != 0 || d.unknowns(t, bursts) > float32(equations)+most+0.5 {
 		return false
 	}
 	for words, covers := t.words(), t.covers; len(covers) > 0; covers = covers[words:] {
@@ -109,6 +114,9 @@ const (
 	scatterDraws = 8
 	// someSpares is how many moves beyond the equations the least of solves has.
 	someSpares = 12
+	// parityDoubt is the least chance of damage that a trail's first solve gives to a chunk's parity bit. The predicted bits
+	// around it would otherwise rule a burst out, and nothing else can settle its equation. See journal/bugs/parity-bit-beside-a-burst.md.
+	parityDoubt = 1.0 / 256
 )
 
 // solve considers the best solutions around some bursts, and up to 2^most of
@@ -123,7 +131,11 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, most float32) {
 		listed = maxChoices
 	}
 	d.erased = resize(d.erased, t.cells())
-	t.around(d.erased, bursts)
+	if t.around(d.erased, bursts); bursts == nil {
+		for _, at := range d.parityAt {
+			d.erased[t.cellOf[at]] = max(d.erased[t.cellOf[at]], parityDoubt)
+		}
+	}
 	sys.pose(d.code, v.base, t.doubts, d.erased, t.tieBreak())
 	first, ok := sys.eliminate(d.code, min(maxSpares, someSpares+listed/4))
 	d.work += 2*d.bits + 4*t.cells() + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
@@ -157,13 +169,7 @@ func (d *decoder) cover(v *view, t *trail) {
 	)
 	var cells bitset
 	erased, wrong, cellOf := d.erased, v.wrong, t.cellOf
-	for w := range t.words() {
-		var word uint64
-		for _, e := range slices.Backward(erased[64*w : min(64*w+64, len(erased))]) {
-			word = word<<1 | uint64(count(e > faint))
-		}
-		cells[w] = word
-	}
+	widest.above(&cells, erased, faint)
 	for _, m := range d.system.unsettled() {
 		k := cellOf[m.at]
 		cells[k>>6] &^= uint64(count(erased[k] < 1)&count(wrong[m.at] > doubtful)) << (k & 63)

@@ -23,6 +23,8 @@ type view struct {
 	// baseCost is that of the base's reading being what was sent. Costs of readings
 	// leave out the tag and checks, which are the same for all.
 	baseCost float32
+	// mostSaved bounds how much less any other reading costs.
+	mostSaved float32
 	// cost is that of the copies being heard as they were, whatever was sent.
 	cost float32
 	fit  float32 // of all the trails together
@@ -64,7 +66,14 @@ func (d *decoder) look(base int, helped bool, sent surprises) *view {
 		}
 	}
 	v.mended.reset(v.base)
-	v.baseCost = d.surpriseCost(sent) + v.readingCost()
+	v.baseCost, v.mostSaved = d.surpriseCost(sent), 0
+	for i, c := range v.base.costs {
+		if v.isSent.bit(i) == 1 {
+			v.baseCost += 8
+		} else {
+			v.baseCost, v.mostSaved = v.baseCost+c, v.mostSaved+c
+		}
+	}
 	var last *heard
 	weigh := func(h *heard) {
 		if last == nil {
@@ -87,17 +96,6 @@ func (d *decoder) look(base int, helped bool, sent surprises) *view {
 	}
 	*v.norm = min(*v.norm, v.cost)
 	return v
-}
-
-// readingCost returns the cost of the bytes of the base's reading.
-func (v *view) readingCost() (cost float32) {
-	for i, c := range v.base.costs {
-		if v.isSent.bit(i) == 1 {
-			c = 8
-		}
-		cost += c
-	}
-	return cost
 }
 
 // fromPrediction sets wrong and ratios for a copy, and returns the cost that they

@@ -24,9 +24,13 @@ var lackedBelow = [Newest + 1][]string{
 	Fifth: {
 		"After an accepted loss, the cluster goes on at once, though it may have forgotten keys, consumers and revocations.",
 		"Lost nodes can overrule an accepted loss, and a reader can skip readings if a newer backup is restored after an older one.",
+		"No backups can be scheduled, and stations send nothing again after a restore, so the unread readings since the backup are lost.",
+		"The frames of unmodified meters are not repaired.",
+		"Retries and late answers are not counted.",
 		"A report is not searched again when its keys, or another station's copy, come late.",
 		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
 		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",
+		"A late confirmation with no ticket can skip readings of a name that was registered again, and release 0.3 replays an erased reading as an empty one.",
 		"A frame that was heard before its meter's erasure is not withheld if it arrives afterwards.",
 		"The frames of a suspended session, and of twins, are lost after 72 hours.",
 		"A station's backlog loses readings if it is from before its meter's first import, if its time is wrong, or if the fleet sends very often.",
@@ -35,5 +39,6 @@ var lackedBelow = [Newest + 1][]string{
 		"A frame of version 2 can give garbage if its meter gets another AppSKey just as it arrives.",
 		"A node that an accepted loss gave up can return with its old data, and a cursor from a lost history may pass for one of this cluster's.",
 		"A meter's history misses a silence in which no counter was used, and a badly served meter leaves the list of the worst when it joins again.",
+		"A meter can have no external id, cannot go without its AppSKey, and has its settings changed only together with its keys.",
 	},
 }

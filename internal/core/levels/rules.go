@@ -37,8 +37,14 @@ const (
 
 // The fifth level's rules.
 const (
+	ExternalIDs      Rule = Fifth // the cold archive has an id for each meter
+	KeylessSettings  Rule = Fifth // a current session is configured without its keys
+	NoAppSKeys       Rule = Fifth // a session may lack its AppSKey, and a reading its payload
+	LaterRoles       Rule = Fifth // a revocation may name a role that release 0.5 does not know
+	SharedAgents     Rule = Fifth // a report may name the agent that shares in its failed trials
 	FrameVersions    Rule = Fifth // a session's tag may prove its AppSKey
 	RequiredTickets  Rule = Fifth // a put or a removal without one is refused
+	ReusedNames      Rule = Fifth // a consumer whose name was removed before needs a ticket to confirm or settle
 	SmallCrowds      Rule = Fifth // fewer sessions share an address
 	SecondPass       Rule = Fifth // unexplained reports are searched again
 	ColdSessions     Rule = Fifth // a session that is not heard goes to disk, and no timer ends it
@@ -52,6 +58,13 @@ const (
 	UncheckedCopies  Rule = Fifth // a clean copy that is too late to take a rescue back is counted
 	Pauses           Rule = Fifth // a reading says which silence it has ended
 	InheritedTrouble Rule = Fifth // a meter stays among the worst served when it joins again
+	CountedRetries   Rule = Fifth // the accounts have the retries that were heard and saved, and the late answers
+	InheritedTraces  Rule = Fifth // and its readings are predicted from those before the join
+	PlainRefunds     Rule = Fifth // plain's buckets hold the marks of a refund, and a kept frame its receipt
+	FiveReplicas     Rule = Fifth // a placement says how many replicas its group should have
+	ScheduledBackups Rule = Fifth // the topology knows of them, and a backup has the meters' traces
+	PlainRepairs     Rule = Fifth // a plain frame can be rebuilt, and its meter has a trace
 	NamedHistories   Rule = Fifth // an accepted loss gives up nodes, and begins a history with a name
+	Resends          Rule = Fifth // a restored shard takes stations' reports again, and marks the readings that may be repeats
 	ShutRecoveries   Rule = Fifth // a name that a loss may have taken misses no reading in silence
 )

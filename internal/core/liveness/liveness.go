@@ -19,6 +19,12 @@ const (
 	Usual = timing.Alive * 2 / 5
 )
 
+// Served is the part of the wait for a peer that is over once the peer says that it does not hear this node, since it
+// has waited as long itself. What remains is time for a ping to reach it, and for its answer. It never enters a Pace.
+func Served(roundTrip time.Duration) time.Duration {
+	return max(0, timing.Alive-timing.Ping-roundTrip)
+}
+
 // Pace remembers one peer's recent silences. Its zero value knows of none.
 type Pace struct {
 	period int64

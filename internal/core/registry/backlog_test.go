@@ -107,7 +107,7 @@ func (k *career) send(f *spooled) {
 	k.t.Log(k.now, "send", f.session.DevAddr, f.fcnt, "of", f.heardAt)
 	m, l := f.session, k.leaders[k.g.shardOf(f.session.DevAddr)]
 	report := record.AppendReport(nil, &api.Report{Frame: leanFrame(k.t, m, f.fcnt), DataRate: 9}, 1, f.heardAt.Milliseconds())
-	l.Backdate(k.now, report, k.now.Milliseconds())
+	l.Backdate(k.now, report, k.now.Milliseconds(), k.now.Milliseconds)
 	l.Admit(k.now, leader.Nobody, report)
 	for range 4 {
 		k.pass(k.t, 4*time.Second)

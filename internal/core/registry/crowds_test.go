@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,6 +52,23 @@ func TestFewerMetersShareAnAddressAsShardsGetSmaller(t *testing.T) {
 		if _, err := put(t, g, crowd[most]); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), fmt.Sprintf("at most %d meters", most)) {
 			t.Errorf("with %d shards, one too many gave %v", shards, err)
 		}
+	}
+}
+
+func TestRemovedMetersReturnOnlyAsFarAsTheirShardCanVouchForThem(t *testing.T) {
+	const atOnce, most = 40, 160
+	_, g := newCluster(384)
+	var removed []*api.Meter
+	for eui := range uint64(most + 1) {
+		removed = append(removed, with(joined(1+eui, 0), &api.Meter{DevAddr: 7, NwkSKey: fmt.Appendf(nil, "%16d", eui)}))
+		mustPut(t, g, removed[eui])
+		mustRemove(t, g, false, 1+eui)
+	}
+	for some := range slices.Chunk(removed[:most], atOnce) {
+		mustPut(t, g, some...)
+	}
+	if _, err := put(t, g, removed[most]); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("one too many gave %v", err)
 	}
 }
 

@@ -20,7 +20,7 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 		return nil, err
 	}
 	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
-	addrs, err := g.reserve(ctx, euis)
+	addrs, err := g.reserve(ctx, euis, r.AtUnixMs)
 	if err != nil {
 		return nil, err
 	}
@@ -28,12 +28,15 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return removed, withProgress(g.withhold(ctx, euis, addrs), removed)
+	if err = g.withhold(ctx, euis, addrs, r.AtUnixMs); err == nil {
+		err = g.eraseExternalIDs(ctx, euis)
+	}
+	return removed, withProgress(err, removed)
 }
 
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
 // Below the fourth level that would take their room twice. It returns the addresses that the shards know by themselves, as those of cold sessions.
-func (g Registry) reserve(ctx context.Context, euis []uint64) (addrs []*control.SessionRef, _ error) {
+func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) (addrs []*control.SessionRef, _ error) {
 	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return nil, err
 	}
@@ -43,7 +46,7 @@ func (g Registry) reserve(ctx context.Context, euis []uint64) (addrs []*control.
 	}); err != nil {
 		return nil, err
 	}
-	return g.eraseInEach(ctx, euis, nil)
+	return g.eraseInEach(ctx, euis, nil, atMs)
 }
 
 // allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
@@ -67,7 +70,7 @@ func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.Se
 	return append(listed, slices.DeleteFunc(allRefs(found), func(ref *control.SessionRef) bool { return known[nameOf(ref)] })...), err
 }
 
-func (g Registry) withhold(ctx context.Context, euis []uint64, addrs []*control.SessionRef) error {
+func (g Registry) withhold(ctx context.Context, euis []uint64, addrs []*control.SessionRef, atMs int64) error {
 	listed, err := g.allSessions(ctx, euis)
 	if err != nil {
 		return err
@@ -80,13 +83,15 @@ func (g Registry) withhold(ctx context.Context, euis []uint64, addrs []*control.
 			}
 		}
 	}
-	_, err = g.eraseInEach(ctx, euis, byShard)
+	if addrs, err = g.eraseInEach(ctx, euis, byShard, atMs); err == nil && g.OnErased != nil {
+		g.OnErased(addrs)
+	}
 	return err
 }
 
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef) (addrs []*control.SessionRef, _ error) {
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, atMs int64) (addrs []*control.SessionRef, _ error) {
 	results, err := g.Shards.InEach(ctx, func(number int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number]}}}
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs}}}
 	})
 	return allRefs(results), err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -229,4 +230,21 @@ func (c *cluster) readings() (count uint64) {
 		count += s.Totals().ReadingsClean
 	}
 	return count
+}
+
+func TestARepeatedRemovalGivesColdSessionsItsTime(t *testing.T) {
+	c, g := newCluster(3)
+	m := onPort(joined(1, 1), 1)
+	mustPut(t, g, m)
+	g.Shards = g.Shards.Under(nil, time.UnixMilli(9*api.DayMs))
+	for fcnt, step := range []struct {
+		removal *api.RemoveMetersRequest
+		want    uint64
+	}{{&api.RemoveMetersRequest{KeepSettings: true}, 0}, {&api.RemoveMetersRequest{AtUnixMs: 2 * api.DayMs}, 1}, {&api.RemoveMetersRequest{}, 0}} {
+		step.removal.DevEuis = []uint64{m.DevEui}
+		_, err := g.RemoveMeters(t.Context(), step.removal)
+		if before, after := c.hear(t, g, m, 1, uint32(fcnt)), c.hear(t, g, m, 3, 9); err != nil || before != step.want || after > 0 {
+			t.Errorf("after %v (%v), frames from before its time gave %d readings, and later ones %d", step.removal, err, before, after)
+		}
+	}
 }

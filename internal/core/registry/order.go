@@ -62,7 +62,7 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 		return refusal
 	}
 	meters, reading := changedBy(&command), now
-	if command.Ticket != nil { // a node of the first release sends none
+	if command.Ticket != nil { // not every command needs one
 		reading = command.Ticket.Clocks[o.node]
 	}
 	if len(meters) == 0 {
@@ -102,6 +102,13 @@ func changedBy(c *control.Command) []uint64 {
 	}
 	for _, change := range c.GetConfigure().GetChanges() {
 		euis = append(euis, change.GetRef().GetDevEui())
+	}
+	ids := c.GetWriteIds()
+	for _, e := range slices.Concat(ids.GetIds(), ids.GetDropBearers(), ids.GetAddBearers()) {
+		euis = append(euis, e.GetDevEui())
+	}
+	if c.Ticket != nil { // its call is about to replace what it reads, which no earlier call may do in between
+		euis = append(euis, c.GetReadIds().GetDevEuis()...)
 	}
 	return euis
 }

@@ -143,7 +143,7 @@ func (known knownMeters) pairBefore(m *api.Meter) (was *api.SessionInfo) {
 	for _, s := range known[m.DevEui] {
 		rank := 0
 		switch network, application := hasNetworkKey(s, m), hasAppKey(s, m); {
-		case len(s.AppSKeyFingerprint) == 0 || !network && !application:
+		case len(s.AppSKeyFingerprint) == 0 || lacksFingerprint(s) || !network && !application:
 			continue
 		case s == current:
 			return s

@@ -73,10 +73,17 @@ func (g Registry) checkLevel(ctx context.Context, meters []*api.Meter) error {
 // at their addresses, takes those that were refused there off the list again,
 // and marks the sessions that the rest replace.
 func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
+	if err := g.standIn(ctx, r.Meters); err != nil {
+		return nil, err
+	}
 	if err := g.check(r.Meters); err != nil {
 		return nil, err
 	}
 	if err := g.checkLevel(ctx, r.Meters); err != nil {
+		return nil, err
+	}
+	ids, err := g.takeExternalIDs(ctx, r.Meters)
+	if err != nil {
 		return nil, err
 	}
 	if err := g.checkRolls(ctx, r.Meters); err != nil {
@@ -131,8 +138,11 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 			g.OnAppKeyChange(change)
 		}
 	}
-	if err == nil {
+	if ids = ids.only(listed.refs, stored); err == nil {
 		err = g.tidy(ctx, meters, listed, stored)
+	}
+	if err == nil {
+		err = g.setExternalIDs(ctx, ids)
 	}
 	if err != nil {
 		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending, AppKeysChanged: response.AppKeysChanged})
@@ -164,7 +174,8 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	}
 	replaced := slices.Concat(listed.earlier, listed.overtaken, overtakenSince(listed, rolls))
 	for _, ref := range replaced {
-		ref.ExpectedUntilUnixMs, ref.Contested = stored.expectedUntil[nameOf(ref)], stored.contested[nameOf(ref)]
+		own := nameOf(ref)
+		ref.ExpectedUntilUnixMs, ref.Contested, ref.Trouble = stored.expectedUntil[own], stored.contested[own], stored.bequeathed[own]
 	}
 	replaced, err = g.supersedeSuspended(ctx, replaced, stored.suspended, meters)
 	if err != nil {
@@ -173,7 +184,10 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	_, err = g.inSessionShards(ctx, replaced, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return g.passArrears(ctx, rolls, stored.inArrears)
 }
 
 func (g Registry) unlist(ctx context.Context, refs []*control.SessionRef) error {

@@ -33,6 +33,8 @@ type Registry struct {
 	AddLengths func(context.Context, []uint32) error
 	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
 	OnAppKeyChange func(*control.AppKeyChange)
+	// OnErased, if set, is told of the addresses that an erasure has covered, some perhaps twice.
+	OnErased func([]*control.SessionRef)
 }
 
 // requireLevel refuses a call, for the reason given, unless the cluster has taken up a level.
@@ -107,6 +109,10 @@ func (g Registry) described(ctx context.Context, refs []*control.SessionRef) (ma
 // describe gives the sessions that have a row, each with its meter, in the order
 // of refs. It returns those that are freed.
 func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) ([]*control.SessionRef, error) {
+	return g.describeWithTraces(ctx, refs, func(eui uint64, session *api.SessionInfo, _ []byte) { each(eui, session) })
+}
+
+func (g Registry) describeWithTraces(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo, trace []byte)) ([]*control.SessionRef, error) {
 	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Describe{Describe: refs}, UnixMs: g.NowMs}
 	})
@@ -117,7 +123,11 @@ func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each
 		number := g.shardOf(ref.DevAddr)
 		if rest := results[number].Sessions; len(rest) > 0 && rest[0].DevAddr == ref.DevAddr && record.ShortID(rest[0].Session) == ref.ShortId {
 			rest[0].Shard, results[number].Sessions = uint32(number), rest[1:]
-			each(ref.DevEui, rest[0])
+			var trace []byte
+			if traces := results[number].Traces; len(traces) == len(rest) { // it has none below the fifth level
+				trace, results[number].Traces = traces[0], traces[1:]
+			}
+			each(ref.DevEui, rest[0], trace)
 		}
 	}
 	return allRefs(results), nil
@@ -169,7 +179,10 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 		if !isLive(session) {
 			session.AppSKeyFingerprint, session.Silence = nil, nil
 		}
-		session.Trouble = nil
+		if lacksFingerprint(session) {
+			session.AppSKeyFingerprint = nil
+		}
+		session.Trouble, session.Arrears = nil, nil
 		// A session that was removed and added again is listed twice.
 		info.Sessions = append(slices.DeleteFunc(info.Sessions, func(old *api.SessionInfo) bool { return old.Session == session.Session }), session)
 	})

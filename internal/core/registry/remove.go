@@ -16,6 +16,9 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	if err := checkCount(len(r.DevEuis)); err != nil {
 		return nil, err
 	}
+	if err := g.standIn(ctx, r.Sessions); err != nil {
+		return nil, err
+	}
 	atServer, err := fingerprintsOf(r.Sessions)
 	if err != nil {
 		return nil, err
@@ -36,7 +39,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	}
 	if err == nil {
 		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
-			refs.KeepSettings = r.KeepSettings
+			refs.KeepSettings, refs.AtUnixMs = r.KeepSettings, r.AtUnixMs
 			for _, ref := range refs.Refs {
 				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
 			}
@@ -44,7 +47,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		})
 	}
 	if err == nil && !r.KeepSettings {
-		err = g.destroyKeys(ctx, euis)
+		err = g.destroyKeys(ctx, euis, r.AtUnixMs)
 	}
 	return response, withProgress(cmp.Or(err, unlessComplete(homes)), response)
 }
@@ -78,17 +81,25 @@ func (g Registry) noteOffers(ctx context.Context, euis []uint64) error {
 }
 
 // destroyKeys asks every shard, since no home lists a cold session for good.
-func (g Registry) destroyKeys(ctx context.Context, euis []uint64) error {
+func (g Registry) destroyKeys(ctx context.Context, euis []uint64, atMs int64) error {
 	if cold, err := g.has(ctx, levels.ColdSessions); err != nil || !cold {
 		return err
 	}
+	_, err := g.inLiveShards(ctx, euis, func(some []uint64) *control.Command {
+		return &control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: some, AtUnixMs: atMs}}}
+	})
+	return err
+}
+
+// inLiveShards is for a command on the cold archives. A shard that has yet to hear of their level has nothing in its own.
+func (g Registry) inLiveShards(ctx context.Context, euis []uint64, build func(some []uint64) *control.Command) (all []*control.Result, _ error) {
 	const perCommand = 4096
 	for some := range slices.Chunk(euis, perCommand) {
-		if _, err := control.Scatter(ctx, g.Shards, g.Shards.Map.Live(), func(number int) int { return number }, func([]int) *control.Command {
-			return &control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: some}}}
-		}); unlessUnimplemented(err) != nil {
-			return err
+		results, err := control.Scatter(ctx, g.Shards, g.Shards.Map.Live(), func(number int) int { return number }, func([]int) *control.Command { return build(some) })
+		if unlessUnimplemented(err) != nil {
+			return nil, err
 		}
+		all = append(all, results...)
 	}
-	return nil
+	return all, nil
 }

@@ -25,10 +25,19 @@ func checkKeys(m *api.Meter) error {
 	return nil
 }
 
-func checkMeter(m *api.Meter) error {
-	switch err := checkKeys(m); {
-	case err != nil:
-		return err
+func checkMeter(m *api.Meter) error { return cmp.Or(checkKeys(m), checkSettings(m)) }
+
+func checkEach(meters []*api.Meter, check func(*api.Meter) error) error {
+	for _, m := range meters {
+		if err := check(m); err != nil {
+			return invalid(m, err)
+		}
+	}
+	return nil
+}
+
+func checkSettings(m *api.Meter) error {
+	switch {
 	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_FULL:
 		return errors.New("unknown profile")
 	case m.FrameVersion > frame.Version:
@@ -78,8 +87,9 @@ type completed struct {
 	replaces                                bool         // its meter has another session
 	mends                                   bool         // it has been replaced, and stays so
 	silence                                 *api.Silence // that it inherits
-	arrears                                 *control.Arrears
+	arrears                                 *api.Arrears
 	trouble                                 *api.MeterTrouble
+	trace                                   []byte
 }
 
 // complete gives m the settings that it lacks, from its earlier session if it had one.
@@ -144,7 +154,7 @@ func changeToFollow(pending, was *api.SessionInfo, m *api.Meter) *control.Settin
 }
 
 func (g Registry) putCommand(meters []completed) *control.Command {
-	put := &control.Put{OneIn: uint32(g.oneIn(meters[0].DevAddr))}
+	put := &control.Put{OneIn: uint32(g.oneIn(meters[0].DevAddr)), Traces: tracesOf(meters)}
 	for _, m := range meters {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)

@@ -1,11 +1,7 @@
 package registry
 
 import (
-	"context"
-	"slices"
-
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -46,35 +42,6 @@ func (k kin) handOverSilences(sessions []completed, listed enrolment, known know
 		}
 	}
 	return expectedUntil
-}
-
-func arrearsOf(s *api.SessionInfo) *control.Arrears {
-	return &control.Arrears{SinceUnixMs: s.Silence.SinceUnixMs, IntervalS: s.IntervalS, LastStation: s.Silence.LastStation, Type: s.Type}
-}
-
-// giveArrears is for all sessions of some meters, oldest first, which are about to end. If a meter has moved on to its pending
-// session, no promotion will now divide the current one's silence. So the pending one is told what that counts as it ends.
-func (g Registry) giveArrears(ctx context.Context, ending []*control.SessionRef) error {
-	count := make(map[uint64]int, len(ending))
-	for _, ref := range ending {
-		count[ref.DevEui]++
-	}
-	several := slices.DeleteFunc(slices.Clone(ending), func(ref *control.SessionRef) bool { return count[ref.DevEui] == 1 })
-	current := map[uint64]*api.SessionInfo{}
-	var changes []*control.SettingsChange
-	_, err := g.describe(ctx, several, func(eui uint64, s *api.SessionInfo) {
-		if !isLive(s) || !s.Silence.GetHeritable() {
-			return
-		}
-		if was := current[eui]; was != nil && s.LastDay > 0 && s.Silence.SinceUnixMs > was.Silence.SinceUnixMs {
-			changes = append(changes, &control.SettingsChange{Ref: &control.SessionRef{DevEui: eui, DevAddr: s.DevAddr, ShortId: record.ShortID(s.Session), Arrears: arrearsOf(was)}})
-		}
-		current[eui] = s
-	})
-	if err != nil {
-		return err
-	}
-	return g.configure(ctx, changes)
 }
 
 // silentBefore returns, by meter, the session whose silence a new one goes on with: one that it replaces, or else the last that was disabled.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -23,6 +24,9 @@ type storing struct {
 	crowdedOut []*control.SessionRef // those whose addresses are full
 	// expectedUntil is for the references of the sessions that these replace.
 	expectedUntil map[name]int64
+	// bequeathed is too, and has the trouble that each has handed on.
+	bequeathed map[name]*api.MeterTrouble
+	inArrears  map[uint64]bool // by meter
 }
 
 func (s storing) leftOut(ref *control.SessionRef) bool {
@@ -32,8 +36,9 @@ func (s storing) leftOut(ref *control.SessionRef) bool {
 
 // kin is what the cluster has of those of a call's meters that have more than one session.
 type kin struct {
-	rows  map[name]*api.SessionInfo
-	freed []*control.SessionRef
+	rows   map[name]*api.SessionInfo
+	traces map[name][]byte // of the other sessions
+	freed  []*control.SessionRef
 	// settings has a key for each such meter. They are those of its last confirmed session, or else of a pending one.
 	settings map[uint64]*api.SessionInfo
 	// offered has the pending session of each meter that has a confirmed one too.
@@ -75,9 +80,10 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 		return k, err
 	}
 	confirmed := map[uint64]bool{}
-	k.freed, err = g.describe(ctx, others, func(eui uint64, s *api.SessionInfo) {
+	k.traces = make(map[name][]byte, len(others))
+	k.freed, err = g.describeWithTraces(ctx, others, func(eui uint64, s *api.SessionInfo, trace []byte) {
 		own := nameOfSession(eui, s)
-		if k.rows[own] = s; !k.pending[own] || !confirmed[eui] {
+		if k.rows[own], k.traces[own] = s, trace; !k.pending[own] || !confirmed[eui] {
 			k.settings[eui], confirmed[eui] = s, !k.pending[own]
 		}
 	})
@@ -142,7 +148,8 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	}
 	sessions, changes := s.plan(meters, listed, k)
 	s.expectedUntil = k.handOverSilences(sessions, listed, known)
-	k.handOverTroubles(sessions, listed)
+	s.inArrears, s.bequeathed = k.announceArrears(sessions, known), k.handOverTroubles(sessions, listed)
+	k.handOverTraces(sessions, listed)
 	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
 	if err := g.configure(ctx, changes); err != nil {
 		return storing{}, err
@@ -229,7 +236,7 @@ func mends(m *api.Meter, row *api.SessionInfo) bool {
 	switch {
 	case !isLive(row):
 		return false
-	case !hasAppKey(row, m):
+	case !hasAppKey(row, m), row.NoAppSKey != (*frame.Key)(m.AppSKey).IsWithheld():
 		return !m.KeysChangeTogether
 	}
 	return row.Suspended || changeFrom(row, m) != nil

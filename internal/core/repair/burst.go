@@ -15,7 +15,7 @@ const (
 // swapsOnly offers the choices of swaps that explain the view's base. This is
 // splicing at any boundary, with each choice one unknown and not a doubling.
 // It reports false if there are too many choices for the equations.
-func (s *search) swapsOnly(cut cut, least float32) bool {
+func (s *swapSearch) swapsOnly(cut cut, least float32) bool {
 	spare := s.reach() - len(s.unknownPrefix)
 	if s.done() || !s.findSwaps(s.bitLine, cut, int(float32(spare)-least)) {
 		return false
@@ -37,7 +37,7 @@ func (c *code) mostSwaps() int { return c.reach() * 2 / 3 }
 // has right. A swap is cut in two at the burst, because bursts in two copies
 // that overlap show as one run of disagreement, with a different copy right on
 // each side. With overlapsOnly, the burst starts where the copies disagree.
-func (s *search) swapsAndBurst(least float32, overlapsOnly bool) {
+func (s *swapSearch) swapsAndBurst(least float32, overlapsOnly bool) {
 	for _, ln := range s.view.lines {
 		if s.done() {
 			return
@@ -62,7 +62,7 @@ func (s *search) swapsAndBurst(least float32, overlapsOnly bool) {
 }
 
 // cutSwaps returns the swaps, cut at the anchor, and whether any lies there.
-func (s *search) cutSwaps(a *anchor) (swaps []swap, inside bool) {
+func (s *swapSearch) cutSwaps(a *anchor) (swaps []swap, inside bool) {
 	swaps = s.cutAtAnchor[:0]
 	for _, w := range s.swaps {
 		if int(s.differs[w.from]) < a.next && int(s.differs[w.to-1]) >= a.from {
@@ -81,8 +81,12 @@ func (s *search) cutSwaps(a *anchor) (swaps []swap, inside bool) {
 // offerSolutions offers every way to explain the view's syndrome by some of the
 // swaps and a burst in the first limit positions of a. With a nil anchor there is
 // no burst. Each position that the burst reaches takes a bit off the odds.
-func (s *search) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, odds float32) {
-	r, ok := s.eliminate(a, limit, swaps)
+func (s *swapSearch) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, odds float32) {
+	s.unknowns = s.unknowns[:0]
+	for _, w := range swaps {
+		s.unknowns = append(s.unknowns, s.sumOf(w))
+	}
+	r, ok := s.eliminate(a, limit, s.unknowns)
 	if !ok {
 		return
 	}
@@ -127,7 +131,7 @@ func (s *search) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, od
 }
 
 // counterChange returns what a row's burst and swaps do to the frame's counter.
-func (s *search) counterChange(ln *line, a *anchor, r row, swaps []swap) (change uint8) {
+func (s *swapSearch) counterChange(ln *line, a *anchor, r row, swaps []swap) (change uint8) {
 	if a != nil {
 		change = ln.step(a, r.value).counter
 	}
@@ -139,7 +143,7 @@ func (s *search) counterChange(ln *line, a *anchor, r row, swaps []swap) (change
 
 // eliminate returns one of the solutions, and leaves in s.free the steps that
 // lead to the others, apart from a's own. A row's value is the burst, and it names the swaps.
-func (s *search) eliminate(a *anchor, limit int, swaps []swap) (row, bool) {
+func (s *search) eliminate(a *anchor, limit int, swaps []vec) (row, bool) {
 	solve := func(v vec) vec {
 		if a == nil {
 			return v
@@ -160,15 +164,15 @@ func (s *search) eliminate(a *anchor, limit int, swaps []swap) (row, bool) {
 		for _, v := range s.unknownPrefix {
 			add(v, vec{})
 		}
-		for i, w := range swaps {
-			add(s.sumOf(w), unit(i))
+		for i, sum := range swaps {
+			add(sum, unit(i))
 		}
 		r = s.basis.reduce(r)
 	}
 	return r, length(r.value) <= limit
 }
 
-func (s *search) offerSolution(ln *line, a *anchor, r row, swaps []swap, odds float32) {
+func (s *swapSearch) offerSolution(ln *line, a *anchor, r row, swaps []swap, odds float32) {
 	p := s.draft()
 	ln.flip(p, a, r.value)
 	for i := range ones(r.of) {

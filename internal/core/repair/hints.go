@@ -26,6 +26,8 @@ type Hints struct {
 	Sparing bool
 	// Hurried also cuts a long search with a prediction short.
 	Hurried bool
+	// Brief does so too, and leaves its long shots to a search that is to follow.
+	Brief bool
 }
 
 // Prefixes counts a fleet's meters, or a fair sample of them, by address prefix.

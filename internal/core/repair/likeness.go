@@ -19,7 +19,7 @@ func Similar(a, b []byte) bool {
 	return loosely.alike(a, b, max(frame.PlainHeaderLen(a), frame.PlainHeaderLen(b)), len(a)-1)
 }
 
-// WorthJoining is Similar for the search, which has no plain frames. The address
+// WorthJoining is Similar for frames that are not plain. The address
 // counts too, since it may be all that two short copies have in common.
 func WorthJoining(a, b []byte) bool { return loosely.alike(a, b, 0, len(a)) }
 

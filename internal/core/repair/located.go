@@ -37,7 +37,7 @@ func (c *code) groupByCheck() [][][]uint16 {
 // suspects, and the suspects of all the marked chunks are solved for at once.
 // Up to two extras beyond them, such as a chunk with two flips, are found by
 // meeting in the middle, on a hash that is blind to the suspects.
-func (s *search) locatedBits(least float32) {
+func (s *scatterSearch) locatedBits(least float32) {
 	suspects := s.guessed[:0]
 	for k, groups := range s.byCheck {
 		for _, bit := range groups[s.checkOf(s.view.syndrome, k)] {
@@ -80,7 +80,7 @@ func (s *search) locatedBits(least float32) {
 
 // meet adds an extra to the table, and offers it with each one there that
 // completes it.
-func (s *search) meet(e extra, target uint32, least float32) {
+func (s *scatterSearch) meet(e extra, target uint32, least float32) {
 	s.work += 10
 	if len(s.extras) >= locatedSlots/2 {
 		return
@@ -99,7 +99,7 @@ func (s *search) meet(e extra, target uint32, least float32) {
 	}
 }
 
-func (s *search) offerExtras(bits [4]uint16, least float32) {
+func (s *scatterSearch) offerExtras(bits [4]uint16, least float32) {
 	s.work += 300
 	p, r := s.draft(), row{value: s.view.syndrome}
 	for _, bit := range bits {

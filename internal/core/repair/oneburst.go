@@ -48,6 +48,10 @@ type burstSearch struct {
 	gains    *[256]float32 // by counter, if the meters at the address are listed
 	// moving is for bursts that may change the address, and staying for the rest.
 	moving, staying bound
+
+	steps     []step
+	nearSteps [maxSteps]step
+	gainTable [256]float32
 }
 
 // groupedOdds is the least for one burst in one copy of several.
@@ -64,18 +68,19 @@ type bound struct {
 //
 // It has an allowance of its own. The least worth bounds its work anyway, and to
 // stop early would lose the best bursts at the places that it has not reached.
-func (s *search) oneBurst() { s.apart(burstWork, func() { s.oneBurstFrom(0) }) }
+func (b *burstSearch) oneBurst() { b.apart(burstWork, func() { b.oneBurstFrom(0) }) }
 
 // oneBurstFrom is oneBurst for bursts that start at or after a position.
-func (s *search) oneBurstFrom(from int) {
-	b := burstSearch{search: s}
+func (b *burstSearch) oneBurstFrom(from int) {
+	s := b.search
+	b.gains = nil
 	blind := max(s.leastBlind, s.least)
 	b.moving.least, b.staying.least = blind-s.movedGain, blind-blindGain
 	if c := s.view.counters; c != nil && c.Vacant() {
 		b.staying.least = likelyOdds
 	} else if c != nil && c.listed() {
-		c.tabulate(&s.gains, &s.priors)
-		b.gains, b.staying.least = &s.gains, min(likelyOdds, s.least-s.priors.bestGain+c.crowdCost+c.least())
+		c.tabulate(&b.gainTable, &s.priors)
+		b.gains, b.staying.least = &b.gainTable, min(likelyOdds, s.least-s.priors.bestGain+c.crowdCost+c.least())
 	}
 	b.run(s.tailLine, from)
 	// Other copies say where a burst is, and swapsAndBurst goes deep there. They

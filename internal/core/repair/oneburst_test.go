@@ -57,10 +57,10 @@ func TestOneBurstListsWhatPlainEliminationDoes(t *testing.T) {
 		// The top three bits are in the clear, and most copies have them right.
 		hints := Hints{AddrMask: ^(^frame.DevAddr(0) >> rapid.IntRange(5, 7).Draw(t, "hinted")), AddrBits: frame.Default().Layout(frame.Lean).Addr(c.Frame)}
 		solver.begin(frame.Default().Layout(frame.Lean), []Copy{c}, hints)
-		s := &solver.search
+		s := &solver.search.search
 		s.follow(Full, math.MaxInt32)
 		s.viewCopy(0)
-		s.oneBurst()
+		solver.search.burst.oneBurst()
 		if s.done() {
 			return
 		}

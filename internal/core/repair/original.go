@@ -96,7 +96,7 @@ func (o Original) sharesCipher(heard []byte, tag float32, c Circumstances) bool 
 // CopyOf is HasCopy for one who has no session: heard must be a copy whichever profile verified is in.
 // l says only whether that is plain, whose MIC is too short to do without the ciphertext.
 func CopyOf(l *frame.Layout, heard, verified []byte) bool {
-	if l.Profile() == frame.Plain {
+	if l.HasOnlyMIC() {
 		o := Original{Frame: verified, Profile: frame.Plain}
 		return o.HasCopy(heard, Circumstances{OwnKeyStream: func() bool { return true }})
 	}
@@ -136,7 +136,7 @@ func (o Original) TagEvidence(heard []byte) float32 {
 	if len(heard) != len(o.Frame) {
 		return -math.MaxFloat32
 	}
-	if o.Profile != frame.Plain {
+	if !o.Profile.IsStandard() {
 		return evidence(heard, o.Frame, &fieldsOf(o.layout()).tag)
 	}
 	var mic bitMask
@@ -168,7 +168,7 @@ func (m *bitMask) fill(from, to int) {
 }
 
 func (o Original) markTag(m *bitMask) {
-	if o.Profile == frame.Plain {
+	if o.Profile.IsStandard() {
 		m.fill(len(o.Frame)-micBytes, len(o.Frame))
 	} else {
 		*m = fieldsOf(o.layout()).tag
@@ -176,7 +176,7 @@ func (o Original) markTag(m *bitMask) {
 }
 
 func (o Original) markCipher(m *bitMask) {
-	if o.Profile == frame.Plain {
+	if o.Profile.IsStandard() {
 		m.fill(frame.PlainHeaderLen(o.Frame), len(o.Frame)-micBytes)
 		return
 	}
@@ -215,23 +215,29 @@ func fieldsOf(l *frame.Layout) *fields {
 // Damage is taken to come in stretches of whole, noisy and garbled bytes. It scores the best division into
 // those. That is less than the sum over all, whose mean under chance is 1, and so Markov's inequality bounds it.
 func evidence(a, b []byte, counts *bitMask) float32 {
-	// These are the logs of probabilities, rounded down, and those of bits are relative to chance.
+	// These are the logs of probabilities in thousandths, rounded down, and those of bits are relative to chance.
 	const (
-		stay, change             = -0.044, -6.06  // 0.97, and 0.015 for each other kind
-		wholeEqual, wholeFlipped = 0.994, -7      // one bit in 256 is flipped
-		noisyEqual, noisyFlipped = 0.736, -1.5850 // one in 6
+		stay, change             = -44, -6060 // 0.97, and 0.015 for each other kind
+		wholeEqual, wholeFlipped = 994, -7000 // one bit in 256 is flipped
+		noisyEqual, noisyFlipped = 736, -1585 // one in 6
 	)
-	whole, noisy, garbled := float32(-1), float32(-3), float32(-1.42)
+	whole, noisy, garbled := -1000, -3000, -1420
 	best := whole
-	for i := range a {
-		if counts[i] == 0 {
+	for i, counted := range counts[:len(a)] {
+		if counted == 0 {
 			continue
 		}
-		flipped := float32(bits.OnesCount8((a[i] ^ b[i]) & counts[i]))
-		equal := float32(bits.OnesCount8(counts[i])) - flipped
-		whole, noisy = whole+equal*wholeEqual+flipped*wholeFlipped, noisy+equal*noisyEqual+flipped*noisyFlipped
+		all, flipped := int(onesIn[counted]), int(onesIn[(a[i]^b[i])&counted])
+		whole, noisy = whole+all*wholeEqual+flipped*(wholeFlipped-wholeEqual), noisy+all*noisyEqual+flipped*(noisyFlipped-noisyEqual)
 		best = max(whole, noisy, garbled)
 		whole, noisy, garbled = max(whole+stay, best+change), max(noisy+stay, best+change), max(garbled+stay, best+change)
 	}
-	return best
+	return float32(best) / 1000
 }
+
+var onesIn = func() (counts [256]uint8) {
+	for v := range counts {
+		counts[v] = uint8(bits.OnesCount8(uint8(v)))
+	}
+	return counts
+}()

@@ -55,35 +55,66 @@ func (s *search) follow(effort Effort, work int) (least float32) {
 	return s.least - usualGain
 }
 
+// A planner runs the steps of a search. Each kind of step has its own scratch space.
+type planner struct {
+	search
+	splicer  splicer
+	majority majority
+	swaps    swapSearch
+	burst    burstSearch
+	bursts   twoBurstSearch
+	pairs    pairSearch
+	scatter  scatterSearch
+}
+
+func newPlanner() *planner {
+	p := new(planner)
+	s := &p.search
+	p.majority.search, p.swaps.search, p.burst.search, p.bursts.search, p.pairs.search, p.scatter.search = s, s, s, s, s, s
+	return p
+}
+
+// splice offers the combinations of unmarked chunks that pass the checksum.
+func (s *planner) splice(limit int) {
+	s.work += s.splicer.run(s.layout, s.copies, limit, func(data []byte, tried int) bool {
+		draft := &s.offered[len(s.offers)]
+		draft.load(data)
+		if s.passes(draft) {
+			s.offer(float32(s.global-len(s.unknownPrefix)) - log2(float64(tried)))
+		}
+		return !s.done()
+	})
+}
+
 // glance is the start of quick: it only chooses among the copies' own bits.
-func (s *search) glance() (least float32) {
+func (s *planner) glance() (least float32) {
 	least = s.follow(Quick, quickWork)
 	s.splice(quickSplices)
 	if len(s.copies) > 1 && !s.done() {
-		s.viewGroup()
-		s.allSwaps(-2)
+		s.majority.viewGroup()
+		s.swaps.allSwaps(-2)
 	}
 	return least
 }
 
-func (s *search) quick() {
+func (s *planner) quick() {
 	least := s.glance()
 	if len(s.copies) > 1 && !s.done() {
-		s.within(quickWork*2/3, func() { s.swapsAndBurst(0, false) })
+		s.within(quickWork*2/3, func() { s.swaps.swapsAndBurst(0, false) })
 		if !s.likely {
-			s.within(quickWork/2, func() { s.swapsAndBurst(least, true) })
+			s.within(quickWork/2, func() { s.swaps.swapsAndBurst(least, true) })
 		}
 	}
 	s.alone(2, func() {
-		s.oneBurst()
-		s.scattered(2, 3, least)
+		s.burst.oneBurst()
+		s.scatter.scattered(2, 3, least)
 		if !s.roomy() && s.common(s.priors.either) {
-			s.twoCells(least)
+			s.pairs.twoCells(least)
 		}
 	})
 }
 
-func (s *search) full(effort Effort) {
+func (s *planner) full(effort Effort) {
 	work := fullWork
 	if !s.roomy() {
 		work = tightWork
@@ -93,36 +124,28 @@ func (s *search) full(effort Effort) {
 		// Unlikely candidates on one copy seldom fit the others, so they go last.
 		s.least, least = groupWorth, groupWorth-usualGain
 		if tangled := s.fullGroup(least); tangled {
-			s.alone(4, s.oneBurst) // some copy may be of another frame, or wrecked
+			s.alone(4, s.burst.oneBurst) // some copy may be of another frame, or wrecked
 			return
 		}
 	}
-	s.alone(4, s.oneBurst)
+	s.alone(4, s.burst.oneBurst)
 	if s.roomy() {
-		s.alone(2, func() { s.twoBursts(likelyPasses, least) })
+		s.alone(2, func() { s.bursts.twoBursts(likelyPasses, least) })
 		s.alone(2, func() {
 			if s.common(s.priors.costs[scatteredBits]) {
-				s.within(fullWork/3, func() { s.locatedBits(least) })
+				s.within(fullWork/3, func() { s.scatter.locatedBits(least) })
 			}
-			s.within(fullWork/12, func() { s.scattered(3, 4, least) })
+			s.within(fullWork/12, func() { s.scatter.scattered(3, 4, least) })
 		})
-		s.alone(2, func() { s.twoBursts(otherPasses, least) })
+		s.alone(2, func() { s.bursts.twoBursts(otherPasses, least) })
 	} else {
 		s.alone(2, func() {
-			s.twoCells(least)
-			s.scattered(3, 4, least)
+			s.pairs.twoCells(least)
+			s.scatter.scattered(3, 4, least)
 		})
-		s.apart(runsWork, func() { s.alone(2, s.twoRuns) })
+		s.apart(runsWork, func() { s.alone(2, s.pairs.twoRuns) })
 	}
 	s.deepGroup()
-}
-
-// scattered looks for a few flipped bits, or for more if such damage is common.
-func (s *search) scattered(few, more int, least float32) {
-	if s.common(s.priors.costs[scatteredBits]) {
-		few = more
-	}
-	s.fewBits(few, least)
 }
 
 // fullGroup goes deeper by stages, so that a flood of unlikely candidates at one place
@@ -130,59 +153,42 @@ func (s *search) scattered(few, more int, least float32) {
 //
 // It reports whether three or more copies disagree in so many places, with no
 // majority, that no other view of them will help.
-func (s *search) fullGroup(least float32) (tangled bool) {
+func (s *planner) fullGroup(least float32) (tangled bool) {
 	const firstOdds = -3
 	s.splice(fullSplices)
-	s.viewGroup()
-	s.allSwaps(least / 2)
-	if len(s.copies) > 2 && !s.done() && !s.findSwaps(s.bitLine, byRun, s.mostSwaps()) {
+	s.majority.viewGroup()
+	s.swaps.allSwaps(least / 2)
+	if len(s.copies) > 2 && !s.done() && !s.swaps.findSwaps(s.bitLine, byRun, s.mostSwaps()) {
 		return true
 	}
-	s.swapsAndBurst(firstOdds, false)
+	s.swaps.swapsAndBurst(firstOdds, false)
 	if len(s.copies) > 2 && !s.done() {
-		s.viewCopies(s.vote())
-		s.fewBits(3, firstOdds)
-		s.allSwaps(firstOdds)
-		s.oneBurst()
-		s.swapsAndBurst(firstOdds, false)
-		s.viewAgreement(1)
-		s.allSwaps(firstOdds)
-		s.swapsAndBurst(firstOdds, false)
+		s.viewCopies(s.majority.vote())
+		s.scatter.fewBits(3, firstOdds)
+		s.swaps.allSwaps(firstOdds)
+		s.burst.oneBurst()
+		s.swaps.swapsAndBurst(firstOdds, false)
+		s.majority.viewAgreement(1)
+		s.swaps.allSwaps(firstOdds)
+		s.swaps.swapsAndBurst(firstOdds, false)
 	}
 	return false
 }
 
 // deepGroup lists a group's least likely candidates.
-func (s *search) deepGroup() {
+func (s *planner) deepGroup() {
 	if len(s.copies) > 1 && !s.done() && !s.likely {
 		s.least = s.plan.group
-		s.viewGroup()
-		s.swapsAndBurst(s.least+1, true)
-		s.oneBurst()
-		s.swapsAndBurst(s.least+2, false)
-		s.swapsAndBurst(s.least-usualGain, true)
-	}
-}
-
-// viewGroup looks at all the copies in the way most likely to work.
-func (s *search) viewGroup() {
-	if len(s.copies) == 2 {
-		s.viewCopies(&s.heard[0])
-	} else {
-		s.viewAgreement(0)
-	}
-}
-
-func (s *search) allSwaps(least float32) {
-	for _, cut := range [...]cut{byRun, byByte, byBit} {
-		if !s.swapsOnly(cut, least) {
-			return // a finer cut has more swaps still
-		}
+		s.majority.viewGroup()
+		s.swaps.swapsAndBurst(s.least+1, true)
+		s.burst.oneBurst()
+		s.swaps.swapsAndBurst(s.least+2, false)
+		s.swaps.swapsAndBurst(s.least-usualGain, true)
 	}
 }
 
 // alone runs a step on each of the best n copies by itself.
-func (s *search) alone(n int, step func()) {
+func (s *planner) alone(n int, step func()) {
 	for i := 0; i < min(n, len(s.copies)) && !s.done(); i++ {
 		s.viewCopy(i)
 		step()

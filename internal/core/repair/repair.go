@@ -55,7 +55,7 @@ type Candidate struct {
 type Solver struct {
 	layout *frame.Layout // of the last search
 	code   *code
-	search search
+	search *planner
 	out    []Candidate
 	frames [MaxCandidates][8 * len(pattern{})]byte
 }
@@ -68,12 +68,12 @@ func NewSolver(format *frame.Format) *Solver {
 	for sf := frame.MinSF; sf <= frame.MaxSF; sf++ {
 		codeOf(format.Filled(sf))
 	}
-	return &Solver{}
+	return &Solver{search: newPlanner()}
 }
 
 // begin starts a search, and reports whether there is anything to search.
 func (s *Solver) begin(l *frame.Layout, copies []Copy, hints Hints) bool {
-	if l.Profile() == frame.Plain {
+	if !l.HasChecks() {
 		return false
 	}
 	if s.layout != l {

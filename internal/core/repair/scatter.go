@@ -1,6 +1,22 @@
 package repair
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// scatterSearch looks for single bits that were flipped.
+type scatterSearch struct {
+	*search
+	guessed []int
+
+	// These are for locatedBits.
+	blind        linearHash
+	blindColumns [8 * frame.MaxSize]uint32
+	extras       []extra
+	extraSlots   [locatedSlots]uint16
+}
 
 // scatterCosts returns, for each n, the cost of n flipped bits anywhere in a
 // frame, without the prior.
@@ -13,9 +29,17 @@ func scatterCosts(frameBits int) []float32 {
 	return costs
 }
 
+// scattered looks for a few flipped bits, or for more if such damage is common.
+func (s *scatterSearch) scattered(few, more int, least float32) {
+	if s.common(s.priors.costs[scatteredBits]) {
+		few = more
+	}
+	s.fewBits(few, least)
+}
+
 // fewBits offers the sets of up to n flipped bits, n being at most 4, that explain
 // the view's base. It guesses all but two, and looks those up.
-func (s *search) fewBits(n int, least float32) {
+func (s *scatterSearch) fewBits(n int, least float32) {
 	marked := s.view.marks.Count()
 	if marked > n || s.scatterOdds(n) < least || s.done() {
 		return
@@ -34,7 +58,7 @@ func (s *search) fewBits(n int, least float32) {
 // guessBit guesses n more of the bits that explain a syndrome with hash h. The
 // first marked chunk must hold one, so only that is searched. Within a chunk,
 // guesses go upwards from the bit from, so that no set is guessed twice.
-func (s *search) guessBit(syndrome vec, h uint32, n, from int, least float32) {
+func (s *scatterSearch) guessBit(syndrome vec, h uint32, n, from int, least float32) {
 	to := s.bits
 	if marks := s.marks(syndrome); marks != 0 {
 		first, end := s.layout.Chunk(bits.TrailingZeros16(uint16(marks)))
@@ -64,7 +88,7 @@ func (s *search) guessBit(syndrome vec, h uint32, n, from int, least float32) {
 }
 
 // lastTwo looks up the one or two bits that complete the guessed ones.
-func (s *search) lastTwo(h uint32, least float32) {
+func (s *scatterSearch) lastTwo(h uint32, least float32) {
 	if !s.pairs.mayHold(h) {
 		return
 	}
@@ -84,11 +108,11 @@ func (s *search) lastTwo(h uint32, least float32) {
 	}
 }
 
-func (s *search) scatterOdds(n int) float32 {
+func (s *scatterSearch) scatterOdds(n int) float32 {
 	return s.view.evidence - s.priors.costs[scatteredBits] - s.scatterCosts[n]
 }
 
-func (s *search) offerScattered(draft *pattern, least float32) {
+func (s *scatterSearch) offerScattered(draft *pattern, least float32) {
 	if odds := s.scatterOdds(s.distance(draft, &s.view.base)); odds >= least {
 		s.offer(odds)
 	}

@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-// search is the state of one call to Candidates.
+// search is what all the steps of one call to Candidates share: the copies, the view, the offers and the work that is left.
 type search struct {
 	*code
 	copies []Copy // best first
@@ -30,31 +30,9 @@ type search struct {
 	sure        bool // an offer is so likely that looking further is wasted
 
 	view    view
-	voted   pattern
-	settled [MaxCopies][frame.MaxSize]byte
+	basis   basis
+	free    []row // see eliminate
 	scratch [8 * len(pattern{})]byte
-
-	differs            []uint16 // positions at which the view's others differ from its base
-	sums               []vec    // sums[i] adds up the columns of differs[:i]
-	counterSums        []uint8  // and their changes to the counter
-	swaps, cutAtAnchor []swap
-	swapSums           []vec
-	basis              basis
-	free               []row
-	steps              []step
-	nearSteps          [maxSteps]step
-	gains              [256]float32
-
-	starts     []start
-	pairHashes []byte
-	guessed    []int
-
-	blind        linearHash
-	blindColumns [8 * frame.MaxSize]uint32
-	extras       []extra
-	extraSlots   [locatedSlots]uint16
-
-	splicer splicer
 
 	offers, ranked []offer
 	offerHashes    []uint64
@@ -98,16 +76,4 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 
 	s.assume(hints.AddrMask, hints.AddrBits)
 	return len(s.copies) > 0
-}
-
-// splice offers the combinations of unmarked chunks that pass the checksum.
-func (s *search) splice(limit int) {
-	s.work += s.splicer.run(s.layout, s.copies, limit, func(data []byte, tried int) bool {
-		draft := &s.offered[len(s.offers)]
-		draft.load(data)
-		if s.passes(draft) {
-			s.offer(float32(s.global-len(s.unknownPrefix)) - log2(float64(tried)))
-		}
-		return !s.done()
-	})
 }

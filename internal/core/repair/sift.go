@@ -16,7 +16,7 @@ func (s *Solver) Noise(l *frame.Layout, c Copy, hints Hints) bool {
 	return s.search.noise()
 }
 
-func (s *search) noise() bool {
+func (s *planner) noise() bool {
 	// Two bursts mark at most this many of strong's chunks, as a rule.
 	const burstMarks = 4
 	// A burst that hit the prefix starts within this many bits of the end.
@@ -33,9 +33,14 @@ func (s *search) noise() bool {
 		return marked > burstMarks
 	}
 	s.plan, s.limit, s.least, s.leastBlind = &plans[Quick], quickWork, blindWorth, blindWorth
-	s.oneBurstFrom(s.bits - tailBits)
-	s.fewBits(2, blindWorth-blindGain)
+	s.burst.oneBurstFrom(s.bits - tailBits)
+	s.scatter.fewBits(2, blindWorth-blindGain)
 	return len(s.offers) == 0
+}
+
+// PassesByItsPrefix reports whether Noise is false for the usual reason, in a tenth of its time.
+func PassesByItsPrefix(l *frame.Layout, data []byte, hints Hints) bool {
+	return hints.AddrMask>>(prefixShift+l.Spec().FoldedAddrBits) != 0 && ShowsPrefix(l, data, hints)
 }
 
 // ShowsPrefix reports whether a damaged frame ends as the fleet's do in some layout. It needs no tables.

@@ -28,10 +28,11 @@ var (
 // twoBursts offers the pairs of bursts that explain the view's base. An anchor
 // solves for the longer burst, whatever its length, and elimination for the
 // shorter.
-func (s *search) twoBursts(passes []pass, least float32) {
+func (t *twoBurstSearch) twoBursts(passes []pass, least float32) {
+	t.least = least
 	for _, p := range passes {
-		for _, ln := range s.view.lines {
-			if t := (twoBurstSearch{search: s, ln: ln, least: least}); s.common(s.priors.cost(ln.kinds)) {
+		for _, t.ln = range t.view.lines {
+			if t.common(t.priors.cost(t.ln.kinds)) {
 				t.run(p)
 			}
 		}
@@ -40,9 +41,10 @@ func (s *search) twoBursts(passes []pass, least float32) {
 
 type twoBurstSearch struct {
 	*search
-	ln    *line
-	least float32
-	total int // the longest that the two windows can usefully be together
+	ln     *line
+	least  float32
+	total  int // the longest that the two windows can usefully be together
+	starts []start
 
 	a *anchor // of the longer burst
 	// The syndrome, and the unknown prefix bits, in a's top coordinates.

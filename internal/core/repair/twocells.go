@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"crypto/subtle"
+	"iter"
 	"slices"
 )
 
@@ -42,34 +43,46 @@ func (c *code) pairCells(ln *line) (p cellPairs) {
 // cell returns the frame bits of anchor i's cell.
 func (ln *line) cell(i int) []uint16 { return ln.bit[ln.anchors[i].from:ln.anchors[i].next] }
 
+// pairSearch looks for two short bursts, in a code that is not roomy.
+type pairSearch struct {
+	*search
+	hashes []byte // of one syndrome, by pair
+}
+
+// sieve hashes a syndrome for every pair, and yields those that may explain it until the search is done.
+func (s *pairSearch) sieve(byEquation [][]byte, syndrome vec) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		s.hashes = slices.Grow(s.hashes[:0], len(byEquation[0]))[:len(byEquation[0])]
+		clear(s.hashes)
+		for e := range ones(syndrome) {
+			subtle.XORBytes(s.hashes, s.hashes, byEquation[e])
+		}
+		s.work += len(s.hashes)
+		for at := 0; !s.done(); at++ {
+			next := bytes.IndexByte(s.hashes[at:], 0)
+			if at += next; next < 0 || !yield(at) {
+				return
+			}
+		}
+	}
+}
+
 // twoCells offers the pairs of wrong symbols or bytes that explain the view's
 // base. With few equations, they are the only two bursts that can be told from
 // chance.
-func (s *search) twoCells(least float32) {
+func (s *pairSearch) twoCells(least float32) {
 	for _, ln := range s.view.lines {
 		if !s.common(s.priors.cost(ln.kinds)) {
 			continue
 		}
 		pairs := &ln.cellPairs
-		hashes := slices.Grow(s.pairHashes[:0], len(pairs.anchors))[:len(pairs.anchors)]
-		clear(hashes)
-		s.pairHashes = hashes
-		for e := range ones(s.view.syndrome.And(s.layout.CheckMask())) {
-			subtle.XORBytes(hashes, hashes, pairs.hashes[e])
-		}
-		s.work += len(hashes)
-		for at := 0; !s.done(); at++ {
-			next := bytes.IndexByte(hashes[at:], 0)
-			if next < 0 {
-				break
-			}
-			at += next
+		for at := range s.sieve(pairs.hashes, s.view.syndrome.And(s.layout.CheckMask())) {
 			s.solveCells(ln, int(pairs.anchors[at][0]), int(pairs.anchors[at][1]), least)
 		}
 	}
 }
 
-func (s *search) solveCells(ln *line, i, j int, least float32) {
+func (s *pairSearch) solveCells(ln *line, i, j int, least float32) {
 	a, b := &ln.anchors[i], &ln.anchors[j]
 	s.work += 10
 	if s.view.marks&^(a.starts|b.starts) != 0 {

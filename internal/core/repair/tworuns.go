@@ -1,10 +1,7 @@
 package repair
 
 import (
-	"bytes"
-	"crypto/subtle"
 	"math/bits"
-	"slices"
 	"sync"
 
 	"fernmoor.example/reweave/frame"
@@ -124,7 +121,7 @@ func (b *wordBasis) add(value, of uint64) {
 }
 
 // twoRuns offers the pairs of bursts that explain the view's base, if it has the next counter of a meter at its address.
-func (s *search) twoRuns() {
+func (s *pairSearch) twoRuns() {
 	c := s.view.counters
 	if s.sparing || c == nil || !c.listed() || s.priors.gains[0] < supposedGain || len(s.unknownPrefix) > 0 || !s.hasRuns() {
 		return
@@ -148,27 +145,16 @@ func (s *search) twoRuns() {
 	}
 }
 
-func (s *search) runsFor(ln *line, syndrome uint64, least float32) {
+func (s *pairSearch) runsFor(ln *line, syndrome uint64, least float32) {
 	p := &ln.runPairs
-	hashes := slices.Grow(s.pairHashes[:0], len(p.pairs))[:len(p.pairs)]
-	clear(hashes)
-	s.pairHashes = hashes
-	for e := range onesOf([]uint64{syndrome}) {
-		subtle.XORBytes(hashes, hashes, p.hashes[e])
-	}
-	s.work += len(hashes)
-	for at := 0; !s.done(); at++ {
-		next := bytes.IndexByte(hashes[at:], 0)
-		if next < 0 {
-			return
-		}
-		if at += next; s.view.marks&^p.chunks[at] == 0 {
+	for at := range s.sieve(p.hashes[:], vec{Lo: syndrome}) {
+		if s.view.marks&^p.chunks[at] == 0 {
 			s.solveRuns(ln, p.pairs[at], syndrome, least)
 		}
 	}
 }
 
-func (s *search) solveRuns(ln *line, pair [2]run, syndrome uint64, least float32) {
+func (s *pairSearch) solveRuns(ln *line, pair [2]run, syndrome uint64, least float32) {
 	var b wordBasis
 	var lengths [2]int
 	n := 0

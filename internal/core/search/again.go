@@ -3,7 +3,10 @@ package search
 import (
 	"slices"
 
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // again reports whether a copy is in its second pass, and afterErasure whether a meter has been erased since it came.
@@ -24,4 +27,26 @@ func (p *Pool) DroppedAgain() uint64 { return p.droppedAgain.Load() }
 // before its keys came. It is not if it would take the place of one that knows the meters at its address, and does not itself.
 func (c *Copy) renews(earlier *Copy) bool {
 	return c.again() && (c.Request != nil || earlier.Request == nil && len(c.Referred) == 0)
+}
+
+// AddressTest returns a function, for one goroutine, that reports whether the blind searches
+// of a transmission's copies would give a candidate at a wanted address. It tries no tag.
+func (p *Pool) AddressTest() func(reports []record.Report, wanted func(frame.NwkAddr) bool) bool {
+	solver := repair.NewSolver(p.cfg.Format)
+	givesIn := func(l *frame.Layout, reports []record.Report, wanted func(frame.NwkAddr) bool) bool {
+		equations, usual := p.equations(l, reports[0].SF())
+		copies := make([]repair.Copy, len(reports))
+		for i, r := range reports {
+			copies[i] = repairCopy(r, l)
+			copies[i].Counters = repair.NoMeters()
+		}
+		return (usual || p.unusual.admit(equations, false, p.now())) && slices.ContainsFunc([]repair.Effort{repair.Quick, repair.Deep}, func(effort repair.Effort) bool {
+			found := solver.Candidates(equations, copies, p.hintsWith(p.prior.Load()), effort)
+			return slices.ContainsFunc(found, func(c repair.Candidate) bool { return wanted(l.NwkAddr(c.Frame)) })
+		})
+	}
+	return func(reports []record.Report, wanted func(frame.NwkAddr) bool) bool {
+		l := reports[0].Layout(p.cfg.Format)
+		return givesIn(l, reports, wanted) || reports[0].Unsure() && otherCode(l) != nil && givesIn(otherCode(l), reports, wanted)
+	}
 }

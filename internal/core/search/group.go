@@ -20,6 +20,9 @@ type group struct {
 	finding []byte       // once a candidate has held
 	match   *infer.Match // its likeliest sender by history, if any
 
+	// senderKnown stands for a certain match, in a group of plain frames.
+	senderKnown bool
+
 	news  bool // it has gained a fresh copy since its last Full search
 	fulls uint8
 	// forNewRanges counts its searches in newRangeLane.
@@ -44,6 +47,8 @@ func (g *group) known() []byte {
 func (g *group) worthSearching() bool {
 	if len(g.copies) == 0 { // they were forgotten during a search
 		return false
+	} else if g.plain() {
+		return g.mayHaveSender() && g.known() == nil
 	}
 	return (g.worthBlindSearch() || identified(g.match, g.referred()) || slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.unmatched })) && g.known() == nil
 }
@@ -63,7 +68,9 @@ func (g *group) mayBeOfANewRange() bool {
 // searchAnew queues the searches of a group that has news.
 func (p *Pool) searchAnew(g *group, l lane, now time.Duration) {
 	p.schedule.add(g, l, now)
-	if p.addresses.Load().AddrMask != 0 && p.calm() {
+	if g.plain() {
+		p.schedule.add(g, plainLane, now)
+	} else if p.addresses.Load().AddrMask != 0 && p.calm() {
 		p.schedule.add(g, newRangeLane, now)
 	}
 }
@@ -115,7 +122,7 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 	// Those at its own address go first, so that no stranger takes their room.
 	slices.SortStableFunc(links, func(a, b *Copy) int { return c.strangeness(a) - c.strangeness(b) })
 	for _, other := range links {
-		if other.group == g || !repair.WorthJoining(other.Report.Frame(), c.Report.Frame()) {
+		if other.group == g || !c.mayJoin(other) {
 			continue
 		}
 		p.settled(other) // which may give it another group
@@ -152,7 +159,11 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 		p.resolve([]*Copy{c}, g.finding)
 	} else if g.take(c) || news {
 		if g.news = true; c.again() && c.fresh {
-			g.fulls = 0
+			g.fulls, g.match = 0, nil // its meter may have nearer readings by now
+		}
+		for i := 0; c.plain && i < len(g.copies); i++ {
+			p.introduce(c, g.copies[i])
+			p.introduce(g.copies[i], c)
 		}
 		if c.referred && len(g.copies) == 1 {
 			p.searchAnew(g, blindLane, now)

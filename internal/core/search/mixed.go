@@ -14,8 +14,9 @@ const (
 	togetherFor = 3 * patience
 )
 
+// mixed is false for plain frames, which are not joined for their FOpts.
 func (g *group) mixed() bool {
-	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.addr != g.copies[0].addr })
+	return !g.plain() && slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.addr != g.copies[0].addr })
 }
 
 // strangeness is 1 for a copy that shows another address, and otherwise 0.

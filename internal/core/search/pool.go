@@ -22,6 +22,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/trellis"
 )
 
 // patience is how long expensive work waits for a sibling to make it needless.
@@ -63,7 +64,9 @@ type Copy struct {
 	soughtAfar   bool
 	source       bool // a frame whose tag holds was rebuilt from it, more than from any other
 	referred     bool
-	queued       uint8 // a bit for each lane in which it stands for its group
+	sampled      bool // it may become a lesson
+	plain        bool
+	queued       uint16 // a bit for each lane in which it stands for its group
 }
 
 // Config connects a Pool to its node. No function may block.
@@ -114,6 +117,7 @@ type Pool struct {
 	cfg       Config
 	addresses atomic.Pointer[repair.Hints]
 	prior     atomic.Pointer[repair.DamagePrior]
+	lore      atomic.Pointer[trellis.Lore]
 	// copies is how many there are, arrivals included, and each the most bytes that one takes.
 	copies, each atomic.Int64
 	fixedBytes   int
@@ -157,6 +161,7 @@ func New(cfg Config) *Pool {
 	p.SetLongest(cfg.Format)
 	p.addresses.Store(&repair.Hints{})
 	p.prior.Store(&repair.DamagePrior{})
+	p.lore.Store(p.lessons.plain.Lore())
 	return p
 }
 
@@ -197,8 +202,14 @@ func (p *Pool) Earshot() *earshot.Map { return &p.earshot }
 func (p *Pool) NoiseTest() func(record.Report, *frame.Layout) bool {
 	solver := repair.NewSolver(p.cfg.Format)
 	noiseIn := func(r record.Report, l *frame.Layout) bool {
-		equations, usual := p.equations(l, r.SF())
 		hints := p.hintsWith(p.prior.Load())
+		if !l.HasChecks() {
+			return !trellis.ShowsUplink(r.Frame(), hints.AddrMask, hints.AddrBits)
+		}
+		if repair.PassesByItsPrefix(l, r.Frame(), hints) {
+			return false
+		}
+		equations, usual := p.equations(l, r.SF())
 		if !usual {
 			return r.Unsure() && !repair.ShowsPrefix(l, r.Frame(), hints)
 		}
@@ -222,12 +233,17 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 	return one
 }
 
-// Add takes a copy of a frame that is not plain. Work on it starts at the next Pulse, which follows the node's
+// Add takes a damaged copy. Work on it starts at the next Pulse, which follows the node's
 // receipts. If CPU allows, it starts at once on a stray, which has waited for one already, and in a large
 // cluster, whose receipts wait for the slowest of many leaders.
 func (p *Pool) Add(c *Copy) {
-	c.addr = c.Report.Layout(p.cfg.Format).NwkAddr(c.Report.Frame())
-	if c.Request != nil {
+	explained := c.finding() != nil
+	if c.sampled = c.Request != nil && p.lessons.sample(); explained && !c.sampled {
+		return
+	}
+	layout := c.Report.Layout(p.cfg.Format)
+	c.addr, c.plain = layout.NwkAddr(c.Report.Frame()), layout.IsStandard()
+	if c.Request != nil && !explained {
 		p.claim(c)
 	}
 	p.inboxMu.Lock()
@@ -276,6 +292,7 @@ func (p *Pool) readInbox(now time.Duration) {
 	arrivals, findings := p.arrivals, p.findings
 	p.arrivals, p.findings, p.roused = nil, nil, false
 	p.inboxMu.Unlock()
+	p.lessons.offered.Store(0)
 	for _, f := range findings {
 		p.noteSource(f)
 		for _, t := range f.sources { // their own shards may have parted them meanwhile
@@ -296,13 +313,13 @@ func (p *Pool) readInbox(now time.Duration) {
 		c.arrived = now
 		if c.finding() == nil {
 			p.place(c, now)
-			p.lessons.consider(c, now)
 			if c.foreign() && !c.fresh {
 				p.index.fold(c) // its address is sound, so its shard will give it any verdict
 			} else if p.worthGathering(c) && c.group.finding == nil {
 				p.strays.push(now+patience, c)
 			}
 		}
+		p.lessons.consider(c, now)
 		arrivals[i] = nil
 		p.copies.Add(int64(p.index.count - before - 1))
 		before = p.index.count

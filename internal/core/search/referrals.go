@@ -3,11 +3,13 @@ package search
 import (
 	"slices"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/trellis"
 )
 
 // A group is first compared with the history of the meters at the addresses that
@@ -65,7 +67,7 @@ func (p *Pool) refer(c *Copy, addr frame.NwkAddr) bool {
 
 // noteSenders copies out what identify needs of a group. The pool's lock must be held.
 func (t *task) noteSenders(g *group, hurried bool) {
-	for _, c := range g.copies {
+	for _, c := range slices.Backward(g.copies) { // the newest has the newest traces
 		for _, s := range c.senders() {
 			if !slices.ContainsFunc(t.senders, func(other infer.Sender) bool {
 				return other.Session == s.Session && other.Addr == s.Addr && other.AppKey == s.AppKey && other.Layout == s.Layout
@@ -73,8 +75,8 @@ func (t *task) noteSenders(g *group, hurried bool) {
 				t.senders = append(t.senders, s)
 			}
 		}
-		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too.
-		if c.unmatched && c.Request != nil && (!c.Request.Foreign || !hurried) {
+		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too. A plain one has its prefix beside its address.
+		if c.unmatched && c.Request != nil && (!c.Request.Foreign || !hurried || c.plain) {
 			t.unsought = append(t.unsought, c)
 		}
 		c.unmatched = false
@@ -130,7 +132,7 @@ func betterMatch(a, b *infer.Match) *infer.Match {
 	return a
 }
 
-func (g *group) certain() bool { return g.match != nil && g.match.Certain() }
+func (g *group) certain() bool { return g.senderKnown || g.match != nil && g.match.Certain() }
 
 // identified reports whether a match makes a group worth searching, whatever
 // its copies look like. A fingerprint in the index adds to the likeness.
@@ -144,14 +146,19 @@ func (g *group) referred() bool {
 
 // Addresses returns the addresses, other than the one that it shows, of the meters
 // that were expected to send what a frame carries.
-func Addresses(index *history.Index, lengths frame.Lengths, data []byte) []frame.NwkAddr {
-	queries := Queries(make([]history.Query, 0, 32), index, lengths, data)
+func Addresses(index *history.Index, lengths frame.Lengths, r record.Report) []frame.NwkAddr {
+	queries := Queries(make([]history.Query, 0, 32), index, lengths, r)
 	index.Warm(queries)
 	return index.Senders(nil, queries)
 }
 
-// Queries appends those that find a frame's Addresses, in every layout that it may have.
-func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, data []byte) []history.Query {
+// Queries appends those that find a report's Addresses, in every layout that it may have.
+func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, r record.Report) []history.Query {
+	data := r.Frame()
+	if plain := frame.FormatOf(frame.DefaultReadingLen).Layout(frame.Plain); r.CRC() != api.RadioCRC_RADIO_CRC_ABSENT {
+		// Nobody need have registered its length.
+		return index.QueriesOf(dst, func(n int) []byte { return trellis.Cipher(data, n) }, plain.NwkAddr(data))
+	}
 	var space [frame.MaxReadingLen]byte
 	lookUp := func(l *frame.Layout) {
 		dst = index.Queries(dst, l.AppendCipher(space[:0], data), l.NwkAddr(data))

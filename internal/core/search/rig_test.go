@@ -198,9 +198,12 @@ func (r *rig) refer(s *control.Stray) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	addr, report := frame.NwkAddr(s.Sender), record.Report(s.Report)
-	if f, _ := r.leaders[record.OfAddr(addr, shards)].Consider(addr, report); f != nil {
+	number := record.OfAddr(addr, shards)
+	if f, senders := r.leaders[number].Consider(addr, report); f != nil {
 		r.leaders[s.Shard].Resolve(s.Held, f, report.Frame())
 		r.commit(int(s.Shard))
+	} else if len(senders) > 0 {
+		r.pools[leaderOf(number)].Add(&search.Copy{Shard: int(s.Shard), Number: s.Held, Report: report, Origin: leaderOf(int(s.Shard)) + 1, Referred: senders})
 	}
 }
 
@@ -268,8 +271,12 @@ func (r *rig) misaddressed(data []byte, to int) []byte {
 
 // hear gives a station's copy to the shard that its address names.
 func (r *rig) hear(station uint64, data []byte) *heldCopy {
+	return r.offer(station, &api.Report{Frame: data, Marks: uint32(r.lengths.Load().Guess(data).Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT})
+}
+
+func (r *rig) offer(station uint64, report *api.Report) *heldCopy {
 	lengths, h := *r.lengths.Load(), new(heldCopy)
-	report := &api.Report{Frame: data, Marks: uint32(lengths.Guess(data).Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: r.sf, FrequencyHz: 868_100_000}
+	report.DataRate, report.FrequencyHz = r.sf, 868_100_000
 	kind := record.KindOf(format, lengths, report)
 	number := record.OfAddr(frame.NwkAddr(kind.Key(report)), shards)
 	r.locked(func() {
@@ -277,7 +284,9 @@ func (r *rig) hear(station uint64, data []byte) *heldCopy {
 		r.leaders[number].Admit(time.Since(r.began), leader.Nobody, kind.AppendReport(nil, report, station, time.Since(r.began).Milliseconds()))
 		r.held = append(r.held, h)
 		for _, request := range r.commit(number).Searches {
-			h.SearchRequest, request.Senders = request, r.senders
+			if h.SearchRequest = request; report.Crc == api.RadioCRC_RADIO_CRC_ABSENT {
+				request.Senders = r.senders
+			}
 		}
 	})
 	if node := leaderOf(number); h.SearchRequest != nil {

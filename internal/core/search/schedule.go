@@ -19,14 +19,16 @@ type lane int
 
 const (
 	quickLane lane = iota
+	// plainLane has the search of a plain frame whose siblings have had their time.
+	plainLane
 	// blindLane has the Quick searches that were put off, since history knew no sender or the copy may be explained.
 	// A referral makes most of them needless, and the rest seldom succeed.
 	blindLane
 	goodLane  // Full searches that succeed often
 	poorLane  // those on one copy with few checks
 	faintLane // and those from no known meter, which are mostly noise
-	// soonLane runs those with a known sender early, while CPU and tag trials allow. In a
-	// storm they find nearly one reading in a hundred, and so set the 99th percentile.
+	// soonLane runs the start of those with a known sender early, while CPU and tag trials allow. That has most of their finds, which
+	// set the 99th percentile. The rest has most of their time, which a sibling usually saves, so only a meter that listens gets it early.
 	soonLane
 	// eagerLane runs a few of those searches without waiting. Most would prove
 	// needless, so they are rationed: a quiet node is prompt, and a busy one
@@ -43,6 +45,7 @@ var lanes = [laneCount]struct {
 	wait, maxLate time.Duration
 }{
 	quickLane: {repair.Quick, 0, maxQuickLate},
+	plainLane: {repair.Full, plainWait, maxLate},
 	blindLane: {repair.Quick, patience, maxQuickLate},
 	goodLane:  {repair.Full, patience, maxLate},
 	poorLane:  {repair.Full, patience, maxLate},
@@ -66,6 +69,8 @@ const (
 	// leanEagerPrice is what one on a lean frame counts for, since it wastes tag
 	// trials as well as time.
 	leanEagerPrice = 10
+	// knownEagerPrice is for one with a prediction, which takes ten times as long.
+	knownEagerPrice = 50
 )
 
 // job is one search of a group.
@@ -73,6 +78,7 @@ type job struct {
 	copy   *Copy // of the group
 	lane   lane
 	effort repair.Effort
+	brief  bool // see repair.Hints
 	due    time.Duration
 }
 
@@ -121,7 +127,9 @@ func (s *schedule) after(j job, likely bool, now time.Duration) {
 	// A group that was eager every time would spend its budget before its last
 	// copies came.
 	price := 1
-	if !strong {
+	if g.certain() {
+		price = knownEagerPrice
+	} else if !strong {
 		price = leanEagerPrice
 	}
 	switch level := s.cfg.Level(); {
@@ -154,7 +162,7 @@ func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool)
 			settled(c)
 			// An early search that is late is in another lane too.
 			g := c.group
-			wanted := g.worthSearching() && (effort == repair.Quick || g.news && !g.regrouped && g.fulls < maxFulls) &&
+			wanted := g.worthSearching() && (effort == repair.Quick || g.news && (!g.regrouped || c.plain) && g.fulls < maxFulls) &&
 				(l < soonLane || late < patience)
 			s.queues[l].drop(s.index)
 			c.queued &^= 1 << l
@@ -162,13 +170,14 @@ func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool)
 				s.index.dropped(g.copies...)
 			} else if wanted {
 				g.regrouped = false
-				if effort == repair.Full {
+				brief := l == soonLane && g.certain() && !g.match.Usual.Confirmed
+				if effort == repair.Full && !brief {
 					g.fulls, g.news = g.fulls+1, false
 					if s.cfg.Level() == admit.Calm && slices.ContainsFunc(g.copies, (*Copy).spare) {
 						effort = repair.Deep
 					}
 				}
-				return job{copy: c, lane: l, effort: effort, due: now - late}, true
+				return job{copy: c, lane: l, effort: effort, brief: brief, due: now - late}, true
 			}
 		}
 	}

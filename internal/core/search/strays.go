@@ -29,7 +29,7 @@ func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign }
 // be just what a sibling with a damaged address lacks. But most are noise, so they travel only while there is CPU to spare,
 // and only if most of their bytes may be sound.
 func (p *Pool) worthGathering(c *Copy) bool {
-	if !c.foreign() || !p.calm() {
+	if !c.foreign() || !p.calm() || c.plain {
 		return c.travels()
 	}
 	layout := c.Report.Layout(p.cfg.Format)

@@ -12,15 +12,16 @@ import (
 // task is a job with all that its search needs of the group, so that it takes no lock.
 type task struct {
 	job
-	prior    *repair.DamagePrior
-	blind    bool // it is worth a search with no sender
-	referred bool
-	match    *infer.Match // the search may better it
-	senders  []infer.Sender
-	unsought []*Copy // those not yet looked up in the index of senders
-	voters   []*Copy
-	putOff   bool // once done: it only looked for the sender
-	likely   bool // once done: it gave a candidate that will probably hold
+	prior       *repair.DamagePrior
+	blind       bool // it is worth a search with no sender
+	referred    bool
+	match       *infer.Match // the search may better it
+	senders     []infer.Sender
+	unsought    []*Copy // those not yet looked up in the index of senders
+	voters      []*Copy
+	putOff      bool // once done: it only looked for the sender
+	senderKnown bool // once done: see group
+	likely      bool // once done: it gave a candidate that will probably hold
 }
 
 // prepare fills an empty task. p.mu must be held.
@@ -31,7 +32,7 @@ func (p *Pool) prepare(t *task, j job) {
 	}
 	t.job, t.prior = j, g.prior
 	t.match, t.blind, t.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
-	if j.first() {
+	if j.first() || j.lane == plainLane {
 		t.noteSenders(g, !p.calm())
 	}
 	t.voters = slices.DeleteFunc(append(t.voters, g.copies...), func(c *Copy) bool { return !c.votes })

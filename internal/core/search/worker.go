@@ -9,16 +9,21 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/trellis"
 )
 
 var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair.Deep: "deep"}
 
 // name is a search's in the metrics.
 func (j job) name() string {
-	if j.lane == newRangeLane {
+	switch j.lane {
+	case newRangeLane:
 		return "new_range"
+	case plainLane:
+		return "plain"
+	default:
+		return effortNames[j.effort]
 	}
-	return effortNames[j.effort]
 }
 
 // Worker runs a pool's searches, on one goroutine.
@@ -30,15 +35,17 @@ type Worker struct {
 	solver   *repair.Solver
 	searcher *infer.Searcher
 	picker   infer.Picker
+	trellis  trellis.Solver
 
 	// Scratch for one search.
-	copies     []repair.Copy
-	readIn     *frame.Layout // that of the copies' marks
-	reports    []byte
-	candidates [repair.MaxCandidates]control.Candidate
-	waiting    []*control.Candidate
-	owners     []int // of those waiting
-	request    control.Candidates
+	copies      []repair.Copy
+	plainCopies []trellis.Copy
+	readIn      *frame.Layout // that of the copies' marks
+	reports     []byte
+	candidates  [repair.MaxCandidates]control.Candidate
+	waiting     []*control.Candidate
+	owners      []int // of those waiting
+	request     control.Candidates
 }
 
 // NewWorker returns one of Config.Workers.
@@ -82,7 +89,11 @@ func (w *Worker) searchNext() bool {
 	}
 	began := w.now()
 	w.task = w.hand.next()
-	w.likely = w.search(w.effort)
+	if w.copy.plain {
+		w.searchPlain()
+	} else {
+		w.likely = w.search(w.effort)
+	}
 	took := w.now() - began
 	w.searched += min(took, longestSearch)
 	w.cfg.Searched(w.name(), took)
@@ -98,7 +109,7 @@ func (w *Worker) exchange() {
 	w.wait.Store(int64(max(w.schedule.lag(quickLane, now), w.hand.lag(now))))
 	w.sendStrays(now)
 	w.partMixed(now)
-	w.learn(w.solver, now)
+	w.learn(now)
 	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
 		j, ok := w.schedule.next(now, w.settled)
 		w.searching.Store(ok && j.lane == quickLane)
@@ -119,10 +130,12 @@ func (w *Worker) giveBack() {
 		if t.match.Found() {
 			g.match = betterMatch(g.match, t.match)
 		}
-		if t.putOff {
+		if g.senderKnown = g.senderKnown || t.senderKnown; t.putOff {
 			w.schedule.add(g, blindLane, w.now())
 		} else if t.first() && g.worthSearching() {
-			w.schedule.after(t.job, t.likely, w.now())
+			if !t.copy.plain {
+				w.schedule.after(t.job, t.likely, w.now())
+			}
 			if !t.likely && w.calm() {
 				w.sendEarly(g)
 			}
@@ -177,7 +190,7 @@ func (w *Worker) searchAs(layout *frame.Layout, effort repair.Effort) (likely bo
 	hints := w.hintsWith(w.task.prior)
 	// Copies whose sender history would have known, and does not, are most often noise.
 	hints.Sparing = !w.calm() || !w.match.Certain() && w.historyKnowsBetter()
-	hints.Hurried = w.cfg.Level() >= admit.Defer
+	hints.Hurried, hints.Brief = w.cfg.Level() >= admit.Defer, w.brief
 	return w.propose(layout, w.searcher.Candidates(equations, w.copies, w.match, hints, effort))
 }
 
@@ -200,28 +213,33 @@ func (w *Worker) searchNewRanges(layout *frame.Layout) {
 
 // propose sends candidates to their shards, and reports whether any is likely to hold.
 func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (likely bool) {
-	w.request.Expected, w.reports = nil, w.reports[:0]
+	w.begin(layout)
+	for i, c := range candidates {
+		sent := &w.candidates[i]
+		sent.Frame, sent.Likely, sent.Firm, sent.Sure, likely = c.Frame, c.Likely, c.Firm, c.Sure, likely || c.Likely
+		w.add(layout, sent)
+	}
+	if len(w.waiting) > 0 {
+		if w.match.Found() {
+			w.request.ExpectedSession, w.request.ExpectedNext, w.request.Expected = w.match.Session, w.match.FCnt+1, w.searcher.Expected()
+		}
+		w.send()
+	}
+	return likely
+}
+
+// begin starts a request with the voters' reports, and no candidates.
+func (w *Worker) begin(layout *frame.Layout) {
+	w.request.Expected, w.request.ExpectedNext, w.request.Early, w.reports = nil, 0, false, w.reports[:0]
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
 	w.request.Again, w.request.AfterErasure = slices.ContainsFunc(w.voters, (*Copy).again), slices.ContainsFunc(w.voters, (*Copy).afterErasure)
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range candidates {
-		sent := &w.candidates[i]
-		sent.Frame, sent.Likely, sent.Firm, sent.Sure, likely = c.Frame, c.Likely, c.Firm, c.Sure, likely || c.Likely
-		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, w.cfg.Shards().OfAddr(layout.NwkAddr(c.Frame)))
-	}
-	if len(w.waiting) > 0 {
-		if w.match.Found() {
-			w.request.ExpectedSession, w.request.Expected = w.match.Session, w.searcher.Expected()
-		}
-		sources := make([]serial, len(w.voters))
-		for i, c := range w.voters {
-			sources[i] = c.serial
-		}
-		w.send(func(finding []byte) { w.found(sources, finding) })
-	}
-	return likely
+}
+
+func (w *Worker) add(layout *frame.Layout, c *control.Candidate) {
+	w.waiting, w.owners = append(w.waiting, c), append(w.owners, w.cfg.Shards().OfAddr(layout.NwkAddr(c.Frame)))
 }
 
 // layout returns the one that most voters were taken for, and whether it may be the wrong one of two
@@ -243,7 +261,12 @@ func (w *Worker) layout() (_ *frame.Layout, unsure bool) {
 }
 
 // send gives each owner its candidates, in their order.
-func (w *Worker) send(found func(finding []byte)) {
+func (w *Worker) send() {
+	sources := make([]serial, len(w.voters))
+	for i, c := range w.voters {
+		sources[i] = c.serial
+	}
+	found := func(finding []byte) { w.found(sources, finding) }
 	for len(w.waiting) > 0 {
 		owner, left := w.owners[0], 0
 		w.request.Candidates, w.request.Reports = w.request.Candidates[:0], w.reports

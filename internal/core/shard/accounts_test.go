@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -69,7 +70,7 @@ func TestARescueWaitsForACleanCopy(t *testing.T) {
 	r.bring(m, 1, 2, 101)
 	r.bring(m, 1, 3, 101)
 	r.expectTally(3, 1, 0)
-	if worst := r.leader.Worst(); len(worst) != 1 || worst[0].Recovered != 1 {
+	if worst := Worst(r.state); len(worst) != 1 || worst[0].Recovered != 1 {
 		t.Errorf("the worst served are %v", worst)
 	}
 }
@@ -163,11 +164,11 @@ func TestAccountsStartWithWhatTheFirstLevelDelivered(t *testing.T) {
 // Meters that lost readings must not be crowded out by those that had many rebuilt.
 func TestTheWorstServedAreCutInTheOrderShown(t *testing.T) {
 	r := newRig(t)
-	for eui := range uint64(2 * leader.WorstListed) {
+	for eui := range uint64(2 * stats.WorstListed) {
 		m := newMeter(eui+1, frame.Strong, 0)
 		r.put(m)
 		for fcnt := range uint32(6) {
-			if eui < leader.WorstListed {
+			if eui < stats.WorstListed {
 				r.rebuild(m, fcnt, 1, 100)
 			} else if fcnt%4 == 0 {
 				r.bring(m, fcnt, 1, 100)
@@ -175,8 +176,8 @@ func TestTheWorstServedAreCutInTheOrderShown(t *testing.T) {
 		}
 	}
 	r.elect()
-	worst := r.leader.Worst()
-	if len(worst) != leader.WorstListed || !slices.IsSortedFunc(worst, api.WorstFirst) || worst[leader.WorstListed-1].Lost != 3 {
+	worst := Worst(r.state)
+	if len(worst) != stats.WorstListed || !slices.IsSortedFunc(worst, api.WorstFirst) || worst[stats.WorstListed-1].Lost != 3 {
 		t.Errorf("the worst served are %v", worst)
 	}
 	if page := r.state.ListSessions(&api.ListMetersRequest{WorseThan: worst[5]}); len(page.Sessions) != 5 {

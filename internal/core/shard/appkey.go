@@ -22,12 +22,20 @@ func (o *offer) provesOtherAppSKey(m record.Session) bool {
 	return keys.Version > 1 && !o.layout.Verify(o.data, &keys, o.Frame.FCnt)
 }
 
-// decrypt returns the uplink in d.phy, with its payload in d.payload. From the third
+func staysEncrypted(keys *frame.Session, u *frame.Uplink) bool {
+	return keys.AppSKey.IsWithheld() && !frame.UsesNwkSKey(u.Header.Port)
+}
+
+// decrypt returns the uplink in d.phy, with its payload in d.payload unless it staysEncrypted. From the third
 // level on, it also returns the fingerprint that the reading's record must have.
 func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fingerprint []byte) {
 	u, _ = frame.SplitPHYPayload(d.phy, fcnt) // it has been verified
+	if staysEncrypted(keys, &u) {
+		d.fingerprint = frame.Fingerprint{}
+		return u, d.fingerprint[:]
+	}
 	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
-	// what the last release stores, and replicas must store the same bytes. They are never served.
+	// what those logs gave, and they must go on giving the same bytes. They are never served.
 	port := u.Header.Port
 	if port == frame.RelayPort && !d.level.Has(levels.KeyFingerprints) {
 		port = 1
@@ -47,7 +55,7 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 }
 
 func (d *delivery) watchPayload(m record.Session, u *frame.Uplink) {
-	if !frame.UsesNwkSKey(u.Header.Port) {
+	if !frame.UsesNwkSKey(u.Header.Port) && !record.LacksAppSKey(m) {
 		d.garbled.Observe(d.clock, &garble.Reading{Type: d.sessions.TypeOf(m), EUI: m.EUI(), Session: m.ID(), Port: u.Header.Port, Payload: u.Payload})
 	}
 }
@@ -67,7 +75,7 @@ func (l *lifecycle) appendAppKeyChange(changes []*control.AppKeyChange, r table.
 	l.garbled.Forget(m.ID())
 	if l.level.Has(levels.KeyFingerprints) {
 		l.totals.AppKeyChanges++
-		l.traces.Forget(r) // or repair would expect more of the same garbage
+		memory{l.parts}.forget(r) // or repair would expect more of the same garbage
 	}
 	was, is := old.Fingerprint(), key.Fingerprint()
 	return append(changes, &control.AppKeyChange{Ref: record.RefOf(put), Session: m.ID(), OldFingerprint: was[:], NewFingerprint: is[:]})
@@ -84,7 +92,7 @@ func (s *State) AppKeysFor(readings []*api.Reading) AppKeys {
 	keys := AppKeys{}
 	for _, reading := range readings {
 		r, stored := s.sessions.RowOf(record.Origin{EUI: reading.GetDevEui(), Session: reading.GetSession(), Addr: frame.DevAddr(reading.GetDevAddr())})
-		if stored && s.sessions.At(r).Live() {
+		if stored && s.sessions.At(r).Live() && !record.LacksAppSKey(s.sessions.At(r)) {
 			keys[reading.Session] = s.sessions.At(r).AppSKey()
 		}
 	}
@@ -106,7 +114,7 @@ func (keys AppKeys) Correct(readings []*api.Reading) *api.Corrections {
 		stream, payload := (&frame.Session{Addr: frame.DevAddr(r.DevAddr), AppSKey: key}).KeyStream(uint8(r.GetFport())), bytes.Clone(r.Ciphertext())
 		stream.XOR(payload, r.Fcnt)
 		if fingerprint := stream.Fingerprint(); !bytes.Equal(payload, r.Payload) {
-			r.Payload, r.AppSKeyFingerprint, r.ExpectedPayload, r.Correction = payload, fingerprint[:], nil, true
+			r.Payload, r.AppSKeyFingerprint, r.ExpectedPayload, r.Correction, r.NoAppSKey = payload, fingerprint[:], nil, true, false
 			found.Readings = append(found.Readings, r)
 		}
 	}

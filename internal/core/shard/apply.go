@@ -35,7 +35,7 @@ const sweepFrom = 4 << 10
 func (s *State) apply(data []byte) error {
 	header, err := s.log.Open(data)
 	if err != nil {
-		return fmt.Errorf("log entry: %w", err)
+		return fmt.Errorf("log entry: %w", orDraft(header.Level, err))
 	}
 	if header.Fork {
 		s.lifecycle.forkAfterLoss(header.Base)
@@ -48,7 +48,9 @@ func (s *State) apply(data []byte) error {
 	before := s.clock
 	s.clock = max(s.clock, header.Clock)
 	s.lifecycle.endExpired(before)
+	s.repeats.Sweep(s.clock, s.closeWitnessed)
 	s.accounts.CountRescues(s.clock)
+	s.accounts.Retries.Settle(s.clock)
 	if s.level.Has(levels.KeptTimes) {
 		s.kept.Expire(s.clock)
 	} else {
@@ -63,8 +65,8 @@ func (s *State) apply(data []byte) error {
 		for i := 0; i < len(ops) && err == nil; i++ {
 			err = s.delivery.apply(&ops[i], &s.lifecycle)
 		}
-		if err != nil {
-			return fmt.Errorf("log entry: %w", err)
+		if s.accounts.Overview.Settle(); err != nil {
+			return fmt.Errorf("log entry: %w", orDraft(header.Level, err))
 		}
 		if len(ops) == 0 {
 			s.delivery.arrivals.Take(&s.delivery.arrived)
@@ -133,10 +135,11 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	for i := range ops {
 		switch op := &ops[i]; op.Code {
 		case entry.Clean:
-			d.prefetchSession(op.Proof.Session)
+			sessionRows{d.parts}.prefetch(&d.ahead, op.Proof.Session)
 			stations = append(stations, stats.StationKey(op.Reports))
 		case entry.Recovered:
-			d.prefetchSession(op.Proof.Session)
+			sessionRows{d.parts}.prefetch(&d.ahead, op.Proof.Session)
+			d.accounts.Ledgers.Prefetch(&d.ahead, op.Proof.Session)
 		case entry.Judged:
 			_, session, fcnt, _ := record.Peek(op.Data[len(op.Reports):])
 			d.accounts.Prefetch(&d.ahead, session, fcnt)
@@ -152,11 +155,27 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	}
 	d.ahead.Read()
 	d.accounts.WarmStations(stations)
+	d.accounts.Retries.Warm(&d.ahead, appendWatchKeys(make([]stats.WatchKey, 0, table.WarmBatch), ops, d.sessions.Table()))
 }
 
-func (d *delivery) prefetchSession(r table.Row) {
-	d.ahead.AddRow(d.sessions.Table(), r)
-	d.counters.Prefetch(&d.ahead, r)
-	d.traces.Prefetch(&d.ahead, r)
-	d.accounts.Schedule.PrefetchBeat(&d.ahead, r)
+// appendWatchKeys appends those of the readings that some operations deliver, or judge a copy of.
+func appendWatchKeys(keys []stats.WatchKey, ops []entry.Op, sessions *table.Table) []stats.WatchKey {
+	keyOf := func(finding []byte) stats.WatchKey {
+		_, session, fcnt, _ := record.Peek(finding)
+		return stats.KeyOfWatch(session, fcnt)
+	}
+	for i := range ops {
+		switch op := &ops[i]; op.Code {
+		case entry.Clean, entry.Recovered:
+			if int64(op.Proof.Session) < int64(sessions.Rows()) {
+				keys = append(keys, stats.KeyOfWatch(record.Session(sessions.At(op.Proof.Session)).ID(), op.Proof.FCnt))
+			}
+		case entry.Judged:
+			keys = append(keys, keyOf(op.Data[len(op.Reports):]))
+		case entry.Resolve:
+			keys = append(keys, keyOf(op.Data))
+		default:
+		}
+	}
+	return keys
 }

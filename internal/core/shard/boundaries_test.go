@@ -35,9 +35,9 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 	const formats = "codec invariant record table "
 	may := map[string]string{
 		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "entry": formats,
-		"sessions": formats, "cold": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats, "passes": formats,
+		"sessions": formats, "cold": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats, "passes": formats, "bookmarks": formats, "repeats": formats,
 		"kept":   formats + "counters", // for its receipts
-		"leader": formats + "entry arrivals sessions cold counters kept held stats retry passes",
+		"leader": formats + "entry arrivals sessions cold counters kept held stats retry passes bookmarks",
 		"retry":  formats + "entry sessions cold counters kept",
 	}
 	for name, files := range sources(t) {

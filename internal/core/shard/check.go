@@ -13,7 +13,7 @@ import (
 func (s *State) Check() error {
 	live := func(r table.Row) bool { return int(r) < s.sessions.Rows() && s.sessions.At(r).Live() }
 	errs := []error{
-		s.sessions.Check(), s.dormant.Check(s.sessions), s.directory.Check(), s.tombstones.Table().Check(), s.counters.Check(),
+		s.sessions.Check(), s.dormant.Check(s.sessions), s.directory.Check(), s.tombstones.Table().Check(), s.repeats.Table().Check(), s.counters.Check(),
 		s.kept.Check(), s.held.Check(), s.consumers.Check(), s.traces.Check(live), s.erased.Check(s.ends()), s.checkSplit(),
 	}
 	if s.level > levels.First {

@@ -62,7 +62,11 @@ func (c chill) execute(command *control.Command) *control.Result {
 			c.cold.NoteOffer(ref, c.clock)
 		}
 	case *control.Command_DestroyKeys:
-		c.destroyKeys(op.DestroyKeys.GetDevEuis())
+		c.destroyKeys(op.DestroyKeys)
+	case *control.Command_ReadIds:
+		result.ExternalIds = readIDs(c.cold, op.ReadIds)
+	case *control.Command_WriteIds:
+		writeIDs(c.parts, op.WriteIds)
 	default:
 		return nil
 	}
@@ -87,6 +91,10 @@ func (c chill) freezeExpired(since time.Duration) {
 
 // freeze ends a superseded session that has no twin. DropExpiries must follow, unless its grace is over.
 func (c chill) freeze(r table.Row, lapsedAt time.Duration) {
+	if c.sessions.Lapses().IsRemoved(r) {
+		(&ending{lifecycle: c.lifecycle, early: map[table.Row]bool{}}).remove(r)
+		return
+	}
 	fingerprint := sessions.FingerprintOf(c.sessions.At(r))
 	c.saveKeys(r, &control.ColdKeys{Lapsed: &control.ColdKeys_Clock{Clock: int64(lapsedAt)}})
 	if !c.dormant.Has(r) {
@@ -180,7 +188,7 @@ func (c chill) revive(keys *control.ColdKeys) (r table.Row, revived bool) {
 		return 0, false
 	}
 	if r = p.row; !p.stored {
-		r = c.addRow(p.Origin, 0, m.Profile != api.Profile_PROFILE_PLAIN)
+		r = sessionRows{c.parts}.add(p.Origin, 0, m.Profile != api.Profile_PROFILE_PLAIN)
 	}
 	c.joinPast(r, m, &p)
 	c.start(r, m, kind, false, nil)
@@ -233,7 +241,7 @@ func (c chill) migrate() {
 
 // reprieve is for a replaced session that a put has named.
 func (c chill) reprieve(ref *control.SessionRef) {
-	if r, ok := c.sessions.LookUp(ref); ok && c.dormant.Has(r) {
+	if r, ok := c.sessions.LookUp(ref); ok && (c.dormant.Has(r) || c.sessions.Lapses().IsRemoved(r)) {
 		return
 	}
 	if ref.Contested {
@@ -249,7 +257,7 @@ func (c chill) describeThawed(r table.Row, info *api.SessionInfo) {
 	switch c.sessions.Lapses()[r].Cause {
 	case sessions.Thawed:
 		info.State, info.AppSKeyFingerprint = api.SessionState_SESSION_STATE_ENDED, nil
-	case sessions.Disabled:
+	case sessions.Disabled, sessions.Removed:
 		info.State = api.SessionState_SESSION_STATE_ENDED
 	default:
 	}
@@ -261,6 +269,8 @@ func (c chill) describeFormer(ref *control.SessionRef) *control.Former {
 	former.Ended = stored && !c.sessions.At(r).Live() && sessions.NeedsListing(c.sessions.At(r))
 	switch keys := c.cold.KeysOf(ref); {
 	case stored && c.dormant.Has(r):
+	case stored && c.sessions.Lapses().IsRemoved(r):
+		former.Ended = true
 	case keys != nil:
 		former.Cold, former.LastDay = true, keys.LastDay
 	case stored:
@@ -271,6 +281,7 @@ func (c chill) describeFormer(ref *control.SessionRef) *control.Former {
 }
 
 // makeWay freezes the thawed sessions whose address and network key a put gives to other meters. To users those have ended.
+// A removed one ends for its own meter too, and so returns as any other would.
 func (c chill) makeWay(meters []*api.Meter) {
 	if len(c.sessions.Lapses()) == 0 {
 		return
@@ -281,15 +292,25 @@ func (c chill) makeWay(meters []*api.Meter) {
 			c.freeze(live[0], c.clock)
 			frozen[live[0]] = true
 		}
+		if r, stored := c.sessions.RowOf(record.OriginOfMeter(m)); stored && c.sessions.Lapses().IsRemoved(r) {
+			c.freeze(r, c.clock)
+			frozen[r] = true
+		}
 	}
 	c.sessions.DropExpiries(frozen)
 }
 
 // destroyKeys ends a removal. A meter's home may no longer list the sessions that are cold, or have been.
-func (c chill) destroyKeys(euis []uint64) {
-	var unlisted control.SessionRefs
-	for _, eui := range euis {
+// So one that is repeated after a restore, and leaves them live for a grace, keeps the pointers for the next.
+func (c chill) destroyKeys(removed *control.Meters) {
+	unlisted := control.SessionRefs{AtUnixMs: removed.GetAtUnixMs()}
+	for _, eui := range removed.GetDevEuis() {
 		for _, addr := range c.cold.Addresses(eui) {
+			if unlisted.AtUnixMs != 0 {
+				c.thawAll(eui, addr)
+			} else {
+				c.cold.ForgetAddress(eui, addr, c.clock)
+			}
 			c.cold.Destroy(eui, addr, c.clock)
 			for _, r := range slices.Sorted(c.sessions.Find(addr)) {
 				if m := c.sessions.At(r); m.EUI() == eui && m.Is(record.Superseded) {
@@ -299,4 +320,13 @@ func (c chill) destroyKeys(euis []uint64) {
 		}
 	}
 	c.end(&unlisted)
+}
+
+func (c chill) thawAll(eui uint64, addr frame.DevAddr) {
+	for _, keys := range c.cold.Keys(addr) {
+		if ref := record.RefOf(keys.Meter); ref.DevEui == eui {
+			ref.ExpectedUntilUnixMs = sessions.LapseOf(keys, c.nowMs-c.clock.Milliseconds()).UnixMs
+			c.thaw(ref)
+		}
+	}
 }

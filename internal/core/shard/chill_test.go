@@ -26,7 +26,7 @@ func (r *rig) offerEdited(edit func(record.Report), at time.Duration, m meter, f
 	report.Id = r.reports
 	stored := record.AppendReport(nil, report, 1, at.Milliseconds())
 	edit(stored)
-	r.leader.Backdate(r.now, stored, r.now.Milliseconds())
+	r.leader.Backdate(r.now, stored, r.now.Milliseconds(), r.now.Milliseconds)
 	r.leader.Admit(r.now, mustTake, stored)
 	r.run(timing.HoldAtMost)
 	return r.verdictOf(report)

@@ -54,6 +54,14 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.level.Has(levels.PendingSettings) {
 			return l.configure(op.Configure.GetChanges())
 		}
+	case *control.Command_InheritTrouble:
+		if l.level.Has(levels.InheritedTrouble) {
+			return l.eachTrouble(op.InheritTrouble, l.accounts.Bequests.Inherit)
+		}
+	case *control.Command_TroublePassed:
+		if l.level.Has(levels.InheritedTrouble) {
+			return l.eachTrouble(op.TroublePassed, l.accounts.Bequests.Passed)
+		}
 	case *control.Command_Wake:
 		if l.level.Has(levels.DormantKeys) {
 			return l.wake(op.Wake.GetRefs())
@@ -66,6 +74,8 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.level.Has(levels.Erasures) {
 			return l.erase(op.Erase)
 		}
+		return errNotFinal
+	case *control.Command_ReadIds, *control.Command_WriteIds: // chill takes them at their level
 		return errNotFinal
 	case *control.Command_Split:
 		return l.split(op.Split)
@@ -83,10 +93,16 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		}
 		return l.consumers.Register(op.Register)
 	case *control.Command_Unregister:
+		if l.level.Has(levels.ReusedNames) {
+			l.consumers.NoteRemoval(op.Unregister)
+		}
 		return l.consumers.Unregister(op.Unregister)
 	case *control.Command_GetConsumer:
 		return l.consumers.Get(op.GetConsumer)
 	case *control.Command_Confirm:
+		if refusal := l.consumers.CheckDated(op.Confirm.GetName(), command.Ticket); refusal != nil {
+			return refusal
+		}
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
 		op.Claim.Keeps = op.Claim.Keeps && l.level.Has(levels.ConsumerMarks)
@@ -97,6 +113,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Advance:
 		return l.consumers.Advance(op.Advance)
 	case *control.Command_Settle:
+		if refusal := l.consumers.CheckDated(op.Settle.GetName(), command.Ticket); refusal != nil {
+			return refusal
+		}
 		return l.consumers.Settle(op.Settle)
 	case *control.Command_Release:
 		if fork, possible := l.lastLoss(); l.level.Has(levels.LostHistories) && possible {
@@ -106,6 +125,10 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_EndHold:
 		if l.level.Has(levels.LostHistories) {
 			return l.consumers.EndHold(consumers.Hold(op.EndHold), l.readingForks.Last().At)
+		}
+	case *control.Command_CountLate:
+		if l.level.Has(levels.CountedRetries) {
+			return countLate(l.parts, op.CountLate, command.UnixMs)
 		}
 	case *control.Command_Ends:
 		return &control.Result{End: l.totals.Readings(), VerdictsEnd: l.totals.Verdicts()}

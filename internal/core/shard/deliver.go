@@ -25,12 +25,10 @@ type delivery struct {
 	readings, verdicts record.Feed
 	events             *leader.Events  // nil on a follower
 	arrivals           *arrivals.Table // may be nil
-	learner            Learner         // may be nil
 
 	// Scratch.
 	record, phy, payload []byte
 	fingerprint          frame.Fingerprint
-	lesson               Lesson
 	ahead                table.Prefetch
 	arrived              arrivals.Batch
 }
@@ -114,7 +112,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if reason := d.whyUnusable(o); reason != api.Reason_REASON_UNSPECIFIED {
 		return record.Finding{Reason: reason}, counters.Receipt{}
 	}
-	fcnt, keys := o.Frame.FCnt, m.Keys(o.Usual)
+	fcnt, keys, lead := o.Frame.FCnt, m.Keys(o.Usual), int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
 	o.PHY = d.phy
 	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
@@ -124,6 +122,9 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 		d.appendReading(o, m, &keys)
 	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.Ledgers)) {
 		d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
+	}
+	if !receipt.First() && reason == api.Reason_REASON_UNSPECIFIED {
+		d.accounts.Retries.Heard(f.Session, fcnt, o.reports, !o.Rebuilt)
 	}
 
 	// A meter waits for the acknowledgement of its latest frame alone.
@@ -135,7 +136,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if !receipt.First() {
 		f.Repeat = confirmed
 	}
-	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.layout.SentBy(&keys).Profile(), PHY: d.phy, Reports: o.reports}, confirmed, receipt.First())
+	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.layout.SentBy(&keys).Profile(), PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
 	if o.Rebuilt { // the search keeps this finding for later copies, a retransmission's among them
 		f.Repeat = confirmed
 	}
@@ -187,7 +188,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
 	if d.level.Has(levels.FullProfile) && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
-		newVersion := profile != frame.Plain && d.level.Has(levels.FrameVersions) && sessions.NoteVersion(d.sessions, o.Session, keys.Version)
+		newVersion := !profile.IsStandard() && d.level.Has(levels.FrameVersions) && sessions.NoteVersion(d.sessions, o.Session, keys.Version)
 		// Kept frames of the new firmware have had only the few guesses of an unlikely one.
 		if d.sessions.NoteProfile(o.Session, profile) || newVersion {
 			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
@@ -197,19 +198,29 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		d.sessions.NoteUse(o.Session)
 	}
 	uplink, fingerprint := d.decrypt(keys, fcnt)
-	if m.Unproved() != 0 && d.level.Has(levels.PendingSettings) && profile != frame.Plain && (profile != frame.Full || keys.Form != frame.Explicit) {
+	if m.Unproved() != 0 && d.level.Has(levels.PendingSettings) && !profile.IsStandard() && (profile != frame.Full || keys.Form != frame.Explicit) {
 		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
 	}
 	d.watchPayload(m, &uplink)
 	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)
 	if d.level > levels.First {
-		d.remember(o.Session, m, &uplink)
+		memory{d.parts}.remember(o.Session, m, &uplink, o.Kept)
 		d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
 	}
+	if uplink.Header.Confirmed && d.level.Has(levels.CountedRetries) {
+		inTime := !o.Kept && !record.Report(o.reports).Late() // or else the meter has given up waiting
+		d.accounts.Retries.Watch(m, fcnt, o.reports, air, o.Rebuilt && inTime, d.clock)
+	}
 	reading := record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: fingerprint, Pause: o.pause, Reports: o.reports}
+	if staysEncrypted(keys, &uplink) {
+		uplink.Payload = nil // only the standard frame has the ciphertext
+	}
 	if o.Rebuilt {
 		reading.Rebuilt = o.data
+	}
+	if reading.Doubt = d.repeats.Judge(m, fcnt, o.reports); reading.Doubt.Is {
+		d.consumers.Withheld.AddLast()
 	}
 	d.record = reading.Append(d.record[:0])
 	d.readings.Append(d.record)
@@ -225,6 +236,9 @@ func (d *delivery) judge(r record.Report, f *record.Finding) {
 func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
 	reason, session, fcnt, rebuilt := record.Peek(verdict[findingAt:])
 	d.storeVerdict(verdict, reason)
+	if reason == api.Reason_REASON_UNSPECIFIED {
+		d.accounts.Retries.Heard(session, fcnt, verdict[:findingAt], !rebuilt)
+	}
 	if !rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.UncheckedCopies)) {
 		d.heardClean(session, fcnt, verdict[:findingAt])
 	}
@@ -253,7 +267,7 @@ func (d *delivery) heardClean(session uint64, fcnt uint32, clean record.Report) 
 		}
 		return
 	}
-	if !d.accounts.MayLackNote(clean) {
+	if !d.accounts.MayLackNote(session, fcnt, clean) {
 		return
 	}
 	if layout := clean.Layout(d.format); layout != nil {

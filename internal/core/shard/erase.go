@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 var errTooManyErasures = control.Failure(codes.ResourceExhausted,
@@ -22,28 +23,36 @@ func (p *parts) ends() erased.Ends {
 	return erased.Ends{Readings: p.totals.Readings(), Verdicts: p.totals.Verdicts(), Kept: p.kept.End(), Held: p.held.End()}
 }
 
-// erase withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
-// It returns their addresses, which the shards that it was split from need too.
-func (l *lifecycle) erase(e *control.Erase) *control.Result {
-	rest, addrs := l.erased, map[uint64][]frame.DevAddr{}
-	if l.level.Has(levels.WholeErasures) { // a repeat takes the place of its meter's earlier erasure
-		rest, addrs = l.erased.Without(e.GetDevEuis())
+// withoutEarlier makes room for an erasure, since a repeat takes the place of its meter's earlier one.
+func withoutEarlier(l *lifecycle, euis []uint64) (rest *erased.List, addrs map[uint64][]frame.DevAddr) {
+	if l.level.Has(levels.WholeErasures) {
+		return l.erased.Without(euis)
 	}
-	if rest.Len()+len(e.GetDevEuis()) > erased.Most {
+	return l.erased, map[uint64][]frame.DevAddr{}
+}
+
+// erase is withhold, if there is room.
+func (l *lifecycle) erase(e *control.Erase) *control.Result {
+	if rest, _ := withoutEarlier(l, e.GetDevEuis()); rest.Len()+len(e.GetDevEuis()) > erased.Most {
 		return errTooManyErasures
 	}
 	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
 		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded())}
 	}
+	return withhold(l, e)
+}
+
+// withhold withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
+// It returns their addresses, which the shards that it was split from need too.
+func withhold(l *lifecycle, e *control.Erase) *control.Result {
+	rest, addrs := withoutEarlier(l, e.GetDevEuis())
 	lateErasure{l.parts}.note(e, l.nowMs)
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)
 		}
 		if r, ok := l.sessions.LookUp(ref); ok && l.level.Has(levels.WholeErasures) {
-			l.sessions.KeepAtMost(r, l.clock+sessions.KeepEnded) // its row has the EUI
-			l.sessions.Doubts().Remember(r, nil)
-			l.dormant.Drop(r)
+			eraseRow(l.parts, r)
 		}
 	}
 	result := &control.Result{}
@@ -55,11 +64,22 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 		}
 		for _, addr := range addrs[eui] {
 			result.Refs = append(result.Refs, &control.SessionRef{DevEui: eui, DevAddr: uint32(addr)})
+			for r := range l.sessions.Find(addr) { // one that has thawed is not listed either
+				if m := l.sessions.At(r); l.level.Has(levels.ColdSessions) && m.EUI() == eui && !m.Live() {
+					eraseRow(l.parts, r)
+				}
+			}
 		}
 	}
 	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
 	l.resolveErasures()
 	return result
+}
+
+func eraseRow(p *parts, r table.Row) {
+	p.sessions.KeepAtMost(r, p.clock+sessions.KeepEnded) // it has the EUI
+	p.sessions.Doubts().Remember(r, nil)
+	p.dormant.Drop(r)
 }
 
 func endedSessions(p *parts, euis []uint64) []*control.SessionRef {

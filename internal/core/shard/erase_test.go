@@ -149,7 +149,7 @@ func TestNoMeterIsErasedBeforeTheUpgradeIsFinal(t *testing.T) {
 	r.wantWithheld(nil, nil)
 }
 
-func TestAnImageForABackupHasNoPayloadAndNoFrame(t *testing.T) {
+func TestAnImageForABackupHasTheLastReadingButNoFrame(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	report := r.heard(m, 7, 0)
@@ -161,8 +161,8 @@ func TestAnImageForABackupHasNoPayloadAndNoFrame(t *testing.T) {
 	image := r.state.CaptureForBackup()
 	r.must(image.Write(&backup))
 	image.Release()
-	if bytes.Contains(backup.Bytes(), payload(7, 0)) || bytes.Contains(backup.Bytes(), report.Frame) {
-		t.Error("the image has the meter's last reading or frame")
+	if !bytes.Contains(backup.Bytes(), payload(7, 0)) || bytes.Contains(backup.Bytes(), report.Frame) {
+		t.Error("the image lacks the meter's last reading, or has its frame")
 	}
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
 	r.must(r.state.Read(&backup))
@@ -172,6 +172,30 @@ func TestAnImageForABackupHasNoPayloadAndNoFrame(t *testing.T) {
 	r.offer(r.heard(m, 8, 0))
 	r.wantCounters(m, 7, 8)
 	r.must(r.state.Check())
+}
+
+func TestAnImageForABackupLacksAnErasedMetersLastReading(t *testing.T) {
+	erasures := map[string]func(*rig, meter){
+		"erased": func(r *rig, m meter) {
+			r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
+			r.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: m.refs().Refs}}})
+		},
+		"erased by a restore": func(r *rig, m meter) {
+			r.must(Restoring{r.state}.RepeatErasures([]*control.ErasureRecord{{UnixMs: 1, DevEuis: []uint64{m.DevEui}}}))
+		},
+	}
+	for how, erase := range erasures {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.offer(r.heard(m, 7, 0))
+		erase(r, m)
+		var backup bytes.Buffer
+		image := r.state.CaptureForBackup()
+		r.must(image.Write(&backup))
+		if image.Release(); bytes.Contains(backup.Bytes(), payload(7, 0)) {
+			t.Errorf("the image has the last reading of a meter that was %s", how)
+		}
+	}
 }
 
 func TestALateCopyBringsNoErasedFrameBack(t *testing.T) {

@@ -84,3 +84,15 @@ func (p *parts) sourcesCame(sources []byte) time.Duration {
 	}
 	return p.clock - erased.CopiesLast
 }
+
+// searchedCame dates one that no session has verified. Only its keys can tell which of the searched reports are
+// its copies, so it may be as old as any of them, and one that is not held may be as old as can be.
+func searchedCame(p *parts, searched []byte) time.Duration {
+	came := p.sourcesCame(searched)
+	if p.level.Has(levels.ErasureMarks) {
+		for r := range record.Reports(searched) {
+			came = min(came, p.sourcesCame(r))
+		}
+	}
+	return came
+}

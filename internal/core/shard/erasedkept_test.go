@@ -300,3 +300,21 @@ func TestARebuiltFrameIsCoveredByJustTheErasuresAfterItsCopies(t *testing.T) {
 		r.checkFollower()
 	}
 }
+
+// The search still has copies that have had their verdicts, and may group a later one of another frame with them.
+func TestALaterCopyOfAnotherFrameRevivesNoErasedOne(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	request := r.heldCopies(m, 0)
+	r.run(timing.HoldAtMost + time.Second)
+	r.listErasure(m, false)
+	r.wait(time.Second)
+	later := r.heldCopies(m, 1)
+	request.Reports = slices.Concat(later.Reports, request.Reports)
+	r.tryInVain(request)
+	r.tryInVain(later)
+	r.run(15 * time.Second)
+	r.put(m)
+	r.run(time.Second)
+	r.wantOnly(m, 1)
+	r.checkFollower()
+}

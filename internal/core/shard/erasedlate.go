@@ -17,19 +17,29 @@ import (
 type lateErasure struct{ *parts }
 
 // note takes an erasure at some time of day.
-func (e lateErasure) note(erase *control.Erase, unixMs int64) {
+func (e lateErasure) note(erase *control.Erase, nowMs int64) {
 	if !e.level.Has(levels.ErasureMarks) || e.sealed() {
 		return
 	}
 	for _, eui := range erase.GetDevEuis() {
+		unixMs := e.timeOf(erase, eui, nowMs)
 		e.cold.NoteErasure(eui, unixMs, e.clock)
 		for _, addr := range e.cold.Addresses(eui) {
 			e.markAddress(eui, addr, unixMs)
 		}
 	}
 	for _, ref := range erase.GetSessions() {
-		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), unixMs)
+		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), e.timeOf(erase, ref.GetDevEui(), nowMs))
 	}
+}
+
+// timeOf keeps a meter's later erasure whole, if those that a restore had undone are repeated out of order.
+func (e lateErasure) timeOf(erase *control.Erase, eui uint64, nowMs int64) (unixMs int64) {
+	if erase.GetAtUnixMs() == 0 {
+		return nowMs
+	}
+	last, _, _ := e.cold.Erasure(eui)
+	return max(erase.AtUnixMs, last)
 }
 
 // markAddress marks each of a meter's keys there, or just the address if none is known.
@@ -61,9 +71,13 @@ func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, unixMs int64) {
 	}
 }
 
-// noteStart marks a session whose meter was erased earlier, when the cluster may not have known its keys.
-func (e lateErasure) noteStart(m record.Session) {
+// noteStart marks a session whose meter was erased earlier, when the cluster may not have known its keys. The leader could not
+// check the kept frames against this mark, so it goes back with the time of day, if that has been set back since.
+func (e lateErasure) noteStart(m record.Session, nowMs int64) {
 	if unixMs, clock, has := e.cold.Erasure(m.EUI()); has {
+		if nowMs > 0 {
+			unixMs = min(unixMs, nowMs-(e.clock-clock).Milliseconds())
+		}
 		e.marks.Add(erased.Mark{Addr: m.Addr().NwkAddr(), Print: sessions.PrintOf(m), Next: m.Next(), UnixMs: unixMs, Clock: clock})
 	}
 }

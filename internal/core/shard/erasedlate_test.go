@@ -91,12 +91,34 @@ func TestAWrongTimeOfDaySparesTheFramesJustAfterAnErasure(t *testing.T) {
 		r.offerHeard(r.now, m, 0)
 		return len(r.readings)
 	}
-	if readings(0) != 1 {
-		t.Fatal("the reading is lost even where the clocks agree")
+	for _, skew := range []time.Duration{0, 3 * time.Second, time.Minute, -time.Minute} {
+		if readings(skew) != 1 {
+			t.Errorf("a frame from 2 s after the erasure gave no reading, where the eraser's clock was %v ahead", skew)
+		}
 	}
-	knownbug.Expect(t, "wrong-clock-widens-erasure", func() error {
-		if readings(time.Minute) != 1 {
-			return errors.New("a frame from 2 s after the erasure gave no reading")
+}
+
+// Two hours of outage follow the erasure, and the frame is heard half an hour into them.
+func TestAWrongTimeOfDaySparesTheBacklogOfAnOutage(t *testing.T) {
+	readings := func(senderBehind, allBehind time.Duration) int {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.wait(10 * time.Hour)
+		r.put(m)
+		r.eraseAt(0, m)
+		r.put(m)
+		now := r.now + 2*time.Hour
+		stored := record.AppendReport(nil, r.heard(m, 0, 0), 1, (now - 90*time.Minute - senderBehind).Milliseconds())
+		r.leader.Backdate(r.now, stored, (now - senderBehind).Milliseconds(), (now - allBehind).Milliseconds)
+		r.leader.Admit(r.now, mustTake, stored)
+		r.run(time.Second)
+		return len(r.readings)
+	}
+	if readings(0, 0) != 1 || readings(time.Hour, 0) != 1 || readings(3*time.Hour, 3*time.Hour) != 1 {
+		t.Error("the reading is lost, though some clock shows that it is later than the erasure, or that the others are wrong")
+	}
+	knownbug.Expect(t, "all-clocks-set-back", func() error {
+		if readings(time.Hour, time.Hour) != 1 {
+			return errors.New("a frame from after the erasure gave no reading")
 		}
 		return nil
 	})

@@ -43,11 +43,13 @@ func (l *lifecycle) holdForLostConsumers() {
 }
 
 // missedByNewName counts the readings since the shard's first loss that it has let go of. A name which that loss took was owed them.
-func (l *lifecycle) missedByNewName() uint64 {
+func (l *lifecycle) missedByNewName() uint64 { return l.missedBefore(l.consumers.Needed()) }
+
+func (l *lifecycle) missedBefore(start uint64) uint64 {
 	if !l.level.Has(levels.ShutRecoveries) || len(l.readingForks) == 0 {
 		return 0
 	}
-	return l.consumers.Needed() - min(l.consumers.Needed(), l.readingForks[0].At)
+	return start - min(start, l.readingForks[0].At)
 }
 
 // HoldOf returns what a shard keeps for the consumers that a loss may have taken.
@@ -137,6 +139,9 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 	if isNew && result.Code == uint32(codes.OK) {
 		result.Sent = l.consumers.AssumeSentBefore(name, l.readingForks.Last().At)
 	}
+	if command.GetGetConsumer() != "" && result.Unused { // a registration that failed part way is repeated, and must give the same count
+		result.Missed = l.missedBefore(result.Confirmed)
+	}
 	if get, ok := command.Op.(*control.Command_GetConsumer); ok && result.Code == uint32(codes.NotFound) {
 		result.Missed = l.missedByNewName()
 		if result.MayHaveLostConsumers = l.mayHaveLostConsumers(); get.GetConsumer == "" {
@@ -158,7 +163,8 @@ func (l *lifecycle) toOffsets(r *control.Result) {
 	for _, doubt := range doubts {
 		for at := doubt.From; at < doubt.To; {
 			count := forks.Consecutive(at, doubt.To)
-			r.InDoubt = append(r.InDoubt, &api.Span{From: forks.Offset(at), To: forks.Offset(at) + count})
+			gap := count - min(count, doubt.To-doubt.From-doubt.Gap)
+			r.InDoubt = append(r.InDoubt, &api.Span{From: forks.Offset(at), To: forks.Offset(at) + count, Gap: gap, Sparse: doubt.Sparse})
 			at += count
 		}
 	}

@@ -19,6 +19,11 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 30, Append: p.cold.AppendHead, Read: p.cold.ReadHead},
 		{Tag: 31, Append: p.sessions.Lapses().AppendHead, Read: sessions.ChillOf(p.sessions).ReadHead},
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},
+		{Tag: 41, Append: p.accounts.Bequests.AppendHead, Read: p.accounts.Bequests.ReadHead},
+		{Tag: 42, Append: p.accounts.Retries.AppendHead, Read: p.accounts.Retries.ReadHead},
+		{Tag: 90, Append: p.consumers.Removed.AppendHead, Read: p.consumers.Removed.ReadHead},
+		{Tag: 91, Append: p.repeats.AppendHead, Read: p.repeats.ReadHead},
+		{Tag: 92, Append: p.consumers.Withheld.AppendHead, Read: p.consumers.Withheld.ReadHead},
 	}
 }
 

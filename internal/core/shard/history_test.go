@@ -5,9 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 type lessonList []Lesson
@@ -17,6 +22,8 @@ func (ls *lessonList) Learn(l *Lesson) {
 	kept.Before, kept.After = slices.Clone(l.Before), slices.Clone(l.After)
 	*ls = append(*ls, kept)
 }
+
+func (*lessonList) Predicts(history.Kind) bool { return true }
 
 // recalled returns each meter's last reading, a few traces at a time.
 func recalled(s *State) map[uint64][]byte {
@@ -45,7 +52,7 @@ func TestOnlyDeliveredReadingsTeach(t *testing.T) {
 	r.offer(damaged(r.heard(m, 6, 0))) // never verified
 	r.offer(r.heard(forger, 7, 0))
 	r.offer(r.heard(m, 8, 0))
-	if len(lessons) != 2 || lessons[0].Before.Known() || !bytes.Equal(lessons[1].Before.Last(), payload(5, 0)) || !bytes.Equal(lessons[1].After.Last(), payload(8, 0)) {
+	if len(lessons) != 3 || lessons[0].Before.Known() || !lessons[1].Overtaken || !bytes.Equal(lessons[2].Before.Last(), payload(5, 0)) || !bytes.Equal(lessons[2].After.Last(), payload(8, 0)) {
 		t.Errorf("the lessons are %+v", lessons)
 	}
 }
@@ -63,7 +70,7 @@ func TestTracesTravelInImagesAndEndWithTheirMeters(t *testing.T) {
 	last := recalled(r.state)
 	for i, m := range meters {
 		want := payload(3, byte(i))
-		if i == 0 || m.session.Profile == frame.Plain {
+		if i == 0 {
 			want = nil
 		}
 		if !bytes.Equal(last[m.DevEui], want) {
@@ -76,19 +83,118 @@ func TestTracesTravelInImagesAndEndWithTheirMeters(t *testing.T) {
 }
 
 func TestAFirstReadingMakesNoTable(t *testing.T) {
-	r := newRig(t)
+	r := (&rig{t: t, upTo: levels.Fourth}).start()
 	r.put(newMeter(1, frame.Plain, 0))
 	if len(r.state.traces.Tables()) > 0 {
 		t.Error("a fleet that cannot be repaired has room for traces")
 	}
-	last := newMeter(3, frame.Lean, 0)
+	r = newRig(t)
+	last := newMeter(3, frame.Plain, 0)
 	r.put(newMeter(2, frame.Lean, 0))
 	r.put(last)
-	if tables := r.state.traces.Tables(); len(tables) != 1 || tables[0].Rows() != r.state.sessions.Rows() || r.state.Traces() != 0 {
+	if tables := r.state.traces.Tables(); len(tables) != 1 || tables[0].Rows() != r.state.sessions.Rows() || r.state.traces.Count() != 0 {
 		t.Fatal("registering made no room for traces")
 	}
 	r.offer(r.heard(last, 5, 0))
-	if len(r.state.traces.Tables()) != 1 || r.state.Traces() != 1 {
-		t.Errorf("%d traces are in %d tables", r.state.Traces(), len(r.state.traces.Tables()))
+	if len(r.state.traces.Tables()) != 1 || r.state.traces.Count() != 1 {
+		t.Errorf("%d traces are in %d tables", r.state.traces.Count(), len(r.state.traces.Tables()))
+	}
+}
+
+// Each failed trial is risk, and a backlog comes at many times the rate for which the budget is earned.
+func TestCleanFramesFarFromTheNextCounterFailNoTrials(t *testing.T) {
+	r := newRig(t)
+	var meters []meter
+	for eui := range uint64(8) {
+		meters = append(meters, newMeter(1+eui, frame.Full, 1000))
+		r.put(meters[eui])
+	}
+	sent := 0
+	for _, fcnt := range []uint32{1000, 1300, 1001, 1002, 1301, 1004} {
+		r.offer(r.heard(meters[0], fcnt, 0))
+		before := r.leader.Budget.Totals().FailedTrials
+		for _, m := range meters[1:] {
+			r.offer(r.heard(m, fcnt, 0))
+		}
+		if sent += len(meters); r.leader.Budget.Totals().FailedTrials > before || len(r.readings) != sent {
+			t.Fatalf("counter %d failed %d trials, and %d of %d were delivered", fcnt, r.leader.Budget.Totals().FailedTrials-before, len(r.readings), sent)
+		}
+	}
+}
+
+func TestAFollowerHasTheBookmarksAndNoImageDoes(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	for _, fcnt := range []uint32{5, 50, 6} {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	follower, applied := New(frame.Default(), new(memoryFeed), new(memoryFeed)), 0
+	follower.SetLearner(new(lessonList))
+	follow := func() int {
+		for ; applied < len(r.log); applied++ {
+			r.must(follower.Follow(r.log[applied]))
+		}
+		return follower.bookmarks.Count()
+	}
+	if follow() != 1 || follower.Digest() != r.state.Digest() {
+		t.Errorf("it has %d, or differs from a replica that has none", follow())
+	}
+	if r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}}); follow() != 0 {
+		t.Error("a removed meter's reading is still in memory")
+	}
+}
+
+func TestATraceFollowsACounterThatOnlySeemsToLieBehindIt(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.offer(r.heard(m, 5, 0))
+	m.NextFcnt = 1<<16 - 100
+	r.put(m)
+	r.offer(r.heard(m, m.NextFcnt, 0))
+	if last := recalled(r.state)[m.DevEui]; !bytes.Equal(last, payload(m.NextFcnt, 0)) {
+		t.Errorf("its last reading is %x", last)
+	}
+}
+
+func TestALiveCopyGetsASecondPassOnlyAsAnOutageEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		counters     []uint32
+		choosy, want bool
+	}{
+		"a normal day":              {[]uint32{0, 1}, false, false},
+		"a mere overload":           {[]uint32{0, 1}, true, false},
+		"a leap":                    {[]uint32{0, 100}, false, true},
+		"a backlog":                 {[]uint32{5, 1}, false, false},
+		"a backlog and an overload": {[]uint32{5, 1}, true, true},
+	} {
+		r := newRig(t)
+		r.leader.Pace = func() leader.Pace { return leader.Pace{Choosy: c.choosy} }
+		var m meter
+		for eui := range uint64(16) {
+			m = newMeter(1+eui, frame.Lean, 0)
+			r.put(m)
+			for _, fcnt := range c.counters {
+				r.offer(r.heard(m, fcnt, 0))
+			}
+		}
+		before := r.state.passes.Owed()
+		r.offer(damaged(r.heard(m, 101, 0)))
+		if r.wait(timing.HoldAtMost); r.state.passes.Owed() > before != c.want {
+			t.Errorf("%s: %d passes were owed, and then %d", name, before, r.state.passes.Owed())
+		}
+	}
+}
+
+// A sealed shard's clock stands still, and its meters are removed elsewhere, so nothing would ever drop them.
+func TestASplitShardKeepsNoBookmarks(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.state.SetLearner(new(lessonList))
+	r.offer(r.heard(m, 5, 0))
+	r.offer(r.heard(m, 50, 0))
+	_, before := r.state.Traces()
+	r.execute(&control.Command{Op: &control.Command_Split{Split: &control.Split{Children: []uint32{1, 2}, Range: &api.HashRange{Of: 1}}}})
+	if _, after := r.state.Traces(); before != 1 || !r.state.sealed() || after != 0 {
+		t.Errorf("it had %d, and has %d once it is split into %v", before, after, r.state.Children())
 	}
 }

@@ -78,6 +78,9 @@ func (p *parts) tables() table.Tables {
 	if p.level.Has(levels.Arrears) {
 		all = append(all, p.accounts.Schedule.Arrears().Table)
 	}
+	if p.level.Has(levels.Resends) {
+		all = append(all, p.repeats.Table())
+	}
 	return all
 }
 
@@ -85,11 +88,13 @@ func (p *parts) tables() table.Tables {
 // Release. There may be one image at a time.
 func (s *State) Capture() *Image { return s.capture() }
 
-// CaptureForBackup is Capture without the meters' last readings, and the frames that later entries may refer to.
-// So the image is only for a shard that begins a new log.
+// CaptureForBackup is Capture without the frames that later entries may refer to, so the image is only for a shard
+// that begins a new log. At the earlier levels it also lacks the meters' last readings, as their releases promised.
 func (s *State) CaptureForBackup() *Image {
 	bare := s.parts
-	bare.traces, bare.log = stats.Traces{}, entry.NewReader()
+	if bare.log = entry.NewReader(); !s.level.Has(levels.ScheduledBackups) {
+		bare.traces = stats.Traces{}
+	}
 	return bare.capture()
 }
 
@@ -159,7 +164,7 @@ func (s *State) Load(r io.Reader, from table.File) error {
 		return err
 	}
 	if err := s.readHead(&codec.Cursor{Data: head.Bytes()}, v); err != nil {
-		return err
+		return orDraft(v.level, err)
 	}
 	if err := s.readTables(r, from, whole); err != nil {
 		return err

@@ -52,7 +52,7 @@ func TestARejoinWithAnotherIntervalMissesJustTheReadingsThatNeverCame(t *testing
 		m.IntervalS = new(uint32(is.Seconds()))
 		put := func(in *rig) {
 			in.executeAt(now, &control.Command{Op: &control.Command_Put{Put: &control.Put{
-				Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}, Arrears: []*control.Arrears{{SinceUnixMs: newYear.UnixMilli(), IntervalS: uint32(was.Seconds()), LastStation: 1}},
+				Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}, Arrears: []*api.Arrears{{SinceUnixMs: newYear.UnixMilli(), IntervalS: uint32(was.Seconds()), LastStation: 1}},
 			}}})
 		}
 		put(r)

@@ -17,9 +17,10 @@ type Leader struct {
 // NewLeader takes over a State that has applied every earlier entry, the last of them at appliedAt.
 // The leader is given only what it can read with, so that it changes the State by entries alone.
 func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings) *Leader {
+	rescueDue := func(clock time.Duration) bool { return s.accounts.RescueDue(clock) || s.accounts.Retries.Due(clock) }
 	view := leader.View{
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View, Passes: &s.passes.View,
-		Cold: &s.cold.View, Range: s.Range, LastMark: s.marks.Last, Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue, Trouble: s.accounts.Trouble, Horizon: s.accounts.Horizon, Sealed: s.sealed,
+		Cold: &s.cold.View, Range: s.Range, Marks: s.marks.Times, Traces: &s.traces.TraceView, Bookmarks: &s.bookmarks.View, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: rescueDue, Horizon: s.accounts.Horizon, Sealed: s.sealed,
 		Level:          func() levels.Level { return s.level },
 		ErasedSince:    func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
 		Archived:       func() uint64 { return s.tombstones.Batches },

@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -209,7 +209,7 @@ func TestTheLedgersBeginWithWhatTheThirdLevelNoted(t *testing.T) {
 	r.elect()
 	r.bring(m, 8, 1, 100)
 	r.expectTally(3, 1, 140)
-	if worst := r.leader.Worst(); worst[0].Recovered != 1 {
+	if worst := Worst(r.state); worst[0].Recovered != 1 {
 		t.Errorf("the worst served are %v", worst)
 	}
 }
@@ -224,15 +224,15 @@ func TestTheWorstServedOfALargeShardAreFoundInOneRound(t *testing.T) {
 			put.Meters = nil
 		}
 	}
-	for i := range uint64(leader.WorstListed) {
-		m := newMeter((i+1)*meters/leader.WorstListed, frame.Strong, 0)
+	for i := range uint64(stats.WorstListed) {
+		m := newMeter((i+1)*meters/stats.WorstListed, frame.Strong, 0)
 		r.bring(m, 0, 1, 100)
 		r.bring(m, 2, 1, 100)
 	}
-	for range leader.SurveyCalls - 1 {
-		r.leader.Worst()
+	for range stats.SurveyCalls - 1 {
+		Worst(r.state)
 	}
-	if worst := r.leader.Worst(); len(worst) != leader.WorstListed {
+	if worst := Worst(r.state); len(worst) != stats.WorstListed {
 		t.Errorf("only %d were found", len(worst))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -39,7 +38,10 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 		}
 		l.accounts.Schedule.Retire(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs), l.nowMs)
 		l.explain(r, ref)
-		l.sessions.Supersede(r, l.clock)
+		if sessions.IsCurrent(l.sessions.At(r)) {
+			l.sessions.Supersede(r, l.clock)
+			l.accounts.Bequests.Passed(r, ref.Trouble)
+		}
 		sessions.ChillOf(l.sessions).Contest(r, ref.Contested && l.level.Has(levels.ColdSessions))
 	}
 	return &control.Result{}
@@ -71,6 +73,8 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 		case refs.KeepSettings:
 			e.disable(r)
 			l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint)
+		case refs.AtUnixMs != 0 && l.level.Has(levels.ColdSessions):
+			e.removeAsOf(r, refs.AtUnixMs)
 		default:
 			e.remove(r)
 		}
@@ -131,6 +135,25 @@ func (e *ending) remove(r table.Row) {
 	e.endFor(r, keepRow)
 }
 
+// removeAsOf leaves a session its keys for one grace, and only for the frames that were heard before some time.
+// A twin was due no readings, and the other must get its frames.
+func (e *ending) removeAsOf(r table.Row, unixMs int64) {
+	if m := e.sessions.At(r); !m.Live() || m.Is(record.KeyConflict) {
+		e.remove(r)
+		return
+	}
+	lapse, had := e.sessions.Lapses()[r]
+	if !had || unixMs < lapse.UnixMs {
+		lapse = sessions.Lapse{UnixMs: unixMs}
+	}
+	lapse.Cause = sessions.Removed
+	e.dormant.Drop(r)
+	e.accounts.Schedule.Retire(r, min(unixMs, e.nowMs), e.nowMs)
+	e.sessions.Supersede(r, e.clock)
+	sessions.ChillOf(e.sessions).Contest(r, false)
+	sessions.ChillOf(e.sessions).SetLapse(r, lapse)
+}
+
 func (e *ending) endFor(r table.Row, keepRow time.Duration) {
 	if e.sessions.At(r).Is(record.Superseded) {
 		e.early[r] = true
@@ -188,7 +211,8 @@ func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twi
 	if l.level.Has(levels.WholeErasures) {
 		sessions.SetClaim(l.sessions, r, sessions.StillClaimed)
 	}
-	l.traces.Forget(r)
+	memory{l.parts}.forget(r)
+	l.accounts.Bequests.Forget(r)
 	l.garbled.Forget(l.sessions.At(r).ID())
 	return parted
 }
@@ -202,22 +226,14 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 			continue
 		}
 		if !l.level.Has(levels.KeptUntilDelivered) || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
-			l.counters.Free(r)
-			l.dormant.Drop(r)
-			l.accounts.Schedule.Free(r)
-			l.accounts.Ledgers.Free(r)
-			l.sessions.Free(r, l.tombstones, l.level.Has(levels.ColdSessions) && !l.stillClaims(r))
+			sessionRows{l.parts}.free(r, l.level.Has(levels.ColdSessions) && !l.stillClaims(r))
 		}
 	}
 	for _, from := range work.GetMoves() {
-		l.moveDown(table.Row(from))
+		sessionRows{l.parts}.moveDown(table.Row(from))
 	}
 	if work.GetShrink() {
-		l.sessions.Shrink()
-		l.counters.FollowRows()
-		l.traces.Truncate(l.sessions.Rows())
-		l.accounts.Schedule.Truncate(l.sessions.Rows())
-		l.accounts.Ledgers.Truncate(l.sessions.Rows())
+		sessionRows{l.parts}.shrink()
 	}
 	if most := int(work.GetSpillAt()); most > 0 && l.tombstones.Count() >= most {
 		l.tombstones.MoveTo(l.archive)
@@ -228,23 +244,13 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 	return &control.Result{}
 }
 
-// moveDown gives a session a lower row, if one is free, with all that is kept by its row.
-func (l *lifecycle) moveDown(from table.Row) {
-	if to, moved := l.sessions.MoveDown(from, l.clock); moved {
-		l.counters.Move(from, to)
-		l.kept.SessionMoved(from, to)
-		l.traces.Move(from, to)
-		l.accounts.Schedule.MoveSession(from, to)
-		l.accounts.Ledgers.MoveSession(from, to)
-	}
-}
-
 func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tombstones) *control.Result {
 	result := &control.Result{}
 	for _, ref := range refs {
 		if r, ok := l.sessions.LookUp(ref); ok {
 			m := l.sessions.At(r)
 			info := l.sessions.Info(m)
+			info.NoAppSKey = record.LacksAppSKey(m)
 			info.AppSKeyFingerprint = sessions.FingerprintOf(m) // it costs an AES key schedule, so pages of sessions have none
 			if l.level.Has(levels.LongGrace) {
 				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
@@ -252,15 +258,15 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			chill{l}.describeThawed(r, info)
 			info.FirstExpectedFcnt = l.accounts.Horizon(r)
 			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)
-			if l.level.Has(levels.InheritedTrouble) && sessions.IsCurrent(m) {
-				if t := l.accounts.Trouble(r, new(api.MeterTrouble)); t.Lost+t.Recovered > 0 {
-					info.Trouble = t
-				}
+			if info.Arrears = l.accounts.Schedule.Arrears().Describe(r); m.Live() {
+				info.Trouble = l.accounts.Bequests.Of(r)
 			}
 			if m.Is(record.Ended) && l.dormant.Has(r) && !sessions.MayBeFreed(m, l.clock+sessions.Grace) { // it was current when it was disabled
 				info.Silence = l.accounts.Schedule.LeftSilence(r, 0, l.nowMs)
 			}
-			result.Sessions = append(result.Sessions, info)
+			if result.Sessions = append(result.Sessions, info); l.level.Has(levels.InheritedTraces) {
+				result.Traces = append(result.Traces, memory{l.parts}.bequest(r))
+			}
 		} else if l.tombstones.Has(ref) || archived.Has(ref) {
 			result.Refs = append(result.Refs, ref)
 		}

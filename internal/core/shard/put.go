@@ -14,16 +14,11 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-func flagged(flags []bool, i int) bool { return i < len(flags) && flags[i] }
-
 // past is all that a shard knows of a meter's address and network key before it is put.
 type past struct {
 	record.Origin
 	row          table.Row // of its own session, if that is stored
 	stored, live bool
-	succeeds     bool // it inherits another session's silence
-	arrears      *control.Arrears
-	mended       bool // it has been replaced, and stays so
 	// Other meters' sessions.
 	liveOthers, endedOthers []table.Row
 	// A tombstone that is in memory, at recentRow, and one from the archive, where it stays for good.
@@ -62,48 +57,37 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		l.sessions.DropExpiries(l.restarted)
 		for _, r := range mended {
 			l.sessions.Supersede(r, l.clock)
+			l.accounts.Bequests.Outdate(r)
 		}
 	}()
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
-		p := l.pastOf(m, archived)
-		p.succeeds = l.level.Has(levels.Ledgers) && i < len(put.Silences) && put.Silences[i].GetHeritable()
-		p.mended = l.level.Has(levels.Ledgers) && flagged(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
-		if i < len(put.Arrears) && put.Arrears[i].GetIntervalS() > 0 {
-			p.arrears = put.Arrears[i]
+		p := meterOf(l, put, i, archived)
+		if l.level == levels.First {
+			legacy{l.parts}.put(m, &p.past, p.keep)
+			continue
 		}
 		if p.mended {
 			mended = append(mended, p.row)
 		}
-		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
-		keep.Interval = !l.level.Has(levels.Intervals) || p.live && !flagged(put.SetInterval, i)
-		twin := l.level > levels.First && len(p.liveOthers) > 0
-		if twin {
+		if len(p.liveOthers) > 0 {
 			result.Conflicts = append(result.Conflicts, sessions.Conflict(m.DevEui, l.sessions.At(p.liveOthers[0])))
 		}
-		l.noteAge(m, &p, flagged(put.Replaces, i))
-		switch {
-		case l.level == levels.First:
-			legacy{l.parts}.put(m, &p, keep)
-		case twin && (!m.InUse || !l.level.Has(levels.StoredTwins)):
-			if !p.live {
-				result.Refs = append(result.Refs, record.RefOf(m))
-			}
-		case l.level.Has(levels.AddressLimit) && p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin, l.mostAtOneAddress(put)):
+		l.noteAge(&p)
+		switch p.admission(l, int(put.OneIn)) {
+		case refused:
 			result.Refs = append(result.Refs, record.RefOf(m))
-		case flagged(put.Replaces, i) && (p.recent.IsOf(p.Session) || p.archived.IsOf(p.Session) && !p.stored):
+		case outdated:
 			result.Outdated = append(result.Outdated, record.RefOf(m))
-		case !l.putOne(m, &p, keep, result):
-			return sessions.ErrTooManyKinds
-		case m.GetIntervalS() > 0 && !m.Pending && !p.mended: // a pending session may never be used
-			r, _ := l.sessions.RowOf(p.Origin)
-			if p.succeeds {
-				l.accounts.Schedule.Inherit(r, min(put.Silences[i].SinceUnixMs, l.nowMs), l.nowMs, put.Silences[i].LastStation)
+		case leftAsItIs:
+		case admitted:
+			if !l.putOne(&p, result) {
+				return sessions.ErrTooManyKinds
 			}
-			l.accounts.Schedule.Expect(r, l.nowMs, flagged(put.Replaces, i))
 		}
 	}
 	l.inheritTroubles(put)
+	memory{l.parts}.inherit(put)
 	return result
 }
 
@@ -113,36 +97,41 @@ func (l *lifecycle) inheritTroubles(put *control.Put) {
 			continue
 		}
 		if r, stored := l.sessions.RowOf(record.OriginOfMeter(put.Meters[i])); stored && sessions.IsCurrent(l.sessions.At(r)) {
-			l.accounts.Ledgers.InheritTrouble(r, l.sessions.At(r), t)
+			l.accounts.Bequests.Inherit(r, t)
 		}
 	}
 }
 
 // noteAge gives a horizon to a session that was put from 0 just now, for its backlog, and proves to be old. A new meter's
 // readings were not expected until now. A known meter's were, but its new session may be one whose keys had been mistyped.
-func (l *lifecycle) noteAge(m *api.Meter, p *past, replaces bool) {
-	switch first := m.InUse && !replaces; {
+func (l *lifecycle) noteAge(p *putMeter) {
+	switch m, first := p.Meter, p.InUse && !p.replaces; {
 	case p.isNew():
 		l.lastNew = p.Session
 	case !l.level.Has(levels.Ledgers) || !p.live || l.lastNew != p.Session || l.sessions.At(p.row).Next() > 0:
 	case first && !l.level.Has(levels.ProvedVerdicts):
 		legacy{l.parts}.noteAge(p.row, m.NextFcnt)
-	case first && !p.succeeds && p.arrears == nil:
+	case first && p.silence == nil && p.arrears == nil:
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt)
 	default:
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt-min(m.NextFcnt, counters.FurthestBacklog))
 	}
 }
 
-func (l *lifecycle) mostAtOneAddress(put *control.Put) int {
-	if l.level.Has(levels.SmallCrowds) {
-		return verify.MostAtOneAddress(int(put.OneIn))
+func (l *lifecycle) isCrowdedOut(p *past, oneIn int) bool {
+	switch onReturn := verify.MostVouchedFor(oneIn); {
+	case !l.level.Has(levels.SmallCrowds):
+		return p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin, sessions.LargestCrowd, sessions.Most)
+	case p.isNew():
+		return sessions.CrowdedOut(l.sessions, p.Origin, verify.MostAtOneAddress(oneIn), onReturn)
+	default:
+		return !p.live && sessions.CrowdedOut(l.sessions, p.Origin, onReturn, onReturn)
 	}
-	return sessions.LargestCrowd
 }
 
 // putOne reports false if there is no room for the meter's settings.
-func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *control.Result) bool {
+func (l *lifecycle) putOne(p *putMeter, result *control.Result) bool {
+	m, keep := p.Meter, p.keep
 	var was record.Session
 	if p.live {
 		was = l.sessions.At(p.row)
@@ -158,14 +147,17 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 		if handedOver {
 			next = m.NextFcnt
 		}
-		if r = l.addRow(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN); p.isNew() && !handedOver {
+		if r = (sessionRows{l.parts}).add(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN); p.isNew() && !handedOver {
 			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
 		}
 	}
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
-		l.joinPast(r, m, p)
+		l.joinPast(r, m, &p.past)
+	}
+	if p.awaitsArrears {
+		l.accounts.Schedule.Arrears().Await(r, l.nowMs)
 	}
 	retyped := p.mended && !keep.Type && l.sessions.TypeOf(was) != m.GetType() && l.level.Has(levels.Arrears)
 	if retyped || p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
@@ -179,17 +171,23 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	l.dormant.Drop(r)
 	l.cold.ForgetOffer(p.Origin, l.clock)
 	if l.start(r, m, kind, keep.Header, proved); !p.live {
-		lateErasure{l.parts}.noteStart(l.sessions.At(r))
+		lateErasure{l.parts}.noteStart(l.sessions.At(r), l.nowMs)
 	}
 	switch passed := l.sessions.At(r).Next() - next; {
 	case p.mended:
 		l.accounts.Schedule.PassRetired(r, passed, l.nowMs)
 	case returns:
-		l.accounts.Schedule.Return(r, passed, l.nowMs, !m.Pending && !p.succeeds)
+		l.accounts.Schedule.Return(r, passed, l.nowMs, !m.Pending && p.silence == nil)
 	case replaced:
 		l.accounts.Schedule.StopExpecting(r, 0)
 	}
 	l.accounts.Schedule.Arrears().Adopt(r, p.arrears, l.nowMs)
+	if m.GetIntervalS() > 0 && !m.Pending && !p.mended { // a pending session may never be used
+		if p.silence != nil {
+			l.accounts.Schedule.Inherit(r, min(p.silence.SinceUnixMs, l.nowMs), l.nowMs, p.silence.LastStation)
+		}
+		l.accounts.Schedule.Expect(r, l.nowMs, p.replaces)
+	}
 	if len(p.liveOthers) > 0 {
 		l.sessions.NoteTwin(r)
 	}
@@ -201,16 +199,6 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 		}
 	}
 	return true
-}
-
-// addRow adds a session that has ended, until start revives it.
-func (p *parts) addRow(o record.Origin, next uint32, repairable bool) table.Row {
-	r := p.sessions.Add(o)
-	p.counters.Begin(r, next)
-	if repairable {
-		p.traces.MakeRoom(r, byte(p.format.ReadingLen()))
-	}
-	return r
 }
 
 // joinPast closes, in a session that is about to start, every counter that its address and key have used.
@@ -247,6 +235,7 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	was := [record.SessionBytes]byte(l.sessions.At(r))
 	if l.sessions.At(r).Is(record.Superseded) { // it is being mended or reinstated, or its successor was refused
 		l.restarted[r] = true
+		l.accounts.Bequests.Forget(r)
 	}
 	revived := l.sessions.Start(r, m, kind, keepHeader)
 	if l.level.Has(levels.FrameVersions) {
@@ -276,19 +265,28 @@ func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result
 			continue
 		}
 		keep, proved := sessions.Keeps{Header: !c.Header, Type: !c.Type, Length: !c.Length, Interval: !c.Interval}, sessions.ProvedOf(l.sessions, r)
+		asPut := c.AsPut && l.level.Has(levels.KeylessSettings)
 		kind, ok := l.sessions.KindFor(l.sessions.At(r), c.Settings, keep)
-		if ok && !proved.Outlast(l.sessions, r, c.Settings, kind, keep.Header) {
+		if ok && !asPut && !proved.Outlast(l.sessions, r, c.Settings, kind, keep.Header) {
 			keep.Header, keep.Length = true, true
 			kind, ok = l.sessions.KindFor(l.sessions.At(r), c.Settings, keep)
 		}
 		if !ok {
 			return sessions.ErrTooManyKinds
 		}
+		if c.Interval && !asPut {
+			l.accounts.Schedule.Arrears().Await(r, l.nowMs)
+		}
 		if c.Interval {
-			l.accounts.Schedule.StopExpecting(r, l.nowMs)
+			l.accounts.Schedule.Arrears().SetAside(r, l.nowMs)
 		}
 		l.sessions.Configure(r, c.Settings, kind, keep.Header)
-		proved.AwaitRest(l.sessions, r)
+		if asPut {
+			sessions.ExpectVersion(l.sessions, r, c.Settings)
+			l.accounts.Schedule.Expect(r, l.nowMs, false)
+		} else {
+			proved.AwaitRest(l.sessions, r)
+		}
 		l.sessionChanged(r)
 	}
 	return &control.Result{}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -40,6 +41,9 @@ func (s *State) Accounts(r *api.AccountsRequest) *api.Accounts { return s.accoun
 
 // SurveyOverdue takes a survey of the silent meters further, and reports whether it is done.
 func (s *State) SurveyOverdue(o *stats.Overdue) bool { return s.accounts.Schedule.Survey(o) }
+
+// Worst surveys some more sessions, and returns the worst-served that it knows of, in order. Call it every second, on every replica.
+func Worst(s *State) []*api.MeterTrouble { return s.accounts.Overview.Worst() }
 
 // Kept returns how the kept frames stand.
 func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
@@ -98,6 +102,14 @@ func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
 	// listedAtOnce sessions hold up a shard for a millisecond or two.
 	const listedAtOnce, rowsInStep, mostSteps, allHashes = 8192, 1024, 32, 1 << 32
 	page, from, step := &api.MeterPage{}, uint64(request.From), uint64(allHashes*rowsInStep/max(int64(s.sessions.Used()), rowsInStep))
+	if request.WorseThan != nil && !request.MostCrowded {
+		rows, all := s.accounts.Overview.WorseThan(request.WorseThan)
+		rows = slices.DeleteFunc(rows, func(r table.Row) bool { return s.sessions.Table().HashOf(r) < from })
+		if all && len(rows) <= listedAtOnce {
+			s.addToPage(page, request, rows)
+			return page
+		}
+	}
 	for steps := 0; steps < mostSteps && from < allHashes && len(page.Sessions) < listedAtOnce-rowsInStep; steps++ {
 		to := min(from+step, allHashes)
 		s.addToPage(page, request, s.sessions.Between(from, to))
@@ -118,6 +130,9 @@ func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, r
 	for _, r := range rows {
 		m := p.sessions.At(r)
 		if !m.Live() || p.sessions.Lapses().IsThawed(r) || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(p.accounts.Trouble(r, one), request.WorseThan) >= 0 {
+			continue
+		}
+		if request.UnlessSuperseded && m.Is(record.Superseded) {
 			continue
 		}
 		page.Count++

@@ -4,13 +4,14 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 )
 
 // raiseTo takes the shard up to a level, for good, through each on the way. Load and newChild call it on an empty state.
 func (p *parts) raiseTo(level levels.Level) {
 	for p.level < level {
 		p.level++
-		p.counters.Level, p.accounts.Level = p.level, p.level
+		p.counters.Level, p.accounts.Level, p.sessions.Level = p.level, p.level, p.level
 		p.migrate()
 	}
 }
@@ -25,6 +26,8 @@ func (p *parts) migrate() {
 	case levels.Fourth:
 		legacy{p}.toFourth()
 	case levels.Fifth:
+		counters.ByRow{Sets: p.counters}.StoreShortRings() // the level's new tables begin a new table file
+		p.accounts.Ledgers.StoreShort()
 		chill{&lifecycle{parts: p}}.migrate()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))

@@ -19,7 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// This file uses only what the last release has too, so that it can be copied into that release's
+// But for ChillInto, this file uses only what the last release has too, so that it can be copied into that release's
 // tree. experiments/shardlogs does so, and compares the two on any number of logs.
 
 type hashedFeed struct{ *xxhash.Digest }
@@ -32,6 +32,14 @@ func (f hashedFeed) Add(batch []archive.Record) {
 	for _, stored := range batch {
 		f.Append(stored[:])
 	}
+}
+
+// unreadArchive stands for the cold one, which only a leader reads.
+type unreadArchive struct{ hashedFeed }
+
+func (unreadArchive) Page(uint64, archive.Record) ([]byte, error) { panic("an entry read the archive") }
+func (unreadArchive) Find(uint64, []uint32, func(archive.Record)) error {
+	panic("an entry read the archive")
 }
 
 // replay applies a log, with checkpoints and restarts on the way. It returns a line for
@@ -48,6 +56,7 @@ func replay(t *testing.T, log []byte) (lines []string) {
 		s := New(frame.Default(), all, all)
 		s.KeepIn(all)
 		s.ArchiveInto(all)
+		ChillInto(s, unreadArchive{all})
 		return s, tablefile.New(vfs.System, dir)
 	}
 	s, tables := fresh()
@@ -96,7 +105,7 @@ var (
 	hashesInto = flag.Bool("write-hashes", false, "write each log's hashes, rather than check them")
 )
 
-// Each file NAME.log has entries of earlier levels, each after its length (4), and NAME.hashes what the release that wrote them made of them.
+// Each file NAME.log has entries of released levels, each after its length (4), and NAME.hashes what the release that wrote them made of them.
 func TestLogsOfEarlierLevelsGiveWhatTheirReleaseGave(t *testing.T) {
 	names, _ := filepath.Glob(filepath.Join(*logsIn, "*.log"))
 	if len(names) == 0 {

@@ -102,7 +102,7 @@ func (w *medley) command() {
 		command.Op = oneOf(w,
 			&control.Command{Op: &control.Command_Wake{Wake: refs}},
 			&control.Command{Op: &control.Command_Reprieve{Reprieve: refs}},
-			&control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: []uint64{m.DevEui}}}},
+			&control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: []uint64{m.DevEui}, AtUnixMs: oneOf(w, 0, command.UnixMs)}}},
 		).Op
 	case 0, 1:
 		command.Op = &control.Command_End{End: refs}

@@ -30,7 +30,7 @@ func TestNoTimeOfDayClosesASyncedMetersCounters(t *testing.T) {
 				want = append(want, fcnt)
 			}
 			r.wantCounters(m, want...)
-			if totals, worst := r.state.Totals(), r.leader.Worst(); totals.Losses > 0 || len(worst) > 0 || r.describe(m).CounterReset {
+			if totals, worst := r.state.Totals(), Worst(r.state); totals.Losses > 0 || len(worst) > 0 || r.describe(m).CounterReset {
 				t.Errorf("after %d, nothing shows a loss or a restart: %v, %v, %v", next, totals, worst, r.describe(m))
 			}
 			if v := r.offer(r.heard(m, 0, 1)); v.GetReason() != api.Reason_REASON_COUNTER_RESET {

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/repeats"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -48,7 +49,7 @@ func (s *State) Reopen() (end uint64) {
 		s.consumers.NoteRestore()
 	}
 	for r := range table.Row(s.sessions.Rows()) { // a backup has no traces
-		if m := s.sessions.At(r); m.Live() && m.Profile() != frame.Plain {
+		if m := s.sessions.At(r); m.Live() && (!m.Profile().IsStandard() || s.level.Has(levels.PlainRepairs)) {
 			s.traces.MakeRoom(r, byte(s.format.ReadingLen()))
 		}
 	}
@@ -88,26 +89,48 @@ func (s Restoring) End(refs []*control.SessionRef) {
 	}
 }
 
-// Close keeps a counter from being delivered again. A session that began after the
-// backup gets the row of an ended one, which it finds when it is registered again.
-// If the session's AppSKey has changed since the backup, Close suspends it and says so.
+// Close keeps a counter from being delivered again. If the session's AppSKey has changed since the backup, Close suspends it and says so.
 func (s *State) Close(d Delivery) (rekeyed bool) {
-	origin := record.Origin{EUI: d.EUI, Session: d.Session, Addr: frame.DevAddr(d.Addr)}
-	r, known := s.sessions.RowOf(origin)
-	if !known {
-		r = s.addRow(origin, 0, true)
+	rekeyed = Restoring{s}.meet(d)
+	s.closeWitnessed(d.by(0))
+	return rekeyed
+}
+
+func (d Delivery) by(stores record.Stores) repeats.Witnessed {
+	return repeats.Witnessed{Origin: record.Origin{EUI: d.EUI, Session: d.Session, Addr: frame.DevAddr(d.Addr)}, FCnt: d.FCnt, By: stores}
+}
+
+// meet gives a session that began after the backup the row of an ended one, which it finds when it is registered again.
+func (s Restoring) meet(d Delivery) (rekeyed bool) {
+	reading := d.by(0)
+	if _, known := s.sessions.RowOf(reading.Origin); !known {
+		sessionRows{&s.parts}.add(reading.Origin, 0, true)
 	}
-	s.closeCounter(r, d.FCnt)
-	rekeyed = Restoring{s}.doubtKey(r, d)
-	// The backup may have the session under an EUI that was corrected later.
-	for other := range s.sessions.Find(origin.Addr) {
-		m := s.sessions.At(other)
-		if other != r && m.Live() && d.Session == record.SessionID(&api.Meter{DevEui: d.EUI, DevAddr: d.Addr, NwkSKey: m.NwkSKey()}) {
-			s.closeCounter(other, d.FCnt)
-			rekeyed = Restoring{s}.doubtKey(other, d) || rekeyed
-		}
+	for r := range s.rowsOf(reading) {
+		rekeyed = s.doubtKey(r, d) || rekeyed
 	}
 	return rekeyed
+}
+
+// rowsOf yields a reading's session, and any that has its keys under an EUI that was corrected.
+func (p *parts) rowsOf(reading repeats.Witnessed) iter.Seq[table.Row] {
+	return func(yield func(table.Row) bool) {
+		for r := range p.sessions.Find(reading.Addr) {
+			if reading.IsOf(p.sessions.At(r)) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// closeWitnessed reports whether the reading's session has a row.
+func (p *parts) closeWitnessed(reading repeats.Witnessed) bool {
+	rows := slices.AppendSeq(make([]table.Row, 0, 2), p.rowsOf(reading))
+	slices.Sort(rows) // as on every replica
+	for _, r := range rows {
+		p.closeCounter(r, reading.FCnt)
+	}
+	return len(rows) > 0
 }
 
 // doubtKey keeps a session from decrypting with a key that has been replaced. The new one is not in the backup.
@@ -139,13 +162,14 @@ func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 // known cursor of each, in order, and returns the newest era that the feeds then know, which is at least taken.
 //
 // They go on at the position resume. If that is before the feed's end, the readings from there on get
-// new offsets, so that no cursor has passed them.
+// new offsets, so that no cursor has passed them. The feed never ends at an admitted cursor, which only its witness may use.
 func (s Restoring) Rejoin(cursors []uint64, resume, taken uint64) (era uint64) {
 	newest := s.readingForks.Last().Base
 	for s.readingForks.Last().At > resume {
 		kept := len(s.readingForks) - 1
 		s.readingForks, s.verdictForks = s.readingForks[:kept], s.verdictForks[:kept]
 	}
+	own := s.readingForks.Last()
 	for _, cursor := range cursors {
 		if s.readingForks.Shares(cursor, resume) {
 			continue
@@ -156,7 +180,8 @@ func (s Restoring) Rejoin(cursors []uint64, resume, taken uint64) (era uint64) {
 		s.admit(cursor, resume)
 		newest = max(newest, cursor)
 	}
-	if era = max(newest>>api.EraShift, taken); resume < s.totals.Readings() {
+	endsAdmitted := s.sealed() && s.readingForks.Last() != own // a live shard forks as it starts
+	if era = max(newest>>api.EraShift, taken); resume < s.totals.Readings() || endsAdmitted {
 		era++
 		s.addFork(numbering.Base(era, 0), resume, s.totals.Verdicts())
 	}

@@ -111,7 +111,7 @@ func (r *rig) lead() {
 	}
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, leader.Settings{
 		KeepSettings: r.keepSettings(), Sweeping: leader.Sweeping{Sweep: sweep, ArchiveAt: r.archiveAt, Spare: r.spare},
-		Budget: budget, MaxHeld: 1000,
+		Budget: budget, MaxHeld: 1000, IgnoreDrift: r.ample,
 		Noise: func(record.Report, *frame.Layout) bool { return false },
 	})
 	index := new(retry.Index)

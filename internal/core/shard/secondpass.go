@@ -33,6 +33,10 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 		d.passes.Bound(passes.Ends{Verdicts: d.totals.Verdicts(), OldestHeld: d.held.First(), Held: d.held.End()})
 	case entry.BeginPasses:
 		d.passes.Begin(d.totals.Verdicts())
+	case entry.NoteSweep:
+		d.passes.NoteSweep(passes.ReadAddrs(data))
+	case entry.BeginSweep:
+		d.passes.BeginSweep()
 	case entry.AdvancePass:
 		d.passes.Advance(s.Number, passes.ReadCursor(data))
 	default:

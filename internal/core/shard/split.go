@@ -12,12 +12,12 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/bookmarks"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
-	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -132,21 +132,10 @@ func (p *parts) newChild(hashes codec.Range) *State {
 }
 
 func (p *parts) divide(whole codec.Range, lower, upper *parts) {
-	p.workers.Do(func() {
-		rows := p.sessions.Sort(whole, p.workers)
-		p.workers.Do(func() {
-			p.accounts.Split(rows, p.sessions.Present, lower.accounts, upper.accounts) // which reads the sessions and their counters
-			p.workers.Do(
-				func() { p.sessions.Split(rows, lower.sessions, upper.sessions) },
-				func() { p.counters.Split(rows, lower.counters, upper.counters) })
-		}, func() {
-			p.dormant.Split(rows, lower.dormant, upper.dormant)
-			p.traces.Split(rows, &lower.traces, &upper.traces)
-			p.kept.Split(rows, p.clock, func(risk []byte) []byte { return verify.HalfOfPlain(risk, lower.hashes.Of) }, lower.kept, upper.kept)
-		})
-	}, func() {
+	p.workers.Do(func() { sessionRows{p}.split(whole, lower, upper) }, func() {
 		p.directory.Split(whole, lower.directory, upper.directory)
 		p.marks.Split(whole, lower.marks, upper.marks)
+		p.repeats.Split(whole, lower.repeats, upper.repeats)
 		p.cold.Split(whole, p.clock, lower.cold, upper.cold)
 		p.tombstones.Split(whole, lower.tombstones, upper.tombstones)
 	})
@@ -169,10 +158,21 @@ func isAboutMeters(command *control.Command) bool {
 	return true
 }
 
+// onlyAsks reports whether a command changes nothing.
+func onlyAsks(command *control.Command, level levels.Level) bool {
+	switch op := command.Op.(type) {
+	case *control.Command_Census, *control.Command_List, *control.Command_Describe, *control.Command_DescribeFormer, *control.Command_ReadIds:
+		return len(command.OtherConsumers) == 0
+	case *control.Command_Erase:
+		return op.Erase.GetOnlyCheck() && level.Has(levels.WholeErasures)
+	}
+	return false
+}
+
 // run runs a command of the log. A sealed shard names its children in every result but a failure, so that a caller who did not know of them can go on.
 func (d *delivery) run(command *control.Command, commands *lifecycle) {
-	if d.events == nil && (command.GetCensus() != nil || command.GetErase().GetOnlyCheck() && d.level.Has(levels.WholeErasures)) {
-		return // these searches change nothing, and nobody awaits their results
+	if d.events == nil && onlyAsks(command, d.level) {
+		return // nobody awaits a follower's result
 	}
 	wasSealed, result := d.sealed(), Moved
 	if !wasSealed || !isAboutMeters(command) {
@@ -184,7 +184,7 @@ func (d *delivery) run(command *control.Command, commands *lifecycle) {
 	d.events.Executed(result)
 	if d.sealed() && !wasSealed {
 		*d = delivery{parts: d.parts, readings: d.readings, verdicts: d.verdicts, events: d.events} // its scratch points into the children's tables
-		d.garbled = garble.Watch{}
+		d.garbled, d.bookmarks = garble.Watch{}, bookmarks.Shelf{}                                  // nothing would ever drop them
 		d.events.Sealed()
 	}
 }

@@ -15,11 +15,12 @@
 //	kept       intact frames that wait for keys
 //	held       copies that wait for a verdict
 //	passes     the second passes that unexplained reports are owed
+//	repeats    the readings that a cluster which was lost may have delivered
 //	consumers  their positions, and from where readings must stay
 //	erased     the meters whose records are withheld
 //	stats      totals, accounts and meters' last readings
 //
-// Packages record, entry, pack and table are the formats, and packages leader and retry have only soft state.
+// Packages record, entry, pack and table are the formats, and packages leader, retry and bookmarks have only soft state.
 package shard
 
 import (
@@ -29,6 +30,7 @@ import (
 	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/bookmarks"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -39,6 +41,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/repeats"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -66,6 +69,7 @@ type parts struct {
 	consumers  *consumers.Registry
 	erased     *erased.List
 	marks      erased.Marks
+	repeats    *repeats.Watch
 	totals     stats.Totals
 	accounts   *stats.Accounts
 	traces     stats.Traces
@@ -78,8 +82,10 @@ type parts struct {
 
 	descent
 
-	limits  Limits
-	garbled garble.Watch // not replicated
+	limits    Limits
+	garbled   garble.Watch    // not replicated
+	bookmarks bookmarks.Shelf // nor are these
+	teaching  teaching
 }
 
 // State is a shard's replicated state. It is not safe for concurrent use.
@@ -95,7 +101,7 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
 		format: format, level: levels.First, log: entry.NewReader(),
 		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
-		cold: cold.New(), kept: kept.New(), erased: new(erased.List), marks: erased.NewMarks(),
+		cold: cold.New(), kept: kept.New(), erased: new(erased.List), marks: erased.NewMarks(), repeats: repeats.New(),
 	}}
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)
@@ -140,6 +146,7 @@ func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }
 // ShrinkToFit gives back the memory that tables took ahead during an import, once it has
 // ended. Call it every second or so. It changes nothing that is replicated.
 func (s *State) ShrinkToFit() {
+	s.bookmarks.Expire(s.clock)
 	for _, t := range s.tables() {
 		t.ShrinkToFit()
 	}

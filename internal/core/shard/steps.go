@@ -74,7 +74,7 @@ func (d *delivery) step(data []byte) error {
 func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
 	if len(s.Data) > 0 {
-		d.backdateKept(func() time.Duration { return d.sourcesCame(s.Data) })
+		d.backdateKept(func() time.Duration { return searchedCame(d.parts, s.Data) })
 	} else if s.Follows == entry.FollowsRetry && d.erasureMeetsCopies() {
 		if h := d.held.OldestOf(s.Report); h != nil {
 			d.backdateKept(func() time.Duration { return h.Since })

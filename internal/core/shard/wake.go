@@ -30,7 +30,7 @@ func (l *lifecycle) wakeAll(refs []*control.SessionRef) (replaced *control.Resul
 	l.restarted = map[table.Row]bool{}
 	for _, ref := range refs {
 		r, ok := l.sessions.LookUp(ref)
-		if !ok {
+		if !ok || l.sessions.Lapses().IsRemoved(r) {
 			continue
 		}
 		if l.dormant.Wake(l.sessions, r, func(m *api.Meter) bool {

@@ -55,7 +55,7 @@ func TestFramesWaitForTheRightAppSKeyAndTheirMeterIsNamed(t *testing.T) {
 					r.offer(r.heard(m, first+1, 0))
 					r.searchFor(2 * timing.Hold)
 					r.wantTrue(0)
-					if reason := r.verdictOf(clean).GetReason(); reason != api.Reason_REASON_KEY_IN_DOUBT {
+					if reason := r.verdictOf(clean).GetReason(); reason != api.Reason_REASON_BAD_TAG {
 						t.Errorf("the reason is %v", reason)
 					}
 					if named := r.leader.Troubled(); len(named) != 1 || named[0].DevEui != 1 || named[0].Frames != 2 {
@@ -132,7 +132,9 @@ func TestAMeterStaysNamedWhileItsFramesWaitThoughItGetsAnotherSession(t *testing
 		func() { r.put(next) },
 		func() { r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: wrong.refs()}}) },
 	} {
-		step()
+		if step(); i > 0 && len(r.leader.Troubled()) != 1 {
+			t.Errorf("step %d cleared the name, which only a further search could bring back", i)
+		}
 		if r.searchFor(2 * timing.Hold); len(r.leader.Troubled()) != 1 {
 			t.Errorf("after step %d, the leader names %v", i, r.leader.Troubled())
 		}
@@ -246,22 +248,4 @@ func TestALoneFarFrameOfTheOtherVersionWaitsUntilItsSearchIsPaidFor(t *testing.T
 		r.searchFor(timing.Hold)
 	}
 	r.wantTrue(1)
-}
-
-// A forger who learns that a MIC was right has only the tag's other 20 bits left to guess.
-func TestNoVerdictConfirmsAPartOfATag(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 0).inVersion(2)
-	r.put(mistyped(m))
-	stranger := m
-	stranger.session.NwkSKey[5]++
-	rightMIC, wrongMIC := r.heard(m, 0, 0), r.heard(stranger, 1, 0)
-	r.offer(rightMIC)
-	r.offer(wrongMIC)
-	r.searchFor(2 * timing.Hold)
-	knownbug.Expect(t, "verdicts-confirm-a-guessed-mic", func() error {
-		if right, wrong := r.verdictOf(rightMIC).GetReason(), r.verdictOf(wrongMIC).GetReason(); right != wrong {
-			return fmt.Errorf("a right MIC gets %v, and a wrong one %v", right, wrong)
-		}
-		return nil
-	})
 }

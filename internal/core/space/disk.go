@@ -4,9 +4,9 @@ package space
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // Disk is how much room the data directory has. The zero value has not been measured.
@@ -91,8 +91,13 @@ func (d *Disk) KeptRoom(chosen uint64) uint64 {
 }
 
 // FullFor reports whether a group that this node leads lacks the room for a majority.
-// followers are the beacons of those that answer. One full follower only falls behind.
-func (d *Disk) FullFor(followers []*control.Beacon) bool {
-	roomy := slices.ContainsFunc(followers, func(b *control.Beacon) bool { return !b.DiskLow })
-	return d.Full || len(followers) > 0 && !roomy
+// followers are the beacons of those that answer. A full one that the majority can spare only falls behind.
+func (d *Disk) FullFor(members int, followers []*control.Beacon) bool {
+	roomy := 0
+	for _, b := range followers {
+		if !b.DiskLow {
+			roomy++
+		}
+	}
+	return d.Full || roomy < len(followers) && 1+roomy < quorum.Majority(members)
 }

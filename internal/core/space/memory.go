@@ -74,5 +74,16 @@ func Outgrown(top *api.Topology, mostReplicas func(node uint32) uint32) []uint32
 	return Overfilled(&api.Topology{}, top, mostReplicas)
 }
 
-// usable leaves out the kernel's share, and garbage.
-func usable(memory uint64) uint64 { return memory - memory/16 - min(memory/8, 512<<20) }
+// GarbageRoom returns the most garbage that fits a machine's memory, beside what is in use.
+func GarbageRoom(memory, used uint64) uint64 {
+	if memory == 0 { // it is unknown
+		return math.MaxUint64
+	}
+	return max(forHeap(memory), used) - used
+}
+
+// forHeap leaves out the kernel's share, and the runtime's.
+func forHeap(memory uint64) uint64 { return memory - memory/16 }
+
+// usable leaves out garbage too.
+func usable(memory uint64) uint64 { return forHeap(memory) - min(memory/8, 512<<20) }

@@ -79,7 +79,7 @@ func checkSplitOn(node *api.NodeStatus, shards []*api.Placement, numbers []uint3
 	if len(numbers) == 0 {
 		return nil
 	} else if node.Error != "" {
-		return fmt.Errorf("node %d does not answer, and a split needs all three replicas of shard %d: start the node, or replace it", node.Id, numbers[0])
+		return fmt.Errorf("node %d does not answer, and a split needs every replica of shard %d: start the node, or replace it", node.Id, numbers[0])
 	}
 	var largest uint64
 	for _, number := range numbers {

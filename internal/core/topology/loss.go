@@ -78,7 +78,7 @@ func RegrowMetadata(t *api.Topology, cluster *api.ClusterStatus, now time.Time) 
 	next := proto.CloneOf(t)
 	next.Version, next.Metadata.Nodes = Overruling(t.Version+1, now), nil
 	for _, n := range cluster.Nodes {
-		if n.Error == "" && len(next.Metadata.Nodes) < Replicas {
+		if n.Error == "" && len(next.Metadata.Nodes) < SizeOf(t.Metadata) {
 			next.Metadata.Nodes = append(next.Metadata.Nodes, n.Id)
 		}
 	}

@@ -28,8 +28,8 @@ func GroupsNeeding(status *api.ClusterStatus, id uint32) (needing []uint32) {
 			}
 		}
 	}
-	// A group with no data in reach begins again only on three nodes that the metadata group has given it. To get those, some node must be replaced.
-	mustReplace := answering < Replicas || groups[MetadataGroup(status.Topology)].alone
+	// A group with no data in reach begins again only on all the nodes that the metadata group has given it. To get those, some node must be replaced.
+	mustReplace := answering < NodesNeeded(status.Topology) || groups[MetadataGroup(status.Topology)].alone
 	for number, g := range groups {
 		placement := placements[number]
 		switch {

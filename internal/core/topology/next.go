@@ -30,6 +30,9 @@ func Next(now *api.Topology, body []byte) (*api.Topology, error) {
 	if sealed := command.GetSealed(); sealed != nil {
 		return Seal(now, sealed.Parent, sealed.Children)
 	}
+	if change := command.GetChange(); change.GetSetBackups() != nil || change.GetBackedUp() != nil {
+		return changeBackups(now, change)
+	}
 	next, err := Apply(now, command.GetChange())
 	if err == nil && next.SizeVT() > max(now.SizeVT(), maxBytes) {
 		err = fmt.Errorf("the topology may take at most %d MB: revoke identities rather than single certificates", maxBytes>>20)

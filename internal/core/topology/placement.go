@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // place brings every group onto active nodes, starting from where it is. Its
 // aims, each giving way to those before it:
 //
-//  1. A group spans as many zones as it can.
+//  1. A group spans as many zones as it can, and has as few replicas in any one as it can.
 //  2. Nodes hold equally many shards.
 //  3. Few replicas move.
 //  4. Any two nodes share few groups, so a dead node's load spreads widely.
@@ -47,43 +48,60 @@ func place(t *api.Topology) {
 type placer struct {
 	nodes  []*api.Node
 	usable []int
-	zones  int // that each group can span
+	zones  int
+	// perZone is the most replicas that a group needs to have in one zone.
+	perZone int
+	// before is longer than now in a group that is to shrink.
 	before []members
 	now    []members
 	load   []int
 	shared [][]int // how many groups two nodes have in common
 }
 
-type members [Replicas]int
+// members has a slot for each of a group's voters.
+type members []int
 
 const vacant = -1
 
-func (m members) has(node int) bool { return slices.Contains(m[:], node) }
-
-func (m members) with(slot, node int) members {
-	m[slot] = node
-	return m
-}
+func (m members) has(node int) bool { return slices.Contains(m, node) }
 
 func newPlacer(t *api.Topology, groups []*api.Placement) *placer {
 	p := &placer{nodes: t.Nodes, load: make([]int, len(t.Nodes))}
-	zones := map[string]bool{}
+	zones := map[string]int{}
 	for i, n := range t.Nodes {
 		p.shared = append(p.shared, make([]int, len(t.Nodes)))
 		if n.State == active {
 			p.usable = append(p.usable, i)
-			zones[n.Zone] = true
+			zones[n.Zone]++
 		}
 	}
-	p.zones = min(len(zones), Replicas)
+	size := NodesNeeded(t)
+	p.zones, p.perZone = len(zones), leastPerZone(zones, size)
 	for g, group := range groups {
-		p.now = append(p.now, members{vacant, vacant, vacant})
+		before := slices.Repeat(members{vacant}, max(size, len(group.Nodes)))
 		for slot, id := range group.Nodes {
-			p.assign(g, slot, slices.Index(t.Nodes, Find(t, id)))
+			before[slot] = slices.Index(t.Nodes, Find(t, id))
+		}
+		p.before, p.now = append(p.before, before), append(p.now, slices.Repeat(members{vacant}, size))
+		for slot, node := range before[:size] {
+			p.assign(g, slot, node)
 		}
 	}
-	p.before = slices.Clone(p.now)
 	return p
+}
+
+// leastPerZone returns the lowest limit on each zone under which zones of these sizes can hold a group.
+func leastPerZone(nodes map[string]int, size int) int {
+	for limit := 1; limit < size; limit++ {
+		room := 0
+		for _, n := range nodes {
+			room += min(n, limit)
+		}
+		if room >= size {
+			return limit
+		}
+	}
+	return size
 }
 
 // assign puts a node, or a vacancy, in one of a group's slots.
@@ -105,20 +123,37 @@ func (p *placer) assign(g, slot, node int) {
 	p.now[g][slot] = node
 }
 
-// spread reports whether a group spans enough zones, once its vacancies are filled.
+// spread reports whether a group spans enough zones and crowds none, once its vacancies are filled.
 func (p *placer) spread(m members) bool {
 	zones := 0
 	for i, node := range m {
-		sameZone := func(other int) bool { return other != vacant && p.nodes[other].Zone == p.nodes[node].Zone }
-		if node == vacant || !slices.ContainsFunc(m[:i], sameZone) {
+		switch beside := p.inZoneOf(node, m[:i]); {
+		case beside == 0:
 			zones++
+		case beside >= p.perZone:
+			return false
 		}
 	}
-	return zones >= p.zones
+	return zones >= min(p.zones, len(m))
+}
+
+// inZoneOf counts the members that are in a node's zone. A vacancy has none.
+func (p *placer) inZoneOf(node int, m members) (n int) {
+	for _, other := range m {
+		if node != vacant && other != vacant && p.nodes[other].Zone == p.nodes[node].Zone {
+			n++
+		}
+	}
+	return n
 }
 
 func (p *placer) fits(g, slot, node int) bool {
-	return !p.now[g].has(node) && p.spread(p.now[g].with(slot, node))
+	if p.now[g].has(node) {
+		return false
+	}
+	tried := append(make(members, 0, quorum.MaxSize), p.now[g]...)
+	tried[slot] = node
+	return p.spread(tried)
 }
 
 // company counts the groups that node shares with the others in a group.
@@ -140,21 +175,21 @@ func (p *placer) vacate(g int) {
 		}
 	}
 	for !p.spread(p.now[g]) {
-		m, busiest := p.now[g], vacant
+		m, busiest, most := p.now[g], vacant, []int{0, 0}
 		for slot, node := range m {
-			crowds := node != vacant && slices.ContainsFunc(m[:], func(other int) bool {
-				return other != vacant && other != node && p.nodes[other].Zone == p.nodes[node].Zone
-			})
-			if crowds && (busiest == vacant || p.load[node] > p.load[m[busiest]]) {
-				busiest = slot
+			if node == vacant {
+				continue
+			}
+			if rank := []int{p.inZoneOf(node, m), p.load[node]}; slices.Compare(rank, most) > 0 {
+				busiest, most = slot, rank
 			}
 		}
 		p.assign(g, busiest, vacant)
 	}
 }
 
-// fill gives each vacant slot to the idlest node that fits. With fewer than
-// three active nodes, a slot may stay vacant.
+// fill gives each vacant slot to the idlest node that fits, unless a group that shrinks has a replica
+// to spare that does. With too few active nodes, a slot may stay vacant.
 func (p *placer) fill(g int) {
 	for slot, holder := range p.now[g] {
 		if holder != vacant {
@@ -162,9 +197,14 @@ func (p *placer) fill(g int) {
 		}
 		var best choice
 		for _, node := range p.usable {
-			if p.fits(g, slot, node) {
-				best.consider(g, slot, node, [3]int{p.load[node], p.company(g, slot, node)})
+			if !p.fits(g, slot, node) {
+				continue
 			}
+			copies := 1
+			if p.before[g][len(p.now[g]):].has(node) {
+				copies = 0
+			}
+			best.consider(g, slot, node, [3]int{copies, p.load[node], p.company(g, slot, node)})
 		}
 		best.take(p)
 	}
@@ -220,7 +260,7 @@ func (p *placer) mixOnce() (improved bool) {
 	}
 	// move returns half the change in the sum of squares.
 	move := func(s spot, to int) int {
-		change := p.company(s.g, s.slot, to) - p.company(s.g, s.slot, p.now[s.g][s.slot]) + Replicas - 1
+		change := p.company(s.g, s.slot, to) - p.company(s.g, s.slot, p.now[s.g][s.slot]) + len(p.now[s.g]) - 1
 		p.assign(s.g, s.slot, to)
 		return change
 	}
@@ -242,15 +282,17 @@ func (p *placer) mixOnce() (improved bool) {
 }
 
 // store writes the result. A slot that no active node can take goes back to a
-// former holder that is not in the group.
+// former holder that is not in the group, if there is one.
 func (p *placer) store(groups []*api.Placement) {
 	for g, m := range p.now {
-		groups[g].Nodes = make([]uint32, Replicas)
+		groups[g].Nodes = nil
 		for slot := range m {
-			if m[slot] == vacant {
-				m[slot] = p.before[g][slices.IndexFunc(p.before[g][:], func(node int) bool { return !m.has(node) })]
+			if i := slices.IndexFunc(p.before[g], func(node int) bool { return !m.has(node) }); m[slot] == vacant && i >= 0 {
+				m[slot] = p.before[g][i]
 			}
-			groups[g].Nodes[slot] = p.nodes[m[slot]].Id
+			if m[slot] != vacant {
+				groups[g].Nodes = append(groups[g].Nodes, p.nodes[m[slot]].Id)
+			}
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 //  1. The shards concerned take no report, which they might decrypt with a replaced key, or give to too few consumers.
 //  2. No consumer's name is removed. So one that a shard lacks has been lost, and its holder may have it back.
 //
-// If revocations may be among what it forgot, older consumers' and admins' credentials work only once they are admitted, however late that is.
+// If revocations may be among what it forgot, older credentials work only once they are admitted, however late that is.
 
 // Recoveries yields those of all of a cluster's restores and accepted losses, oldest first.
 func Recoveries(t *api.Topology) iter.Seq[*api.Recovery] {
@@ -87,11 +87,26 @@ func Shut(t *api.Topology, shard int) bool {
 // AdmitAll stands for every credential, in a list of admitted ones.
 const AdmitAll = "*"
 
-// Doubts reports whether a credential may have been revoked by a change that the cluster has lost.
+// Doubts reports whether a credential may have been revoked, or its node removed, by a change that the cluster has lost.
 func Doubts(t *api.Topology, holder pki.Identity, serial string) bool {
 	r := SetBack(t)
-	return r != nil && (holder.Role == pki.Consumer || holder.Role == pki.Admin) && pki.IssuedWith(serial).Unix() <= r.BeganUnix &&
-		!slices.ContainsFunc(r.Admitted, func(name string) bool { return name == AdmitAll || name == serial || name == holder.String() })
+	if r == nil || pki.IssuedWith(serial).Unix() > r.BeganUnix || holder.Role == pki.Node && IsRestore(r) { // which bars all earlier nodes
+		return false
+	}
+	return !slices.ContainsFunc([]string{AdmitAll, serial, holder.String()}, func(name string) bool {
+		_, admitted := slices.BinarySearch(r.Admitted, name)
+		return admitted
+	})
+}
+
+// LossRecovery returns the one that a history begins with. It admits the survivors, and the credential that accepts the loss.
+func LossRecovery(h *api.History, now time.Time, callerSerial string) *api.Recovery {
+	r := &api.Recovery{Name: h.Name, BeganUnix: now.Unix(), Groups: h.Groups, Admitted: []string{callerSerial}}
+	for _, id := range h.Survivors {
+		r.Admitted = append(r.Admitted, pki.NodeIdentity(id).String())
+	}
+	slices.Sort(r.Admitted)
+	return r
 }
 
 // The topology must stay small, and nothing but a notice depends on these lists being whole.
@@ -123,6 +138,7 @@ func takeStep(t *api.Topology, step *api.RecoveryStep) error {
 }
 
 func admit(r *api.Recovery, names []string) (err error) {
+	all := r.GetAdmitted()
 	for _, name := range names {
 		if id, notOne := pki.ParseIdentity(name); notOne == nil {
 			name = id.String()
@@ -131,16 +147,17 @@ func admit(r *api.Recovery, names []string) (err error) {
 				return err
 			}
 		}
-		if r != nil && !slices.Contains(r.Admitted, name) {
-			r.Admitted = append(r.Admitted, name)
-		}
+		all = append(all, name)
+	}
+	if slices.Sort(all); r != nil { // Doubts searches it for each of thousands of stations
+		r.Admitted = slices.Compact(all)
 	}
 	return nil
 }
 
 // Forgot returns the period whose readings a recovery's event may have taken.
 func Forgot(r *api.Recovery) *api.Forgotten {
-	return &api.Forgotten{FromUnixMs: 1000 * r.BackupUnix, UntilUnixMs: 1000 * r.BeganUnix, ByRestore: IsRestore(r)}
+	return &api.Forgotten{FromUnixMs: 1000 * r.BackupUnix, UntilUnixMs: 1000 * r.BeganUnix, ByRestore: IsRestore(r), Recalled: r.Recalls}
 }
 
 // ForgotFor returns the periods of which a consumer may have missed readings. Even the forwarder whose store had most at a restore may have been behind.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
@@ -17,7 +18,8 @@ func withOneSplit() *api.Topology {
 
 // afterLoss names the loss by its time.
 func afterLoss(t *api.Topology, unix int64, groups ...uint32) *api.Topology {
-	h := &api.History{Name: uint64(unix), Recovery: &api.Recovery{Name: uint64(unix), BeganUnix: unix, Groups: groups}}
+	h := &api.History{Name: uint64(unix), Groups: groups, Survivors: []uint32{1}}
+	h.Recovery = LossRecovery(h, time.Unix(unix, 0), "ff")
 	return WithHistories(t, append(slices.Clip(t.Histories), h))
 }
 
@@ -70,7 +72,10 @@ func TestOnlyALossOfTheTopologyPutsOlderCredentialsInDoubt(t *testing.T) {
 		"a shard's loss":         {afterLoss(withOneSplit(), 100, 1), billing, 50, false},
 		"the same second":        {lost, billing, 100, true},
 		"a newer one":            {lost, billing, 101, false},
-		"a station":              {lost, pki.StationIdentity(1), 50, false},
+		"a station":              {lost, pki.StationIdentity(1), 50, true},
+		"a lost node":            {lost, pki.NodeIdentity(2), 50, true},
+		"a survivor":             {lost, pki.NodeIdentity(1), 50, false},
+		"a restore's node":       {&api.Topology{Recoveries: []*api.Recovery{{BackupUnix: 1, BeganUnix: 100}}}, pki.NodeIdentity(101), 100, false},
 		"finished":               {afterStep(t, lost, &api.RecoveryStep{Name: 100, Finish: true}), billing, 50, true},
 		"admitted":               {admitted, billing, 50, false},
 		"an admin of that name":  {admitted, pki.Identity{Role: pki.Admin, Name: "billing"}, 50, true},

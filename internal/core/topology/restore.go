@@ -49,7 +49,11 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	for i, n := range places {
 		nodes = append(nodes, &api.Node{Id: (highest/idStep+1)*idStep + 1 + uint32(i), Address: n.Address, Zone: n.Zone})
 	}
-	t, err := Genesis(nodes, MetadataGroup(lost), int(lost.ReadingBytes))
+	size := NodesNeeded(lost)
+	if len(nodes) < size { // service matters more, and the cluster can grow again as it runs
+		size = Replicas
+	}
+	t, err := GenesisOfSize(size, nodes, MetadataGroup(lost), int(lost.ReadingBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +64,7 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 				p.Nodes = nil
 			}
 		}
+		setSize(t, size)
 		place(t)
 	}
 	t.Version, t.Nodes = Overruling(lost.Version+1, time.Unix(nowUnix, 0)), append(gone, t.Nodes...)

@@ -77,7 +77,8 @@ func addChildren(t *api.Topology, number uint32, part, of int) {
 	parent.State, parent.Children = splitting, []uint32{first, first + 1}
 	for half, child := range parent.Children {
 		t.Shards[child] = &api.Placement{
-			Nodes: slices.Clone(parent.Nodes), State: pending, Parent: &number, Range: &api.HashRange{Part: uint32(2*part + half), Of: uint32(2 * of)},
+			Nodes: slices.Clone(parent.Nodes), Size: parent.Size, State: pending, Parent: &number,
+			Range: &api.HashRange{Part: uint32(2*part + half), Of: uint32(2 * of)},
 		}
 	}
 }

@@ -5,6 +5,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -17,13 +18,14 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/pki"
 )
 
 const (
-	// Replicas is the size of every group.
-	Replicas = 3
+	// Replicas is the usual size of a group. SizeOf gives the size that one has.
+	Replicas = quorum.MinSize
 	// DefaultShards is for three nodes. Fewer shards make larger batches, and so cost less: see journal/following-splits.md.
 	DefaultShards = 12
 	// MaxShards bounds the live shards, and so the work of one change.
@@ -46,6 +48,11 @@ func ShardsFor(nodes int) int { return min(max(DefaultShards, 4*nodes), MaxShard
 // Genesis returns version 1 of a cluster of three or more nodes, all active.
 // With shards 0 it has ShardsFor its nodes.
 func Genesis(nodes []*api.Node, shards, readingBytes int) (*api.Topology, error) {
+	return GenesisOfSize(Replicas, nodes, shards, readingBytes)
+}
+
+// GenesisOfSize is Genesis with so many replicas in each group.
+func GenesisOfSize(size int, nodes []*api.Node, shards, readingBytes int) (*api.Topology, error) {
 	if shards == 0 {
 		shards = ShardsFor(len(nodes))
 	}
@@ -61,12 +68,13 @@ func Genesis(nodes []*api.Node, shards, readingBytes int) (*api.Topology, error)
 			return nil, err
 		}
 	}
-	if len(t.Nodes) < Replicas {
-		return nil, fmt.Errorf("a cluster needs at least %d nodes, not %d", Replicas, len(t.Nodes))
+	if err := CheckSize(size, len(t.Nodes)); err != nil {
+		return nil, err
 	}
 	for range shards {
 		t.Shards = append(t.Shards, &api.Placement{})
 	}
+	setSize(t, size)
 	place(t)
 	return t, nil
 }
@@ -89,6 +97,8 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 		err = revoke(next, c.Revoke)
 	case *api.TopologyChange_Split:
 		err = split(next, c.Split.GetShards())
+	case *api.TopologyChange_Replicas:
+		err = resize(next, int(c.Replicas))
 	case *api.TopologyChange_Recover:
 		err = takeStep(next, c.Recover)
 	default:
@@ -99,6 +109,9 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 	}
 	if proto.Equal(next, t) {
 		return t, nil
+	}
+	if n := Newcomer(t, change); n.GetState() == dead {
+		Find(next, n.Id).State = dead
 	}
 	if change.GetRevoke() == nil && change.GetSplit() == nil && change.GetRecover() == nil {
 		place(next)
@@ -111,11 +124,20 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 // again. In any other case it returns t itself. A dead node keeps its groups
 // while there is no other node to take them.
 func Mark(t *api.Topology, node uint32, state api.NodeState) *api.Topology {
-	if was := Find(t, node).GetState(); (was != active || state != dead) && (was != dead || state != active) {
+	return MarkAll(t, []uint32{node}, state)
+}
+
+// MarkAll is Mark for several nodes in one step.
+func MarkAll(t *api.Topology, nodes []uint32, state api.NodeState) *api.Topology {
+	next, changed := proto.CloneOf(t), false
+	for _, n := range next.Nodes {
+		if slices.Contains(nodes, n.Id) && (n.State == active && state == dead || n.State == dead && state == active) {
+			n.State, changed = state, true
+		}
+	}
+	if !changed {
 		return t
 	}
-	next := proto.CloneOf(t)
-	Find(next, node).State = state
 	place(next)
 	next.Version++
 	return next
@@ -177,6 +199,14 @@ func add(t *api.Topology, n *api.Node) error {
 	return nil
 }
 
+// Newcomer returns the node that a change would bring in, or nil. If it is given as dead, it gets no replicas until it is marked active.
+func Newcomer(t *api.Topology, change *api.TopologyChange) *api.Node {
+	if n := cmp.Or(change.GetAdd(), change.GetReplace().GetNew()); Find(t, n.GetId()) == nil {
+		return n
+	}
+	return nil
+}
+
 // retire moves a node on to draining or removed.
 func retire(t *api.Topology, id uint32, state api.NodeState) error {
 	n := Find(t, id)
@@ -187,8 +217,8 @@ func retire(t *api.Topology, id uint32, state api.NodeState) error {
 		return nil
 	}
 	n.State = state
-	if left := len(activeNodes(t)); left < Replicas {
-		return fmt.Errorf("without node %d only %d nodes are usable, and a cluster needs %d: add a node first, or replace this one", id, left, Replicas)
+	if left := len(activeNodes(t)); left < NodesNeeded(t) {
+		return fmt.Errorf("without node %d only %d nodes are usable, and a cluster needs %d: add a node first, or replace this one", id, left, NodesNeeded(t))
 	}
 	return nil
 }

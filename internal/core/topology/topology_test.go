@@ -98,7 +98,7 @@ func checkPlacement(t *rapid.T, top *api.Topology) {
 			}
 		}
 		distinct := len(slices.Compact(slices.Sorted(slices.Values(group.Nodes))))
-		if distinct != Replicas || onUsable != min(Replicas, len(usable)) || len(spanned) != min(Replicas, len(zones)) {
+		if size := SizeOf(group); distinct != size || onUsable != min(size, len(usable)) || len(spanned) != min(size, len(zones)) {
 			t.Fatalf("group %d is on %v; nodes: %v", g, group.Nodes, top.Nodes)
 		}
 	}

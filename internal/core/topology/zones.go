@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // Crowding is a zone that holds a majority of the replicas of some groups.
@@ -15,7 +16,7 @@ type Crowding struct {
 }
 
 // CrowdingRemedy says what ends any Crowding, since place spreads each group over as many zones as there are.
-const CrowdingRemedy = "A cluster outlives the loss of a zone only if it has nodes in three: add one with `reweave cluster add --zone`."
+const CrowdingRemedy = "A cluster outlives the loss of a zone only if it has nodes in three, and with five replicas, two or more in two of them: add one with `reweave cluster add --zone`."
 
 func (c Crowding) String() string {
 	return fmt.Sprintf("zone %q holds a majority of the replicas in %d of the groups, so the loss of that zone would stop them", c.Zone, c.Groups)
@@ -29,7 +30,7 @@ func Crowded(t *api.Topology) (all []Crowding) {
 		for _, id := range placement.GetNodes() {
 			zone := Find(t, id).GetZone()
 			replicas[zone]++
-			if zone != "" && replicas[zone] == Replicas/2+1 {
+			if zone != "" && replicas[zone] == quorum.Majority(SizeOf(placement)) {
 				groups[zone]++
 			}
 		}
@@ -46,4 +47,15 @@ func NewlyCrowded(before, after *api.Topology) []Crowding {
 	return slices.DeleteFunc(Crowded(after), func(c Crowding) bool {
 		return slices.ContainsFunc(was, func(old Crowding) bool { return old.Zone == c.Zone && old.Groups >= c.Groups })
 	})
+}
+
+// SameZone returns the addresses of the other active nodes in a node's zone, if it has one.
+func SameZone(t *api.Topology, id uint32) (addresses []string) {
+	zone := Find(t, id).GetZone()
+	for _, n := range Active(t) {
+		if zone != "" && n.Zone == zone && n.Id != id {
+			addresses = append(addresses, n.Address)
+		}
+	}
+	return addresses
 }

@@ -175,10 +175,7 @@ func (q *query) wants(position uint64, r record.Report) bool {
 	if named = named || position >= q.wideFrom; !named && (!q.Late || !r.Late()) && !q.mayBeSibling(r) {
 		return false
 	}
-	if IsIntact(r, layout) {
-		return named && slices.Contains(q.IntactPrefixes, byte(layout.Addr(data).Prefix()))
-	}
-	return layout.Profile() != frame.Plain
+	return !IsIntact(r, layout) || named && slices.Contains(q.IntactPrefixes, byte(layout.Addr(data).Prefix()))
 }
 
 // IsIntact reports whether a report is as its meter sent it.

@@ -98,11 +98,20 @@ func (p *bucket) forgive(keep, least float64) {
 }
 
 // available returns the most that a station can spend and still owe no more
-// than is left above the reserve.
+// than is left above the reserve. A shared agent counts as one station, and its
+// gateways share what it can spend by the same rule.
 func (p *bucket) available(now time.Duration, station Station, reserve float64) float64 {
 	p.advance(now)
-	return admit.Quota[float64]{Limit: p.level, Used: reserve}.Room(p.debts[station])
+	holder := admit.HolderOf(station)
+	room := admit.Quota[float64]{Limit: p.level, Used: reserve}.Room(p.debts[holder])
+	if holder != station {
+		room = admit.Quota[float64]{Limit: room}.Room(p.debts[station])
+	}
+	return room
 }
+
+// leastAvailable is what even the gateway that owes most can spend, if its agent owes as much.
+func (p *bucket) leastAvailable() float64 { return ((p.level-p.mostOwed)/2 - p.mostOwed) / 2 }
 
 func (p *bucket) spend(station Station, risk float64) {
 	p.level, p.spare = p.level-risk, p.spare-risk
@@ -111,8 +120,11 @@ func (p *bucket) spend(station Station, risk float64) {
 
 // owe adds to a station's debt, and takes nothing from the others.
 func (p *bucket) owe(station Station, risk float64) {
-	p.debts[station] += risk
-	p.mostOwed = max(p.mostOwed, p.debts[station])
+	holder := admit.HolderOf(station)
+	if p.debts[station] += risk; holder != station {
+		p.debts[holder] += risk
+	}
+	p.mostOwed = max(p.mostOwed, p.debts[holder])
 	for least := risk; len(p.debts) > maxDebtors; least *= 2 {
 		p.forgive(1, least)
 	}

@@ -13,7 +13,7 @@ import (
 const RiskPerTransmission = 1e-15
 
 // PaidOut is the part of that which is income. The rest leaves room under the cap for what
-// a year can spend beside its income: savings, opening balances, plain's credit, and those that a restore gives back.
+// a year can spend beside its income: savings, opening balances, and those that a restore gives back.
 const PaidOut = 0.88
 
 // LeastTraffic is the transmissions a second that even the smallest cluster earns for.
@@ -42,13 +42,17 @@ var terms = [bucketCount]struct{ share, opening float64 }{
 type Totals struct {
 	FailedTrials      uint64  // on lean and strong frames
 	Risk              float64 // expected wrong deliveries from FailedTrials
-	PlainFailedTrials uint64  // those that would have delivered the frame, had they matched
+	PlainFailedTrials uint64  // those that would have delivered the frame, had they matched, as they were charged
 	PlainRisk         float64
-	Starved           uint64 // frames whose guesses were cut short
+	// RepairRisk is repair's part of PlainRisk, RepairExpected what the chances of its bodies foretold, and RepairEarned its bucket's income.
+	RepairRisk, RepairExpected, RepairEarned float64
+	// RepairMean is RepairRisk without the luck of the draws. It would tell what they hide, so it is counted only under HoldRepairPrice.
+	RepairMean float64
+	Starved    uint64 // frames whose guesses were cut short
 }
 
 // Budget limits one shard's failed tag trials. The risk it allows up to any
-// moment is at most its opening balance, 3.2e-11 for tags and 9e-7 for plain,
+// moment is at most its opening balance, 3.2e-11 for tags and 1e-6 for plain,
 // plus RiskPerTransmission for each transmission at the rates it was given.
 //
 // Times are readings of any one monotonic clock. A Budget is not safe for
@@ -126,10 +130,16 @@ func (b *Budget) Solvent() bool {
 // result is Starved if it could not pay for the Window. A plain frame follows
 // the rules in plain.go.
 func (b *Budget) Clean(now time.Duration, from Station, l *frame.Layout, data []byte, meters []Meter) Result {
-	if l.Profile() == frame.Plain {
-		return b.cleanPlain(now, Frame{l, data, from, meters})
+	if l.HasOnlyMIC() {
+		return b.CleanPlain(now, Frame{Layout: l, Data: data, Station: from, Meters: meters})
 	}
-	first := b.windowPayer(now, from, l, len(meters)).try(data, meters, Window)
+	guesses := len(meters)
+	for i := range meters {
+		if meters[i].Shift != 0 {
+			guesses++
+		}
+	}
+	first := b.windowPayer(now, from, l, guesses).try(data, meters, Window)
 	if first.OK || first.Starved {
 		return first
 	}
@@ -184,7 +194,7 @@ func (b *Budget) windowPayer(now time.Duration, from Station, l *frame.Layout, g
 func (b *Budget) FirstCheck(now time.Duration, l *frame.Layout, data []byte, counter Counter, likeliest Meter) Result {
 	p := &b.tagged[cleanBucket]
 	p.advance(now)
-	if l.Profile() == frame.Plain || (p.level-p.mostOwed)/2 < trialRisk(l) {
+	if l.HasOnlyMIC() || p.leastAvailable() < b.trialRisk(l) {
 		return Result{}
 	}
 	t := trials{Counter: counter, layout: l, data: data, meters: []Meter{likeliest}, allowance: 1}
@@ -197,8 +207,8 @@ func (b *Budget) FirstCheck(now time.Duration, l *frame.Layout, data []byte, cou
 // list, from 0. A likely candidate gets the whole Window, and any other only
 // Near guesses. As the bucket runs low, the worst ranks are the first to go.
 func (b *Budget) Candidate(now time.Duration, from Station, l *frame.Layout, data []byte, meters []Meter, likely bool, rank int) Result {
-	if l.Profile() == frame.Plain {
-		return Result{} // a MIC is too short to judge a guess
+	if l.HasOnlyMIC() {
+		return Result{} // see Repair
 	}
 	if likely {
 		return b.payer(now, from, l, searchBucket, 0).try(data, meters, Window)
@@ -219,12 +229,15 @@ type payer struct {
 
 // payer returns a claim that leaves at least reserve in the bucket.
 func (b *Budget) payer(now time.Duration, from Station, l *frame.Layout, which int, reserve float64) payer {
-	p := payer{totals: &b.totals, bucket: &b.tagged[which], station: from, layout: l, cost: trialRisk(l)}
+	p := payer{totals: &b.totals, bucket: &b.tagged[which], station: from, layout: l, cost: b.trialRisk(l)}
 	p.allowance = int(min(p.bucket.available(now, from, reserve)/p.cost, math.MaxInt32))
 	return p
 }
 
-func trialRisk(l *frame.Layout) float64 { return 1 / float64(uint64(1)<<l.TagBits()) }
+// trialRisk allows for what plain's refunds can have told, since a tag begins with the MIC.
+func (b *Budget) trialRisk(l *frame.Layout) float64 {
+	return b.plain.price() / micRisk / float64(uint64(1)<<l.TagBits())
+}
 
 func (p payer) try(data []byte, meters []Meter, reach Reach) Result {
 	r := Try(p.layout, data, meters, reach, p.allowance)

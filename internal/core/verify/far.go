@@ -27,7 +27,7 @@ const (
 // should go on. With Expected it is for those ways alone, with Possible for those too, and with Remote for the rest.
 func (t *trials) far(wrap int64, odds Odds) bool {
 	ahead, behind := int64(farWraps), int64(farWrapsBehind)
-	if t.layout.Profile() == frame.Plain {
+	if t.layout.HasOnlyMIC() {
 		ahead, behind = plainFarWraps, plainFarWrapsBehind
 	}
 	if t.gaps == nil {
@@ -94,7 +94,7 @@ func (m *Meter) wrapsAhead(usual int64, stage Odds, thorough bool) int64 {
 // unusedBehind returns the latest counters below the Window that a
 // frame with a tag may have and still be delivered. A Resolver pays for them as for the Window.
 func (m *Meter) unusedBehind(l *frame.Layout, data []byte) []uint32 {
-	if m.Gaps == nil || l.Profile() == frame.Plain {
+	if m.Gaps == nil || l.HasOnlyMIC() {
 		return nil
 	}
 	return m.Gaps.Matching(m.ID, l, data, nearWraps)
@@ -126,7 +126,7 @@ type FarSearch struct {
 // Half of the bucket's opening balance stays for frames as they arrive.
 func (b *Budget) PayForStep(now time.Duration, from Station, s *FarSearch, l *frame.Layout, data []byte, meters []Meter, work int) (_ Result, paid bool) {
 	const mostTrialsAWrap = 5 // see trials.far
-	if l.Profile() == frame.Plain {
+	if l.HasOnlyMIC() {
 		return s.Step(l, data, meters, work), false
 	}
 	if !s.FromSavings {

@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -10,9 +12,9 @@ import (
 
 // A plain frame has only a 32-bit MIC, and the whole budget buys about one failed
 // trial in eight seconds. So computing a MIC and believing it are kept apart.
-// Computing is free. A match is believed only if it is the frame's only one, and
-// there are grounds to expect its counter. A failure is a risk, and is paid for,
-// only if a match would have been believed and no other meter explains the frame.
+// Computing is free. A match is believed only if there are grounds to expect its
+// counter, and it is the frame's only such. A failure is a risk, and is paid for,
+// only if a match would have been believed.
 // docs/risk.md has the arithmetic.
 
 // grounds is a set of reasons to expect a counter. Each has a bucket, so that
@@ -41,9 +43,6 @@ const (
 	micRisk     = 0x1p-32
 	// plainOpening is what each bucket starts with, once in a shard's life: see AppendPlain.
 	plainOpening = 640 * micRisk
-	// A station needs an allowance of a frame's whole stake, or of this many trials, or of a
-	// quarter of a small shard's opening balance. The bucket is charged in full, so any excess is paid back.
-	mostStaked = 64
 
 	// Computing the MICs of a frame that nobody sent takes only time, but much of
 	// it at a crowded address. These are in trials.
@@ -63,11 +62,15 @@ type plainBuckets struct {
 	// risk. contested has the stations that heard an unverified frame near a meter's counter.
 	charged, contested Seen
 	matches            func(l *frame.Layout, data []byte, s *frame.Session, fcnt uint32) bool
+	beginsRight        func(data []byte, s *frame.Session, fcnt uint32) bool
+	refunds            refunds
+	repairs            repairs
 	guesses            []guess // scratch
 }
 
 func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
-	p := plainBuckets{opening: plainOpening, work: newBucket(now, workOpening), matches: (*frame.Layout).Verify}
+	p := plainBuckets{opening: plainOpening, work: newBucket(now, workOpening), matches: (*frame.Layout).Verify, beginsRight: micBeginsRight}
+	p.repairs = repairs{bucket: newBucket(now, plainOpening), micOf: micOf, isNear: NearMICs.Has}
 	for i := range p.risk {
 		p.risk[i] = newBucket(now, plainOpening)
 		p.risk[i].overflow = overflow
@@ -78,11 +81,16 @@ func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
 // setRate also says how much the buckets may save. Years of savings can be spent in one, so
 // a cluster's may pass those of fundedShards only as far as its traffic, and so its cap, has grown.
 func (p *plainBuckets) setRate(now time.Duration, perSecond float64) {
+	savings := max(p.opening, plainOpening*min(1, perSecond*fundedShards/LeastTraffic))
 	for i, share := range plainShares {
 		p.risk[i].setRate(now, share*RiskPerTransmission*perSecond)
 		if perSecond > 0 {
-			p.risk[i].limitSavings(max(p.opening, plainOpening*min(1, perSecond*fundedShards/LeastTraffic)))
+			p.risk[i].limitSavings(savings)
 		}
+	}
+	if perSecond > 0 {
+		p.repairs.limitSavings(savings)
+		p.repairs.mostIncome = PaidOut * RiskPerTransmission * perSecond / micRisk
 	}
 	p.work.setRate(now, workPerTransmission*perSecond)
 }
@@ -93,6 +101,8 @@ type guess struct {
 	fcnt    uint32
 	matched bool
 	grounds grounds
+	// arriving says that the frame has just come. Only then is every frame judged, whether it matches or not.
+	arriving bool
 }
 
 // groundsFor returns what a meter's own counters say for one that is open.
@@ -112,29 +122,74 @@ func groundsFor(m *Meter, fcnt uint32) grounds {
 	return 1 << expected
 }
 
-// cleanPlain tries a frame that has just come with every meter's Window.
-func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
+// CleanPlain tries a frame that has just come with every meter's Window.
+func (b *Budget) CleanPlain(now time.Duration, f Frame) Result {
 	p := &b.plain
 	if p.work.available(now, f.Station, 0) < 1 {
 		b.totals.Starved++
 		return Result{Starved: true}
 	}
-	var r Result
-	var match int
-	counter, matches, nearby := CounterOf(f.Layout, f.Data), 0, false
+	nearby := p.guessWindows(f)
+	// A counter that is used delivers nothing, so it needs no grounds. Any station can send such a frame again for
+	// nothing, so its other matches are never believed, unless their failures would have been charged as well.
+	var used Result
+	var ofBacklog bool
+	for i := range p.guesses {
+		if g := &p.guesses[i]; g.matched && !f.Meters[g.meter].open(g.fcnt) {
+			if used, g.matched = (Result{OK: true, Meter: g.meter, FCnt: g.fcnt}), false; f.Meters[g.meter].mayHaveDelivered(g.fcnt, f.Data) {
+				return used
+			}
+			ofBacklog = ofBacklog || !f.Meters[g.meter].usedLately(g.fcnt)
+		}
+	}
+	if ofBacklog { // an old backlog seldom has a counter that another meter expects
+		if p.guesses = slices.DeleteFunc(p.guesses, func(g guess) bool { return g.grounds != 1<<expected }); len(p.guesses) == 0 {
+			return used
+		}
+	}
+	r := b.judgeArrival(now, f, nearby && !used.OK)
+	if used.OK && !r.OK {
+		return used
+	}
+	return r
+}
+
+// usedLately reports whether a counter is closed, and at most plainBehind back.
+func (m *Meter) usedLately(fcnt uint32) bool { return m.Next-fcnt <= plainBehind && !m.open(fcnt) }
+
+// mayHaveDelivered reports whether a frame that matches may be a replay of one of the meter's last.
+func (m *Meter) mayHaveDelivered(fcnt uint32, data []byte) bool {
+	return m.usedLately(fcnt) && (m.Gaps == nil || !m.Gaps.UsedByOther(m.ID, fcnt, data))
+}
+
+// guessWindows fills p.guesses, and reports whether the frame's counter is near any meter's.
+func (p *plainBuckets) guessWindows(f Frame) (nearby bool) {
+	counter := CounterOf(f.Layout, f.Data)
 	p.guesses = p.guesses[:0]
 	for i := range f.Meters {
 		m := &f.Meters[i]
-		fcnt := counter.guess(m.Next)
-		if fcnt > math.MaxUint32 {
+		if fcnt := counter.guess(m.Next); fcnt <= math.MaxUint32 {
+			p.guesses = append(p.guesses, guess{i, uint32(fcnt), p.matches(f.Layout, f.Data, m.Session, uint32(fcnt)), groundsFor(m, uint32(fcnt)), true})
+			nearby = nearby || m.Overdue || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
+		}
+	}
+	return nearby
+}
+
+// judgeArrival believes the one match among those of p.guesses that have grounds, or pays for their failure. That contests the address if the
+// frame is a rival to a meter's own. A match with no grounds neither stands in another's way, nor excuses its failure.
+func (b *Budget) judgeArrival(now time.Duration, f Frame, rival bool) (r Result) {
+	p := &b.plain
+	var match, matches, grounded int
+	for i, g := range p.guesses {
+		if !g.matched {
 			continue
 		}
-		g := guess{i, uint32(fcnt), p.matches(f.Layout, f.Data, m.Session, uint32(fcnt)), groundsFor(m, uint32(fcnt))}
-		p.guesses = append(p.guesses, g)
-		nearby = nearby || m.Overdue || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
-		if g.matched {
-			match, r.Meter, r.FCnt = len(p.guesses)-1, i, g.fcnt
-			matches++
+		if matches++; grounded == 0 {
+			match, r.Meter, r.FCnt = i, g.meter, g.fcnt
+		}
+		if g.grounds != 0 {
+			grounded++
 		}
 	}
 	addr := uint64(f.Layout.Addr(f.Data))
@@ -143,18 +198,29 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 		contested = allGrounds &^ (1 << paired)
 	}
 	p.sitOut(&p.onArrival, p.guesses, contested)
-	switch matches {
-	case 0:
+	staked := stakesOf(p.guesses)
+	if r.OK = grounded == 1 && p.payers(now, f, p.guesses[match], staked, contested) != 0; r.OK {
+		return r
+	}
+	r.Unconfirmed = matches > 0
+	r.Undecided = matches > 1 || slices.ContainsFunc(p.guesses, func(g guess) bool {
+		return !f.Meters[g.meter].usedLately(g.fcnt) && p.payers(now, f, g, staked, contested) == 0
+	})
+	if matches > 1 && p.refunds.allowed {
+		r.Receipt = matchedTwice
+	}
+	if matches == 0 {
 		contested |= p.guessBesideUnconfirmed(f)
-		r.Failed = b.charge(now, f, p.guesses, contested, &p.onArrival)
+		r.Failed, r.Receipt = b.charge(now, f, p.guesses, contested, &p.onArrival)
 		p.work.spend(f.Station, float64(len(f.Meters)))
-		if nearby {
+		if rival {
 			p.contested.Add(nil, addr, f.Station)
 		}
-	case 1: // a counter that is used delivers nothing, so it needs no grounds
-		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.payers(now, f, p.guesses[match], stakesOf(p.guesses), contested) != 0
+	} else if grounded == 0 {
+		var receipt Receipt
+		r.Failed, receipt = b.charge(now, f, p.guesses, contested, &p.onArrival)
+		r.Receipt = cmp.Or(r.Receipt, receipt)
 	}
-	r.Unconfirmed = matches > 0 && !r.OK
 	return r
 }
 
@@ -180,101 +246,50 @@ func (p *plainBuckets) guessBesideUnconfirmed(f Frame) (contested grounds) {
 	return 0
 }
 
-// reserve returns the part of its opening that a guess must leave in a bucket. A station that hears an unverified frame
-// at the address leaves more, so that however many unverified frames there are, other frames are
-// still believed. As the overdue bucket runs low, the longest jumps are the first to go.
-func reserve(which int, contested bool, ahead uint32) (part float64) {
-	if which == overdue {
-		part = 0.04 * float64(bits.Len32(ahead/PlainStep/2))
-	}
-	switch {
-	case contested && which == overdue:
-		part += 0.5
-	case contested && which == imported:
-		part += cautionBelow
-	case contested:
-		part += 0.25
-	}
-	return part
-}
-
-// stakes counts a frame's guesses on each ground, which is the most that its failure can cost that bucket.
-type stakes [groundsCount]int
-
-func stakesOf(guesses []guess) (all stakes) {
-	for _, g := range guesses {
-		for left := uint8(g.grounds); left != 0; left &= left - 1 {
-			all[bits.TrailingZeros8(left)]++
-		}
-	}
-	return all
-}
-
-// credit returns by how much more the buckets may be overdrawn. Between them they may
-// owe one's opening balance, for which the cap has room: see docs/risk.md.
-func (p *plainBuckets) credit(now time.Duration) float64 {
-	left := p.opening
-	for i := range p.risk {
-		if b := &p.risk[i]; b.level < 0 {
-			b.advance(now)
-			left += min(0, b.level)
-		}
-	}
-	return max(0, left)
-}
-
-// payers returns those of a guess's grounds on which it may be believed. It must not depend on
-// whether the frame matched. So paired gets its credit last: as a frame arrives, only a failure has that ground.
-func (p *plainBuckets) payers(now time.Duration, f Frame, g guess, staked stakes, contested grounds) (all grounds) {
-	credit := p.credit(now)
-	for which := groundsCount - 1; which >= 0; which-- {
-		b, bit, stake := &p.risk[which], grounds(1)<<which, float64(staked[which])*micRisk
-		allows := func(ahead uint32) bool {
-			return b.available(now, f.Station, p.opening*reserve(which, contested&bit != 0, ahead)) >= min(stake, mostStaked*micRisk, p.opening/4)
-		}
-		if stake == 0 || !allows(0) {
-			continue
-		}
-		overdraft := max(0, stake-b.level)
-		if overdraft > credit {
-			continue
-		}
-		if credit -= overdraft; g.grounds&bit != 0 && allows(g.fcnt-f.Meters[g.meter].Next) {
-			all |= bit
-		}
-	}
-	return all
-}
-
-// charge pays for the guesses that would have been believed, when none has
-// matched, and returns their number.
-func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested grounds, c *caution) (paid int) {
+// charge pays for the guesses that would have been believed, when none has matched. It
+// returns their number, and the receipt of one. Only a frame that has just come can get a test.
+func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested grounds, c *caution) (paid int, receipt Receipt) {
 	p := &b.plain
 	payers := make([]grounds, 0, 16) // as they stand before any is charged
-	staked := stakesOf(guesses)
+	staked, tests, mayTest := stakesOf(guesses), p.refunds.mostTests(), c == &p.onArrival
 	for _, g := range guesses {
 		payers = append(payers, p.payers(now, f, g, staked, contested))
 	}
 	for i, g := range guesses {
 		trial := uint64(f.Meters[g.meter].ID)<<32 | uint64(g.fcnt)
 		switch {
-		case payers[i] != 0 && p.charged.Add(f.Data, trial, 0):
+		case f.Receipt != 0 && g.grounds != 0 && f.Receipt == receiptFor(f, g):
+		case payers[i] != 0:
+			if receipt == 0 && p.refunds.allowed {
+				receipt = receiptFor(f, g)
+			}
+			if !p.charged.Add(f.Data, trial, 0) {
+				continue
+			}
 			which := bits.TrailingZeros8(uint8(payers[i]))
-			p.enter(debit{bucket: which, station: f.Station})
-			if paid++; which == imported {
+			d, trials := p.debitFor(which, staked, f.Station), 1
+			if d.tests = tests; mayTest && p.tests(f, g, which, staked) {
+				trials, d.tests = p.test(f, g), p.refunds.mostTests()
+				mayTest = staked[which] <= mostTestsOfAFrame
+			}
+			for range trials {
+				b.pay(d)
+			}
+			if paid++; which == imported && trials > 0 {
 				*c = p.cautionDue()
 			}
 		// A meter has one Unconfirmed counter. Beside another, a failure is found only at
 		// the next look, and a station must not gain by being shut out in between.
-		case payers[i] == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
+		case g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
 			p.enter(debit{bucket: paired, station: f.Station, onlyOwed: true})
 		}
 	}
-	b.totals.PlainFailedTrials += uint64(paid)
-	b.totals.PlainRisk += float64(paid) * micRisk
-	return paid
+	return paid, receipt
 }
 
-// MostAtOneAddress is how many meters may share an address, in a shard that has one in so many of the cluster's. A plain frame
-// stakes a trial on each that expects its counter. That must stay near half of a bucket, or a stranger's frame would leave too little to believe any.
-func MostAtOneAddress(oneIn int) int { return max(1, 16384/max(128, oneIn)) }
+// pay charges one failed trial.
+func (b *Budget) pay(d debit) {
+	b.plain.enter(d)
+	b.totals.PlainRisk += priceAfter(d.tests)
+	b.totals.PlainFailedTrials = uint64(math.Round(b.totals.PlainRisk / micRisk))
+}

@@ -1,7 +1,6 @@
 package verify_test
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var plain = format.Layout(frame.Plain)
@@ -21,6 +19,8 @@ type unused func(fcnt uint32) bool
 func (u unused) Open(_, fcnt uint32) bool { return u(fcnt) }
 
 func (unused) Matching(uint32, *frame.Layout, []byte, int) []uint32 { return nil }
+
+func (unused) UsedByOther(_, _ uint32, _ []byte) bool { return false }
 
 func (unused) Unconfirmed(uint32) (uint32, bool) { return 0, false }
 
@@ -92,7 +92,7 @@ func TestPlainsChargesMatchTheWrongDeliveriesOfAShortenedMIC(t *testing.T) {
 		},
 		"beside a true frame that waits": func(b *verify.Budget, m verify.Meter, forged []byte) bool {
 			meters := []verify.Meter{m}
-			for _, p := range settle(b, []verify.Frame{{plain, bare(m, m.Next+40), 2, meters}, {plain, forged, 1, meters}}).Proven {
+			for _, p := range settle(b, []verify.Frame{{plain, bare(m, m.Next+40), 2, meters, 0, 0}, {plain, forged, 1, meters, 0, 0}}).Proven {
 				if p.Frame == 1 && (p.FCnt >= m.Next || m.Gaps.Open(0, p.FCnt)) {
 					return true
 				}
@@ -106,7 +106,7 @@ func TestPlainsChargesMatchTheWrongDeliveriesOfAShortenedMIC(t *testing.T) {
 		},
 		"before a true frame far ahead": func(b *verify.Budget, m verify.Meter, forged []byte) bool {
 			meters := []verify.Meter{m}
-			return slices.ContainsFunc(settle(b, []verify.Frame{{plain, forged, 1, meters}, {plain, bare(m, m.Next+560), 2, meters}}).Proven, func(p verify.Proven) bool {
+			return slices.ContainsFunc(settle(b, []verify.Frame{{plain, forged, 1, meters, 0, 0}, {plain, bare(m, m.Next+560), 2, meters, 0, 0}}).Proven, func(p verify.Proven) bool {
 				return p.Frame == 0 && (p.FCnt >= m.Next || m.Gaps.Open(0, p.FCnt))
 			})
 		},
@@ -279,7 +279,7 @@ func forgedAt(m verify.Meter, fcnt uint32) []byte {
 	return forged
 }
 
-// The sum in docs/risk.md gives a shard the opening balance of each bucket, and one more as their credit.
+// The sum in docs/risk.md gives a shard the opening balance of each bucket. Three grounds can spend their own, or a crowd half of all six.
 func TestFailuresAtACrowdedAddressRiskNoMoreThanTheSumAllows(t *testing.T) {
 	for _, shards := range []int{1, 48, 96, 384, 1024} {
 		opening := uint64(640 * 48 / max(48, shards))
@@ -298,9 +298,9 @@ func TestFailuresAtACrowdedAddressRiskNoMoreThanTheSumAllows(t *testing.T) {
 						t.Fatalf("%+v", r)
 					}
 				}
-				if trials := b.Totals().PlainFailedTrials; trials > uint64(bucket+2)*opening {
-					t.Errorf("with %d shards, %d meters risked %d trials of %d buckets", shards, crowd, trials, bucket+1)
-				}
+			}
+			if trials := b.Totals().PlainFailedTrials; trials > 3*opening || b.LowestPlainBucket() < 0 {
+				t.Errorf("with %d shards, %d meters risked %d trials, and left %g in a bucket", shards, crowd, trials, b.LowestPlainBucket())
 			}
 		}
 	}
@@ -325,8 +325,8 @@ func resolves(b *verify.Budget, data []byte, meters []verify.Meter) bool {
 }
 
 func TestACrowdsFrameIsBelievedJustWhenItsFailureWouldBeCharged(t *testing.T) {
-	for shards, most := range map[int]int{48: 1024, 96: 640, 384: 160, 1024: 60} {
-		for _, inStep := range []int{1, 41, 60, 61, 160, 161, 640, 641, 1024} {
+	for shards, most := range map[int]int{48: 1024, 96: 960, 384: 240, 1024: 90} {
+		for _, inStep := range []int{1, 41, 90, 91, 240, 241, 960, 961, 1024} {
 			meters := plainCrowd(1024)
 			for i := range meters {
 				if meters[i].Unproven = true; i >= inStep {
@@ -392,12 +392,30 @@ func TestACrowdsDebtStopsNoMeterAtAnotherAddress(t *testing.T) {
 }
 
 func TestACrowdFromBeforeTheLimitIsBelieved(t *testing.T) {
-	knownbug.Expect(t, "crowded-address-stops-plain", func() error {
-		if meters := plainCrowd(161); !smallShard(384).Clean(365*24*time.Hour, 1, plain, bare(meters[0], 1000), meters).OK {
-			return errors.New("a year's savings do not pay for 161 meters")
+	if meters := plainCrowd(161); !smallShard(384).Clean(365*24*time.Hour, 1, plain, bare(meters[0], 1000), meters).OK {
+		t.Error("a year's savings do not pay for 161 meters")
+	}
+	for _, shards := range []int{3, 48, 96, 128, 384, 1024, 4096} {
+		if meters := plainCrowd(verify.MostVouchedFor(shards)); !smallShard(shards).Clean(0, 1, plain, bare(meters[0], 1000), meters).OK {
+			t.Errorf("one shard in %d does not believe %d meters", shards, len(meters))
 		}
-		return nil
-	})
+	}
+}
+
+// One station hears them all: the crowd, the strangers at its address, and a meter that is alone at another.
+func TestNoStrangersAtAnOldCrowdStopAnotherAddress(t *testing.T) {
+	for shards, crowds := range map[int][]int{3: {129, 300, 640, 800, 1024}, 384: {43, 79, 160, 1024}, 1024: {17, 29, 60}} {
+		for _, crowd := range crowds {
+			b, meters, alone := smallShard(shards), plainCrowd(crowd), []verify.Meter{meter(frame.Plain, 2000, 1000)}
+			alone[0].Session.Addr++
+			for i := range uint32(verify.PlainStep) {
+				b.Clean(0, verify.Station(1+i%4), plain, forgedAt(meters[0], 1000+i), meters)
+			}
+			if !b.Clean(0, 1, plain, bare(alone[0], 1000), alone).OK {
+				t.Errorf("with %d shards, strangers among %d meters stopped another, after %+v", shards, crowd, b.Totals())
+			}
+		}
+	}
 }
 
 func TestASmallShardBelievesPlainFramesAtACrowdedAddress(t *testing.T) {

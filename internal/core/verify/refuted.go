@@ -47,7 +47,7 @@ func (r *refuted) has(f Frame, g guess) (known bool) {
 // learn takes the guesses of the frames that a Resolver has left unknown.
 func (r *refuted) learn(s *Resolver) {
 	tagged := func(i int) []guess {
-		if s.frames[i].Layout.Profile() == frame.Plain {
+		if s.frames[i].Layout.HasOnlyMIC() {
 			return nil
 		}
 		return s.guesses[i]

@@ -16,6 +16,9 @@ type Frame struct {
 	Data    []byte
 	Station Station
 	Meters  []Meter
+	Receipt Receipt // if it was kept with one
+	// Waited is how long before it reached the cluster its station heard it. It must not grow while the frame is kept.
+	Waited time.Duration
 }
 
 // Match is a meter, by its ID, and a counter with which some frame verified.
@@ -198,7 +201,7 @@ func (s *Resolver) try(i int) bool {
 	s.trials += max(1, len(f.Meters))
 	for _, c := range choices {
 		session := f.Meters[c.meter].Session
-		if f.Layout.Profile() == frame.Plain {
+		if f.Layout.HasOnlyMIC() {
 			c.matched = s.budget.plain.matches(f.Layout, f.Data, session, c.fcnt)
 			s.record(i, c.guess)
 			continue
@@ -242,7 +245,7 @@ func (s *Resolver) hasNeighbour(meter, fcnt, within uint32) bool {
 // judgeTagged takes every match that was paid for. Any other needs a neighbour.
 func (s *Resolver) judgeTagged() {
 	for i, f := range s.frames {
-		if f.Layout.Profile() == frame.Plain || !s.hasMatch(i) {
+		if f.Layout.HasOnlyMIC() || !s.hasMatch(i) {
 			continue
 		}
 		g := s.guesses[i][0]
@@ -290,7 +293,7 @@ func (s *Resolver) weighNext() {
 	s.weighed++
 	i := len(s.frames) - s.weighed
 	f := s.frames[i]
-	if f.Layout.Profile() == frame.Plain {
+	if f.Layout.HasOnlyMIC() {
 		all := slices.Clone(s.guesses[i])
 		if s.hasMatch(i) {
 			for _, c := range s.untried(i) {
@@ -315,7 +318,7 @@ func (s *Resolver) weighNext() {
 func (s *Resolver) judgePlain() {
 	heard := map[Station]unverified{}
 	for i, f := range s.frames {
-		if f.Layout.Profile() == frame.Plain && !s.hasMatch(i) {
+		if f.Layout.HasOnlyMIC() && !s.hasMatch(i) {
 			heard[f.Station] = heard[f.Station].plus(s.guesses[i], 1)
 		}
 	}
@@ -325,7 +328,7 @@ func (s *Resolver) judgePlain() {
 	}
 	for i, f := range s.frames {
 		guesses, others := s.guesses[i], heard[f.Station]
-		if f.Layout.Profile() != frame.Plain {
+		if !f.Layout.HasOnlyMIC() {
 			continue
 		}
 		if !s.hasMatch(i) {
@@ -337,15 +340,15 @@ func (s *Resolver) judgePlain() {
 		}
 		s.result.SatOut = p.sitOut(&p.afterPut, guesses, contested) || s.result.SatOut
 		if !s.hasMatch(i) {
-			if s.budget.charge(s.now, f, guesses, contested, &p.afterPut) > 0 && s.Unprompted {
+			if paid, _ := s.budget.charge(s.now, f, guesses, contested, &p.afterPut); paid > 0 && s.Unprompted {
 				p.putFailedAt = s.now
 			}
 			continue
 		}
-		first := guesses[0]
+		first, senderMayBeGone := guesses[0], f.Receipt == matchedTwice && len(guesses) == 1
 		open := slices.DeleteFunc(guesses, func(g guess) bool { return !f.Meters[g.meter].open(g.fcnt) })
 		var payers grounds
-		if len(open) == 1 {
+		if len(open) == 1 && !senderMayBeGone {
 			payers = p.payers(s.now, f, open[0], s.staked[i], contested)
 		}
 		if payers == 1<<imported { // keys are being put right

@@ -30,7 +30,7 @@ func TestARunIsSettledInAnyOrderAmongUnverifiedFrames(t *testing.T) {
 			fcnt += step
 			want = append(want, fcnt)
 		}
-		frames := []verify.Frame{{format.Layout(p), send(meter(p, 3, 0), 1010), 2, meters}}
+		frames := []verify.Frame{{format.Layout(p), send(meter(p, 3, 0), 1010), 2, meters, 0, 0}}
 		for _, fcnt := range rapid.Permutation(want).Draw(t, "order") {
 			frames = append(frames, verify.Frame{Layout: format.Layout(p), Data: send(meters[0], fcnt), Station: 1, Meters: meters})
 		}
@@ -109,7 +109,7 @@ func TestWhatAFarSearchFindsNeedsASecondFrame(t *testing.T) {
 			t.Fatalf("%v: %+v after %d steps", p, r, steps)
 		}
 		b, meters, hint := verify.NewBudget(0, perSecond), []verify.Meter{m}, verify.Hint{Match: verify.Match{FCnt: fcnt}}
-		frames := []verify.Frame{{l, send(m, fcnt), 1, meters}, {l, send(m, fcnt), 2, meters}}
+		frames := []verify.Frame{{l, send(m, fcnt), 1, meters, 0, 0}, {l, send(m, fcnt), 2, meters, 0, 0}}
 		if got := settle(b, frames, hint); len(got.Proven)+len(got.Unknown) != 0 {
 			t.Errorf("%v: two copies of one frame gave %+v", p, got)
 		}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"fernmoor.example/reweave/frame"
 )
 
 // Plain's buckets take months to fill, so a shard keeps them in its replicated
@@ -14,34 +16,105 @@ import (
 //
 //	| level | rate | income since debts were reduced | debtors | each: station, debt |
 //
-// Later charges may follow the last bucket:
+// Records of two words may follow the last bucket: the later charges, and what the refunds need. By their bytes:
 //
-//	| bucket, with bit 8 set if the trial is only owed | station |
+//	charge:           bucket (1) | 0, or 1 if it is only owed (1) | tests that set its price (1) | zeros (5) | station (8)
+//	mark:             zone (1)   | 2 (1) | key's fingerprint (3) | 1 if it is repair's (1) | station's short name (2) | address (4) | counter (4)
+//	tests have begun: a mark of no zone
+//	repair's bucket:  0 (1) | 3 (1) | zeros (2) | the price's logarithm, as a single (4) | level (8)
+//	a debt to it:     0 (1) | 4 (1) | zeros (2) | debt, as a single (4) | station (8)
+//
+// Until AllowRefunds there are only charges, with no tests.
+
+const (
+	recordCharged = iota
+	recordOwed
+	recordMark
+	recordRepairs
+	recordRepairDebt
+
+	recordBytes = 16
+)
+
+var le = binary.LittleEndian
 
 // debit is the price of one failed trial.
 type debit struct {
 	bucket   int
 	station  Station
 	onlyOwed bool
+	tests    uint8
 }
 
-const onlyOwedBit = 1 << 8
-
 func (p *plainBuckets) apply(d debit) {
-	if d.onlyOwed {
+	switch {
+	case d.bucket == repairBucket:
+		p.openRepairs().spend(d.station, priceAfter(d.tests))
+	case d.onlyOwed:
 		p.risk[d.bucket].owe(d.station, micRisk)
-	} else {
-		p.risk[d.bucket].spend(d.station, micRisk)
+	default:
+		p.risk[d.bucket].spend(d.station, priceAfter(d.tests))
 	}
 }
 
 func (p *plainBuckets) enter(d debit) {
 	p.apply(d)
-	first := uint64(d.bucket)
+	head := [8]byte{byte(d.bucket), recordCharged, d.tests}
 	if d.onlyOwed {
-		first |= onlyOwedBit
+		head[1] = recordOwed
 	}
-	p.unsaved = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(p.unsaved, first), d.station)
+	p.unsaved = le.AppendUint64(append(p.unsaved, head[:]...), d.station)
+}
+
+func (k heldMark) append(dst []byte) []byte {
+	var ofRepair byte
+	if k.ofRepair {
+		ofRepair = 1
+	}
+	dst = le.AppendUint16(append(dst, byte(k.zone), recordMark, k.key[0], k.key[1], k.key[2], ofRepair), k.station)
+	return le.AppendUint32(le.AppendUint32(dst, uint32(k.addr)), k.fcnt)
+}
+
+func (r *repairs) append(dst []byte) []byte {
+	record := func(kind byte, single float64, word uint64) {
+		dst = le.AppendUint64(le.AppendUint32(append(dst, 0, kind, 0, 0), math.Float32bits(float32(single))), word)
+	}
+	record(recordRepairs, r.price.doublings, math.Float64bits(r.level))
+	for _, station := range r.debtors() {
+		record(recordRepairDebt, r.debts[station], station)
+	}
+	return dst
+}
+
+// debtors returns them in order. It forgives the smallest debts, if that keeps the saved buckets within a few megabytes.
+func (p *bucket) debtors() []Station {
+	const mostDebtors = 1 << 14
+	for least := micRisk; len(p.debts) > mostDebtors; least *= 2 {
+		p.forgive(1, least)
+	}
+	return slices.Sorted(maps.Keys(p.debts))
+}
+
+// recall takes over a debt that was saved. A shared agent's includes its gateways' already.
+func (p *bucket) recall(debtor Station, debt float64) {
+	p.debts[debtor], p.mostOwed = debt, max(p.mostOwed, debt)
+}
+
+func (p *plainBuckets) applyRecord(r []byte) {
+	single, word := float64(math.Float32frombits(le.Uint32(r[4:]))), le.Uint64(r[8:])
+	switch r[1] {
+	case recordMark:
+		if p.refunds.begun = true; zone(r[0]) != noZone {
+			k := mark{frame.DevAddr(le.Uint32(r[8:])), frame.Fingerprint(r[2:]), le.Uint32(r[12:]), zone(r[0])}
+			p.refunds.marks.add(heldMark{k, le.Uint16(r[6:]), r[5] == 1})
+		}
+	case recordRepairs:
+		p.repairs.opened, p.repairs.level, p.repairs.price.doublings = true, math.Float64frombits(word), single
+	case recordRepairDebt:
+		p.repairs.recall(word, single)
+	default:
+		p.apply(debit{int(r[0] % (repairBucket + 1)), word, r[1] == recordOwed, r[2]})
+	}
 }
 
 // PlainChanged reports whether plain's buckets were charged since AppendPlain or AppendCharges.
@@ -56,22 +129,28 @@ func (b *Budget) AppendCharges(dst []byte) []byte {
 
 // AppendPlain appends plain's buckets as they are now.
 func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
-	const mostDebtors = 1 << 14 // keeps the result within a megabyte
-	word := func(w uint64) { dst = binary.LittleEndian.AppendUint64(dst, w) }
+	word := func(w uint64) { dst = le.AppendUint64(dst, w) }
 	for i := range b.plain.risk {
 		p := &b.plain.risk[i]
 		p.advance(now)
-		for least := micRisk; len(p.debts) > mostDebtors; least *= 2 {
-			p.forgive(1, least)
-		}
+		debtors := p.debtors()
 		word(math.Float64bits(p.level))
 		word(math.Float64bits(p.rate))
 		word(math.Float64bits(p.unforgiven))
 		word(uint64(len(p.debts)))
-		for _, station := range slices.Sorted(maps.Keys(p.debts)) {
+		for _, station := range debtors {
 			word(station)
 			word(math.Float64bits(p.debts[station]))
 		}
+	}
+	if b.plain.repairs.opened {
+		dst = b.plain.repairs.append(dst)
+	}
+	if b.plain.refunds.begun {
+		dst = heldMark{}.append(dst)
+	}
+	for _, k := range b.plain.refunds.marks.queue {
+		dst = k.append(dst)
 	}
 	b.plain.unsaved, b.plain.refilled = nil, false
 	return dst
@@ -84,7 +163,7 @@ func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) { b.restoreP
 func (b *Budget) restorePlain(saved []byte, now, ago time.Duration) (rates [groundsCount]float64) {
 	word := func() (w uint64) {
 		if len(saved) >= 8 {
-			w = binary.LittleEndian.Uint64(saved)
+			w = le.Uint64(saved)
 		}
 		saved = saved[min(8, len(saved)):]
 		return w
@@ -96,15 +175,16 @@ func (b *Budget) restorePlain(saved []byte, now, ago time.Duration) (rates [grou
 		p.rate = math.Float64frombits(word())
 		p.unforgiven = math.Float64frombits(word())
 		for debtors := word(); debtors > 0 && len(saved) > 0; debtors-- {
-			p.owe(word(), math.Float64frombits(word()))
+			p.recall(word(), math.Float64frombits(word()))
 		}
 		p.advance(now) // with no overflow, which the last leader has had
 		rates[i], p.rate, p.overflow = p.rate, b.plain.risk[i].rate, b.plain.risk[i].overflow
 		b.plain.risk[i] = p
 	}
-	for len(saved) >= 16 {
-		first := word()
-		b.plain.apply(debit{int(first % onlyOwedBit % groundsCount), word(), first&onlyOwedBit != 0})
+	b.plain.repairs.opened = false
+	clear(b.plain.repairs.debts)
+	for b.plain.refunds.marks = (marks{}); len(saved) >= recordBytes; saved = saved[recordBytes:] {
+		b.plain.applyRecord(saved)
 	}
 	return rates
 }

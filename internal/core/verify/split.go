@@ -1,6 +1,8 @@
 package verify
 
-import "time"
+import (
+	"time"
+)
 
 // When a shard splits, each child gets half of what its budget has saved, since a copy would add to the risk.
 // Most buckets refill in minutes. Plain's take months, and with a quarter of their opening balance they
@@ -46,7 +48,16 @@ func (b *Budget) Half(now time.Duration, of int) *Budget {
 		half.plain.risk[i].takeHalfOf(&b.plain.risk[i], now)
 		half.plain.risk[i].level += topUp
 	}
+	if r := &half.plain.repairs; b.plain.repairs.opened {
+		r.takeHalfOf(&b.plain.repairs.bucket, now)
+		r.opened, r.level, r.price.doublings = true, r.level+topUp, b.plain.repairs.price.doublings
+	}
 	half.plain.work.takeHalfOf(&b.plain.work, now)
+	half.plain.refunds = b.plain.refunds
+	half.plain.refunds.marks = marks{}
+	for _, k := range b.plain.refunds.marks.queue {
+		half.plain.refunds.marks.add(k)
+	}
 	return half
 }
 

@@ -14,13 +14,14 @@ type surplus struct{ plain, far float64 }
 // refilled are the grounds that get any. Strangers use up whatever the others have.
 var refilled = [...]int{imported, expected, skipped, paired}
 
-// ShareSurplus divides what has come since the last call, which should be about a second ago. Plain's
-// half goes to the emptiest of its buckets, a whole trial at a time, so that they seldom need saving.
+// ShareSurplus divides what has come since the last call, which should be about a second ago. Plain gets half, and all that the
+// far searches have no room for. That goes to the emptiest of its buckets, a whole trial at a time, so that they seldom need saving.
+// Repair gets only what none of those has room for, so no clean frame waits for its sake.
 func (b *Budget) ShareSurplus(now time.Duration) {
 	search, s, p := &b.tagged[searchBucket], &b.surplus, &b.plain
 	search.advance(now)
 	b.refuted.expire(now)
-	forPlain := min(search.spilt/2, mostSurplus-s.plain)
+	forPlain := min(max(search.spilt/2, search.spilt-(mostSurplus-s.far)), mostSurplus-s.plain)
 	s.plain, s.far, search.spilt = s.plain+forPlain, min(s.far+search.spilt-forPlain, mostSurplus), 0
 	for s.plain >= micRisk {
 		emptiest := &p.risk[refilled[0]]
@@ -30,7 +31,10 @@ func (b *Budget) ShareSurplus(now time.Duration) {
 			}
 		}
 		if emptiest.level+micRisk > emptiest.opening {
-			return
+			if emptiest = &p.repairs.bucket; emptiest.level+micRisk > emptiest.opening && len(emptiest.debts) == 0 || !p.repairs.opened {
+				return
+			}
+			b.totals.RepairEarned += micRisk
 		}
 		emptiest.receive(micRisk)
 		s.plain, p.refilled = s.plain-micRisk, true

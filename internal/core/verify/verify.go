@@ -4,6 +4,7 @@
 package verify
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -15,6 +16,8 @@ import (
 type Meter struct {
 	Session *frame.Session
 	Next    uint32 // one more than the highest counter delivered or imported
+	// Shift, if set, says that the frame is likelier to follow Next+Shift, as in a backlog. An Expected way then gets that guess first.
+	Shift int32
 
 	// Odds are those of its sending such a frame in the Session's profile and form.
 	Odds Odds
@@ -27,6 +30,8 @@ type Meter struct {
 	CounterUnknown bool
 	// Overdue says that it is a plain meter whose counter may well have run on unheard.
 	Overdue bool
+	// Current says that it is likely to pass its next counters soon. Only then may its failures get a refund.
+	Current bool
 	// FellSilent says that it has been silent for hours since a kept frame came, and was not Overdue then.
 	// Every frame that is so must get a Resolver's look, whether it matches or not.
 	FellSilent bool
@@ -60,6 +65,8 @@ type Gaps interface {
 	Open(meter, fcnt uint32) bool
 	// Matching lists those that an intact frame may have, newest first.
 	Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32
+	// UsedByOther reports whether a counter is known to have been delivered with another plain frame than this.
+	UsedByOther(meter, fcnt uint32, data []byte) bool
 	// Unconfirmed returns the highest of a meter's counters that a Resolution has left so.
 	Unconfirmed(meter uint32) (fcnt uint32, ok bool)
 }
@@ -103,6 +110,10 @@ type Result struct {
 	Starved bool   // the allowance ran out with guesses left to try
 	// Unconfirmed says that a frame matched, and that this is not enough.
 	Unconfirmed bool
+	// Undecided says that a plain frame had a guess which nobody paid for. It does not tell whether that matched, so a verdict may show it.
+	Undecided bool
+	// Receipt, unless it is 0, should be kept with a plain frame that has failed.
+	Receipt Receipt
 	// Behind says that some guesses at unused counters went unpaid, and that a Resolver should make them.
 	Behind bool
 	// OnlyMIC says that a failed trial matched so far, and has set Meter and FCnt. It must choose no work that is paid for.
@@ -169,6 +180,17 @@ func (c Counter) guess(next uint32) int64 {
 	return start + (c.low-start)&(c.wrap-1)
 }
 
+// Below yields the counters with these bits that lie at most so far below next, the highest first.
+func (c Counter) Below(next, depth uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for back := (int64(next)-1-c.low)&(c.wrap-1) + 1; back <= int64(min(next, depth)); back += c.wrap {
+			if !yield(next - uint32(back)) {
+				return
+			}
+		}
+	}
+}
+
 // IsNear reports whether Near may try a meter with this Next.
 func (c Counter) IsNear(next uint32) bool {
 	gap := c.guess(next) - int64(next)
@@ -184,18 +206,26 @@ func (c Counter) Distance(next uint32) int {
 // window tries the meters in order of how far the guess is from the expected
 // counter, so that on a shared address the right one nearly always comes first.
 func (t *trials) window(reach Reach) {
-	type choice struct{ distance, meter int }
+	type choice struct {
+		distance, meter int
+		next            uint32
+	}
 	choices := make([]choice, 0, 16)
 	for i := range t.meters {
 		m := &t.meters[i]
 		near := m.Odds == Expected && t.IsNear(m.Next) && m.Session.Profile == t.layout.SentBy(m.Session).Profile()
+		if shifted := m.Next + uint32(m.Shift); m.Shift != 0 && m.Odds == Expected {
+			if choices = append(choices, choice{t.Distance(shifted), i, shifted}); t.guess(shifted) == t.guess(m.Next) {
+				continue
+			}
+		}
 		if near || reach != Near && m.worth(t.Counter, m.Next) {
-			choices = append(choices, choice{int(m.Odds)*beyondDistances + t.Distance(m.Next), i})
+			choices = append(choices, choice{int(m.Odds)*beyondDistances + t.Distance(m.Next), i, m.Next})
 		}
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.distance - b.distance })
 	for _, c := range choices {
-		if m := &t.meters[c.meter]; t.layout.HasForm(t.data, m.Session) && t.try(c.meter, t.guess(m.Next)) {
+		if m := &t.meters[c.meter]; t.layout.HasForm(t.data, m.Session) && t.try(c.meter, t.guess(c.next)) {
 			return
 		}
 	}

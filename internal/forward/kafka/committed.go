@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -12,6 +13,9 @@ import (
 )
 
 var beginning = time.UnixMilli(0)
+
+// errEnough is how a visitor says that it needs no more of a record's partition.
+var errEnough = errors.New("enough")
 
 // whole fails if any partition's answer is an error.
 func whole(listed kadm.ListedOffsets, err error) (kadm.ListedOffsets, error) {
@@ -71,7 +75,10 @@ func (t *Topic) readCommitted(ctx context.Context, topic string, from map[int32]
 			if r.Attrs.IsControl() {
 				continue
 			}
-			if err := visit(r); err != nil {
+			if err := visit(r); errors.Is(err, errEnough) {
+				delete(unread, r.Partition)
+				consumer.PauseFetchPartitions(map[string][]int32{topic: {r.Partition}})
+			} else if err != nil {
 				return err
 			}
 		}

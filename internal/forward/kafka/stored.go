@@ -18,6 +18,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -160,4 +161,21 @@ func (f *shardFile) each(visit func(storedReading)) error {
 		return nil
 	}
 	return err
+}
+
+// Had implements forward.StoreConn.
+func (c *connection) Had(ctx context.Context, gap forward.RestoreGap, visit func(session uint64, fcnt uint32)) error {
+	return c.readSince(ctx, c.readings, gap.Backup.Add(-clockError), func(record *kgo.Record) error {
+		var r struct {
+			Session frame.EUI64
+			FCnt    uint32
+		}
+		if _ = json.Unmarshal(record.Value, &r); r.Session == 0 { // a tombstone, or another producer's
+			return nil
+		} else if record.Timestamp.After(gap.Until) {
+			return errEnough
+		}
+		visit(uint64(r.Session), r.FCnt)
+		return nil
+	})
 }

@@ -29,6 +29,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/forward/evidence"
 )
 
 // Config says where the readings go.
@@ -46,6 +47,7 @@ type Topic struct {
 
 	readings, cursors string
 	options           []kgo.Opt
+	seeds             int // how many brokers they name
 }
 
 // Kafka allows 249 characters, and the cursors' topic has 8 more.
@@ -56,7 +58,7 @@ func New(c Config) (*Topic, error) {
 	if !topicName.MatchString(c.Topic) {
 		return nil, fmt.Errorf("the topic %q must be up to 241 letters, digits and . _ -", c.Topic)
 	}
-	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", Replicas: 3, options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
+	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", Replicas: 3, seeds: len(c.Brokers), options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
 	if c.TLS != nil {
 		t.options = append(t.options, kgo.DialTLSConfig(c.TLS))
 	}
@@ -78,6 +80,19 @@ func (t *Topic) String() string { return t.readings }
 
 func (t *Topic) dial(options ...kgo.Opt) (*kgo.Client, error) {
 	return kgo.NewClient(append(options, t.options...)...)
+}
+
+// Reach sees whether a broker answers. It fences nobody.
+func (t *Topic) Reach(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, forward.ReachWithin*time.Duration(t.seeds))
+	defer cancel()
+	brokers, err := t.dial(kgo.DialTimeout(forward.ReachWithin))
+	if err != nil {
+		return err
+	}
+	defer brokers.Close()
+	defer context.AfterFunc(ctx, brokers.Close)()
+	return brokers.Ping(ctx)
 }
 
 // connection implements forward.StoreConn.
@@ -231,16 +246,19 @@ type reading struct {
 
 	Ciphertext  []byte  `json:"ciphertext"`
 	Fingerprint *string `json:"app_s_key_fingerprint"`
+	NoAppSKey   bool    `json:"no_app_s_key"`
 	Relayed     bool    `json:"relayed"`
 
 	TimeUncertain bool `json:"time_uncertain"`
+
+	Evidence *evidence.Record `json:"evidence"`
 }
 
 func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
 	value := reading{
 		Shard: shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr),
 		Session: frame.EUI64(r.Session), FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Recovered: r.Recovered, Payload: append([]byte{}, r.Payload...),
-		Profile: r.Profile.Name(), Ciphertext: append([]byte{}, r.Ciphertext()...), Relayed: r.Relayed, TimeUncertain: r.TimeUncertain,
+		Profile: r.Profile.Name(), Ciphertext: append([]byte{}, r.Ciphertext()...), NoAppSKey: r.NoAppSKey, Relayed: r.Relayed, TimeUncertain: r.TimeUncertain, Evidence: evidence.Of(r),
 	}
 	if len(r.AppSKeyFingerprint) > 0 {
 		value.Fingerprint = new(hex.EncodeToString(r.AppSKeyFingerprint))

@@ -46,13 +46,16 @@ type Broker struct {
 	url     *url.URL
 	address string
 
-	limited bool // it allowed too few connections last time
+	limited bool        // it allowed too few connections last time
+	full    atomic.Bool // and this forwarder has all of those now
 
 	proved      atomic.Bool // by a probe, and no connection has failed since
 	disproof    error
 	disprovedAt time.Time
 	countsDrops bool
+	ignoresIDs  bool
 	drops       dropWatch
+	noteTopics  map[uint32]string // by family
 }
 
 // New checks a configuration, and does not yet connect.
@@ -73,6 +76,24 @@ func New(config Config) (*Broker, error) {
 	}
 	port := cmp.Or(u.Port(), map[string]string{"mqtt": "1883", "mqtts": "8883"}[u.Scheme])
 	return &Broker{config: config, url: u, address: net.JoinHostPort(u.Hostname(), port)}, nil
+}
+
+// Reach sees whether the broker takes a login. If it has no room for one beside this forwarder's own, a connection must do.
+func (b *Broker) Reach(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, forward.ReachWithin)
+	defer cancel()
+	if b.full.Load() {
+		socket, err := b.dial(ctx)
+		if err == nil {
+			socket.Close()
+		}
+		return err
+	}
+	s, err := b.open(ctx, randomClientID(), func(*packets.Publish) {})
+	if err == nil {
+		s.close()
+	}
+	return err
 }
 
 func (b *Broker) dial(ctx context.Context) (net.Conn, error) {

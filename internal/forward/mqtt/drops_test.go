@@ -43,3 +43,33 @@ func TestADropNamesWhatWasPublishedSinceTheCountStoodStill(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorGoesOnFromTheNotes(t *testing.T) {
+	tell := func(w *dropWatch, topic, text string) {
+		w.hear(&packets.Publish{Topic: topic, Payload: []byte(text), Retain: true})
+	}
+	var killed dropWatch
+	tell(&killed, uptimeTopic, "100 seconds")
+	tell(&killed, droppedTopic, "7")
+	killed.note(ofMeters(3))
+	notes, _ := killed.uncounted(true)
+	for name, c := range map[string]struct {
+		uptime, count, later string
+		dropped, unknown     bool
+	}{
+		"no drop":                    {uptime: "900", count: "7"},
+		"a drop in between":          {uptime: "110", count: "8", dropped: true},
+		"one that is counted later":  {uptime: "100", count: "7", later: "8", dropped: true},
+		"an old count has expired":   {uptime: "110"},
+		"a new one may have expired": {uptime: "170", unknown: true},
+		"the broker has restarted":   {uptime: "5", count: "0", unknown: true},
+	} {
+		var next dropWatch
+		tell(&next, uptimeTopic, c.uptime+" seconds")
+		tell(&next, droppedTopic, c.count)
+		unknown := next.inherit(notes)
+		if tell(&next, droppedTopic, c.later); (next.err() != nil) != c.dropped || (len(unknown) > 0) != c.unknown {
+			t.Errorf("%s: it gives %v, and cannot tell of %q", name, next.err(), unknown)
+		}
+	}
+}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/forward/uplink"
 )
 
 // publish sends items in order, with a window of them in flight. After a
@@ -32,10 +34,13 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 			} else if lost := context.Cause(s.alive); lost != nil {
 				items, refused = nil, lost
 				continue
+			} else if forward.AnyAged(items[:due]) { // the broker has paused, or this process has
+				items, refused = withoutErased(ctx, items)
+				continue
 			}
 			for out.Reset(); due > 0; items, due = items[1:], due-1 {
 				id := s.nextID()
-				topic, payload := message(b.config.Application, items[0].Reading, items[0].Replay)
+				topic, payload := topicOf(b.config.Application, items[0].Reading.DevEui), uplink.JSON(b.config.Application, items[0].Reading, items[0].Replay)
 				size, err := (&packets.Publish{QoS: 1, PacketID: id, Topic: topic, Payload: payload}).WriteTo(&out)
 				if err != nil {
 					return err
@@ -70,6 +75,25 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 		}
 	}
 	return refused
+}
+
+// withoutErased returns the items that may still be published, which are none if the cluster cannot say.
+func withoutErased(ctx context.Context, items []*forward.Item) (left []*forward.Item, _ error) {
+	if err := forward.Recheck(ctx, items); err != nil {
+		return nil, err
+	}
+	for _, p := range items {
+		if p.Reading.Erased {
+			p.SetFate(forward.Delivered)
+		} else {
+			left = append(left, p)
+		}
+	}
+	return left, nil
+}
+
+func topicOf(application string, meter uint64) string {
+	return "application/" + application + "/device/" + frame.EUI64(meter).String() + "/event/up"
 }
 
 // noteAnswer sets an item's fate, and returns an error unless it is delivered.

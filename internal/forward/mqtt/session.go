@@ -36,6 +36,7 @@ type session struct {
 	trusted bool
 	// A broker hangs up on a larger message, which would put all in flight in doubt.
 	maxBytes int64
+	retains  bool
 	acks     chan *packets.Puback
 	pongs    chan struct{}
 	subacks  chan *packets.Suback
@@ -122,6 +123,7 @@ func (s *session) logIn(in io.Reader, login *packets.Connect) (pingEvery time.Du
 	if most := ack.Properties.MaximumPacketSize; most != nil {
 		s.maxBytes = int64(*most)
 	}
+	s.retains = ack.Properties.RetainAvailable == nil || *ack.Properties.RetainAvailable != 0
 	pingEvery = idlePatience / 4
 	if seconds := ack.Properties.ServerKeepAlive; seconds != nil && *seconds > 0 {
 		pingEvery = min(pingEvery, time.Duration(*seconds)*time.Second/2)

@@ -3,6 +3,7 @@ package netserver
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 )
@@ -38,4 +39,25 @@ func bestCopies(of heard, copies []heard) (best []heard) {
 		}
 	}
 	return best
+}
+
+// transmission is a standard frame as it was sent once, whose copies go to the server as they come.
+type transmission struct {
+	phyPayload []byte
+	known      heard // any copy that is sure to be of it
+	began      time.Time
+	sent       []heard
+	delivery   *delivery // the server's fates guards it
+}
+
+// take returns the best copies that are still worth sending, strongest first.
+func (t *transmission) take(copies []heard, now time.Time) []heard {
+	if now.Sub(t.began) >= sameUplinkFor {
+		return nil
+	}
+	unsent := slices.DeleteFunc(bestCopies(t.known, copies), func(c heard) bool {
+		return slices.ContainsFunc(t.sent, func(s heard) bool { return s.station == c.station && strongestFirst(s, c) <= 0 })
+	})
+	t.sent = append(t.sent, unsent...)
+	return unsent
 }

@@ -11,30 +11,26 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech"
 )
 
-const (
-	// A copy that went out later than this after the first would miss the server's
-	// deduplication window, and seem to be a retransmission.
-	copiesSpread = 150 * time.Millisecond
-	// maxSetAside readings wait in memory for gateways that the server ignores.
-	// Any more are left in doubt.
-	maxSetAside = 1 << 17
-)
+// maxSetAside readings wait in memory for gateways that the server ignores.
+// Any more are left in doubt.
+const maxSetAside = 1 << 17
 
 // delivery follows one transmission's copies through the pusher. One
 // acknowledged copy delivers the reading.
 type delivery struct {
 	server    *Server
-	item      *forward.Item
-	expires   time.Time // zero for a reading, which is tried until the server takes or refuses it
 	firstSent time.Time // the pusher's goroutine owns it
 
 	// The server's fates guards the rest.
+	item      *forward.Item
+	expires   time.Time   // zero for a reading, which is tried until the server takes or refuses it
 	copies    []*outbound // one for each gateway in whose name it goes
 	tried     int         // copies that have not been refused
 	hopeful   int         // those of them that are neither ignored nor delayed
-	complete  bool        // no more copies are to be looked for
-	late      []heard     // copies that came after it was sent, and go only if the others are not likely to be taken
-	readAt    time.Time   // when the reading last came from the cluster
+	searched  reach       // where its copies have been looked for
+	searching bool
+	late      []heard   // copies that came after it was sent, and go only if the others are not likely to be taken
+	readAt    time.Time // when the reading last came from the cluster
 	rereading bool
 	withheld  bool // from the pusher, until its shard can be asked about erasures
 }
@@ -48,20 +44,42 @@ type outbound struct {
 	recalled       atomic.Bool // it is not to go, though another may take its place
 }
 
-func (s *Server) push(t transmission, now time.Time) {
-	d := &delivery{server: s, item: t.item, complete: t.gathered, readAt: now}
-	if t.item == nil { // with no answer by then, the meter tries again
-		d.item, d.expires = new(forward.Item), now.Add(copiesWithin)
-	}
+func (s *Server) push(next dispatch, now time.Time) {
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	if t.item != nil {
-		s.undelivered[uplinkOf(t.item.Reading)] = d
-		if _, waiting := s.withheld[t.item.Shard]; waiting {
-			d.withhold()
+	if next.delivery == nil { // if a retransmission has no answer when it expires, the meter tries again
+		next.delivery = &delivery{server: s, item: new(forward.Item), expires: now.Add(copiesWithin)}
+	}
+	d := next.delivery
+	if next.item != nil {
+		d.adopt(next.item, next.gathered, now)
+	}
+	for _, c := range next.copies {
+		rxpk := semtech.RXPKOf(next.phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report)
+		if !slices.ContainsFunc(d.copies, func(f *outbound) bool { return f.gateway == c.station && f.rxpk == rxpk }) {
+			d.pushCopy(c.station, rxpk)
 		}
 	}
-	d.push(t.phyPayload, t.copies)
+}
+
+// adopt makes a delivery a reading's. If the reading was held up, its frame may have gone already, as a retransmission.
+func (d *delivery) adopt(item *forward.Item, gathered bool, now time.Time) {
+	fate, lapsed := d.item.Fate(), !now.Before(d.expires)
+	d.item, d.expires, d.readAt = item, time.Time{}, item.ReadAt(now)
+	if gathered {
+		d.searched = ownShard
+	}
+	d.server.undelivered[uplinkOf(item.Reading)] = d
+	d.setFate(fate)
+	switch _, waiting := d.server.withheld[item.Shard]; {
+	case fate == forward.Delivered:
+	case waiting:
+		d.withhold()
+	case lapsed:
+		d.release()
+	case len(d.copies) > 0:
+		d.review()
+	}
 }
 
 // noteLate gives each undelivered reading its copies among some verdicts.
@@ -122,12 +140,8 @@ func (d *delivery) review() {
 		d.setFate(forward.Unsure)
 		return
 	}
-	if !d.complete && s.stranded != nil {
-		d.complete = true
-		s.stranded.add(d)
-		if d.item.Replay { // which waits for no reading that is set aside
-			return
-		}
+	if d.searchFurther(); d.searching && d.item.Replay { // which waits for no reading that is set aside
+		return
 	}
 	d.setFate(forward.SetAside)
 }
@@ -135,11 +149,13 @@ func (d *delivery) review() {
 func (f *outbound) RXPK() string { return f.rxpk }
 
 func (f *outbound) Wanted(now time.Time) bool {
+	f.server.fates.Lock()
+	defer f.server.fates.Unlock()
 	switch fate := f.item.Fate(); {
 	case fate == forward.Unsure || f.recalled.Load():
 		return false
 	case fate == forward.Delivered:
-		return !f.sent && now.Sub(f.firstSent) < copiesSpread
+		return !f.sent && now.Sub(f.firstSent) < sameUplinkFor
 	default:
 		return f.expires.IsZero() || now.Before(f.expires)
 	}
@@ -176,10 +192,13 @@ func (f *outbound) Ignored() {
 }
 
 func (f *outbound) Delayed() {
-	if f.item.Replay { // which holds up no live reading, and waits for none that is set aside
+	s := f.server
+	s.fates.Lock()
+	replay := f.item.Replay
+	s.fates.Unlock()
+	if replay { // which holds up no live reading, and waits for none that is set aside
 		return
 	}
-	s := f.server
 	s.delayedNote.Do(func() {
 		s.log.Warn("the network server passes over some of this gateway's frames; readings that only it heard may be listed as in doubt until they arrive",
 			"gateway", frame.EUI64(f.gateway))

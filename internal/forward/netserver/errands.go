@@ -11,8 +11,8 @@ type errands struct {
 	wake    chan struct{}
 }
 
-func (e *errands) add(d *delivery) {
-	e.byShard[d.item.Shard] = append(e.byShard[d.item.Shard], d)
+func (e *errands) add(shard uint32, d *delivery) {
+	e.byShard[shard] = append(e.byShard[shard], d)
 	select {
 	case e.wake <- struct{}{}:
 	default:

@@ -1,6 +1,7 @@
 package netserver
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -8,10 +9,14 @@ import (
 )
 
 const (
-	// Copies that are reported within copiesWindow of the first go with it.
-	// Their verdicts may take verdictLag longer than a reading to come.
-	copiesWindow, verdictLag = 300 * time.Millisecond, 200 * time.Millisecond
-	gatherFor                = copiesWindow + verdictLag
+	// sameUplinkFor is how long after the first copy another may go. Servers choose among the copies of
+	// 200 ms. ChirpStack discards further ones for as long again, and takes any later one for a retransmission.
+	sameUplinkFor = 350 * time.Millisecond
+	// A clean reading waits at most verdictLag for its own verdict. That brings the copies which were
+	// committed with it, and so the true reception, if the reading came by a ghost.
+	verdictLag = 40 * time.Millisecond
+	// What may be a retransmission of an unknown frame waits readingLag, in case it is a first transmission.
+	readingLag = 100 * time.Millisecond
 	// lingerFor is how long copies wait for a reading that is held up.
 	lingerFor = 3 * time.Second
 	// maxCopies bounds the memory that one frame can take.
@@ -20,48 +25,64 @@ const (
 	maxBehind = 256
 )
 
-// transmission is a standard frame, and the receptions that it is to pass for.
-type transmission struct {
-	phyPayload []byte
-	copies     []heard
-	item       *forward.Item // nil for a retransmission
-	// gathered means that the audit feed was being read when its copies came.
+// dispatch is what is to go next of a transmission.
+type dispatch struct {
+	*transmission
+	copies []heard
+	// item is set at most once for a transmission, and never for a retransmission.
+	item *forward.Item
+	// gathered means that the audit feed was being read when the item's copies came.
 	gathered bool
 }
 
 // gathering is what has come of one frame, from both feeds.
 type gathering struct {
 	uplink
-	transmission
-	shard  uint32
-	opened time.Time
+	shard      uint32
+	opened     time.Time
+	phyPayload []byte
+	confirmed  bool
 	// mayBeFirst means that a copy was not called a retransmission, so a reading may follow.
 	mayBeFirst bool
+	copies     []heard
+	sorted     int // so many of the copies have been told from retransmissions
+
+	item      *forward.Item // until it is dispatched
+	waitUntil time.Time
+	latest    *transmission
 }
 
-// gatherer joins each reading with the other stations' copies, which only the
-// audit feed has, so that the server gets them together. It has no clock of its
-// own, and is not safe for concurrent use.
+// gatherer joins each reading with the other stations' copies, which only the audit
+// feed has, and finds retransmissions among those. It has no clock of its own, and is not
+// safe for concurrent use.
 type gatherer struct {
-	open             map[uplink]*gathering
-	young, lingering []*gathering // oldest first
-	ready            []transmission
-	repeats          repeats
+	open    map[uplink]*gathering
+	changed []*gathering
+	// unsent has each meter's reading that has not been dispatched, by EUI. Its next must not overtake it.
+	unsent map[uint64]*gathering
+	// A gathering ends sameUplinkFor after its reading has gone, or else after lingerFor. The oldest are first.
+	read, lingering []*gathering
+	ready           []dispatch
+	repeats         repeats
 	// caughtUp holds the shards whose earlier readings are on their way. Elsewhere a
 	// retransmission would overtake them, and the server drop them as too old.
 	caughtUp map[uint32]bool
+	// followedSince has the time of each shard's first verdict.
+	followedSince map[uint32]time.Time
 }
 
 func newGatherer() *gatherer {
-	return &gatherer{open: map[uplink]*gathering{}, caughtUp: map[uint32]bool{}}
+	return &gatherer{open: map[uplink]*gathering{}, unsent: map[uint64]*gathering{}, caughtUp: map[uint32]bool{}, followedSince: map[uint32]time.Time{}}
 }
 
-func (t *gatherer) gathering(u uplink, shard uint32, now time.Time) *gathering {
+// change returns a frame's gathering, which the next call of due looks at.
+func (t *gatherer) change(u uplink, shard uint32, now time.Time) *gathering {
 	g := t.open[u]
 	if g == nil {
-		g = &gathering{uplink: u, shard: shard, opened: now}
-		t.open[u], t.young = g, append(t.young, g)
+		g = &gathering{uplink: u, shard: shard, opened: now, waitUntil: now.Add(readingLag)}
+		t.open[u], t.lingering = g, append(t.lingering, g)
 	}
+	t.changed = append(t.changed, g)
 	return g
 }
 
@@ -75,45 +96,44 @@ func isStale(unixMs int64, now time.Time) bool { return now.Sub(time.UnixMilli(u
 func (t *gatherer) addVerdict(shard uint32, v *api.Verdict, now time.Time) {
 	u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
 	t.repeats.noteCounter(u, now)
-	if v.Report.Crc != api.RadioCRC_RADIO_CRC_ABSENT || isStale(v.TimeUnixMs, now) {
+	if t.followedSince[shard].IsZero() {
+		t.followedSince[shard] = now
+	}
+	// A plain frame's damaged copy counts only beside its repaired reading. Any other frame has been passed straight.
+	if passedStraight(v.Report) || v.Report.Crc == api.RadioCRC_RADIO_CRC_BAD && t.open[u] == nil || isStale(v.TimeUnixMs, now) {
 		return
 	}
-	g := t.gathering(u, shard, now)
+	g := t.change(u, shard, now)
 	if len(g.copies) < maxCopies {
 		g.copies = append(g.copies, heardBy(v.Station, v.Report, v.TimeUnixMs))
 	}
 	if len(v.PhyPayload) > 0 {
-		g.phyPayload = v.PhyPayload
+		g.phyPayload, g.confirmed = v.PhyPayload, true
 	} else {
 		g.mayBeFirst = true
 	}
 }
 
-// addReading takes a lean or strong reading.
+// addReading takes a reading that the server has not had from an agent.
 func (t *gatherer) addReading(p *forward.Item, now time.Time) {
 	r := p.Reading
-	g := &gathering{uplink: uplinkOf(r)}
-	if !p.Replay && !isStale(r.TimeUnixMs, now) { // or else no other copy is waited for
-		g = t.gathering(g.uplink, p.Shard, now)
+	if earlier := t.unsent[r.DevEui]; earlier != nil {
+		t.dispatchReading(earlier, now)
 	}
-	g.item, g.phyPayload = p, r.PhyPayload
-	if now.Sub(g.opened) >= gatherFor {
-		t.closeReading(g, now)
+	if p.Replay || isStale(r.TimeUnixMs, now) { // no other copy will come
+		t.dispatchReading(&gathering{uplink: uplinkOf(r), item: p, phyPayload: r.PhyPayload}, now)
+		return
 	}
+	g := t.change(uplinkOf(r), p.Shard, now)
+	g.item, g.phyPayload, g.confirmed, g.waitUntil = p, r.PhyPayload, r.Confirmed, now.Add(verdictLag)
+	t.unsent[r.DevEui] = g
 }
 
 // due returns what is ready to be sent, in order.
-func (t *gatherer) due(now time.Time) []transmission {
-	for ; len(t.young) > 0 && now.Sub(t.young[0].opened) >= gatherFor; t.young[0], t.young = nil, t.young[1:] {
-		switch g := t.young[0]; {
-		case t.open[g.uplink] != g:
-		case g.item != nil:
-			t.closeReading(g, now)
-		case g.mayBeFirst:
-			t.lingering = append(t.lingering, g)
-		default:
-			t.closeRepeat(g, now)
-		}
+func (t *gatherer) due(now time.Time) []dispatch {
+	t.changed = slices.DeleteFunc(t.changed, func(g *gathering) bool { return t.advance(g, now) })
+	for ; len(t.read) > 0 && !now.Before(t.read[0].waitUntil); t.read[0], t.read = nil, t.read[1:] {
+		t.forget(t.read[0])
 	}
 	for ; len(t.lingering) > 0 && now.Sub(t.lingering[0].opened) >= lingerFor; t.lingering[0], t.lingering = nil, t.lingering[1:] {
 		t.forget(t.lingering[0])
@@ -124,44 +144,80 @@ func (t *gatherer) due(now time.Time) []transmission {
 }
 
 func (t *gatherer) forget(g *gathering) {
-	if t.open[g.uplink] == g {
+	if t.open[g.uplink] == g && g.item == nil {
 		delete(t.open, g.uplink)
+		g.phyPayload, g.copies, g.sorted, g.latest = nil, nil, 0, nil // which would keep whole batches in memory
 	}
 }
 
-func (t *gatherer) closeReading(g *gathering, now time.Time) {
-	t.forget(g)
-	// A reading may be rebuilt from several transmissions, on any channels, and
-	// only its last copy is sure to be of the one that can still be answered.
-	r := g.item.Reading
+// advance dispatches what it can of a gathering, and reports false if it is to be called again.
+func (t *gatherer) advance(g *gathering, now time.Time) bool {
+	switch early := now.Before(g.waitUntil); {
+	case g.item != nil:
+		if early && len(g.copies) == 0 && !g.item.Reading.Recovered { // whose verdicts take another commit
+			return false
+		}
+		t.dispatchReading(g, now)
+	case g.phyPayload == nil || g.sorted == len(g.copies):
+	case g.latest != nil || t.repeats.knows(g.uplink):
+		t.dispatchCopies(g, now)
+	case g.mayBeFirst:
+	case early:
+		return false
+	default:
+		t.dispatchCopies(g, now)
+	}
+	return true
+}
+
+func (t *gatherer) dispatchReading(g *gathering, now time.Time) {
+	r, live := g.item.Reading, t.open[g.uplink] == g
+	since, followed := t.followedSince[g.shard]
+	next := dispatch{item: g.item, gathered: len(g.copies) > 0 || live && r.Recovered && followed && since.UnixMilli() < r.TimeUnixMs}
+	// A reading may be rebuilt from several transmissions, on any channels. Only its last copy is sure
+	// to be of the one that can still be answered, and only that station's counter can date any others.
 	last := r.Receptions[len(r.Receptions)-1]
-	g.gathered = len(g.copies) > 0
-	g.copies = bestCopies(heardBy(last.Station, last.Report, r.TimeUnixMs), g.copies)
-	if r.Confirmed && !isStale(r.TimeUnixMs, now) {
-		for _, c := range g.copies {
+	if last.Report.Crc == api.RadioCRC_RADIO_CRC_BAD { // verdicts that were ahead of it have been passed over
+		next.gathered = false
+	}
+	for _, other := range r.Receptions[:len(r.Receptions)-1] {
+		if other.Station == last.Station {
+			g.copies = append(g.copies, heardBy(other.Station, other.Report, r.TimeUnixMs))
+		}
+	}
+	if g.latest == nil { // or else it was held up, and its copies have gone as a retransmission
+		g.latest = &transmission{phyPayload: g.phyPayload, known: heardBy(last.Station, last.Report, r.TimeUnixMs), began: now}
+	}
+	next.transmission, next.copies = g.latest, g.latest.take(g.copies, now)
+	for _, c := range next.copies {
+		if g.confirmed {
 			t.repeats.observe(g.uplink, c.sighting, now)
 		}
 	}
-	t.ready = append(t.ready, g.transmission)
+	t.ready, g.item, g.sorted = append(t.ready, next), nil, len(g.copies)
+	if live {
+		delete(t.unsent, g.devEUI)
+		g.waitUntil, t.read = now.Add(sameUplinkFor), append(t.read, g)
+	}
 }
 
-// closeRepeat passes on copies of a confirmed frame if they are of a new
-// transmission, and the meter has not moved on to another frame.
-func (t *gatherer) closeRepeat(g *gathering, now time.Time) {
-	t.forget(g)
-	if !t.caughtUp[g.shard] || !t.repeats.isLatest(g.uplink) {
+// dispatchCopies passes on further copies of the latest transmission. Those of a confirmed
+// frame may begin a new one, unless the meter has moved on to another frame.
+func (t *gatherer) dispatchCopies(g *gathering, now time.Time) {
+	copies, mayRepeat := g.copies[:g.sorted], g.confirmed && t.caughtUp[g.shard] && t.repeats.isLatest(g.uplink)
+	if g.latest == nil && !mayRepeat { // its reading may yet come, and take them
 		return
 	}
-	var first *heard
-	var copies []heard
-	for _, c := range g.copies {
-		if t.repeats.observe(g.uplink, c.sighting, now) {
-			first, copies = &c, nil
-		} else if first != nil && t.repeats.isOfForwarded(g.uplink, c.sighting) {
+	for _, c := range g.copies[g.sorted:] {
+		if mayRepeat && t.repeats.observe(g.uplink, c.sighting, now) {
+			copies, g.latest = append(copies[:0], c), &transmission{phyPayload: g.phyPayload, known: c, began: now}
+		} else if g.latest != nil && (!mayRepeat || t.repeats.isOfForwarded(g.uplink, c.sighting)) {
 			copies = append(copies, c)
 		}
 	}
-	if first != nil {
-		t.ready = append(t.ready, transmission{phyPayload: g.phyPayload, copies: bestCopies(*first, copies)})
+	if g.copies, g.sorted = copies, len(copies); g.latest != nil {
+		if unsent := g.latest.take(copies, now); len(unsent) > 0 {
+			t.ready = append(t.ready, dispatch{transmission: g.latest, copies: unsent})
+		}
 	}
 }

@@ -88,6 +88,9 @@ func (r *repeats) noteCounter(u uplink, now time.Time) {
 	r.youngCounters[u.meter] = max(r.youngCounters[u.meter], u.fcnt)
 }
 
+// knows reports whether some transmission of a frame has been forwarded lately.
+func (r *repeats) knows(u uplink) bool { return r.young[u] != nil || r.old[u] != nil }
+
 func (r *repeats) isLatest(u uplink) bool {
 	return u.fcnt >= max(r.youngCounters[u.meter], r.oldCounters[u.meter])
 }

@@ -15,13 +15,12 @@ import (
 )
 
 // A reading may wait for the server without limit, and its meter be erased meanwhile.
-// So one that has been in hand for trustedFor is read again before its next try.
+// So one that has been in hand for forward.TrustedFor is read again before its next try.
 //
 // If its shard does not answer, all that shard's readings are withheld: taken from their gateways' queues, where they would hold up
 // other shards' readings. They return in order, since a server drops a frame that its meter's next one has overtaken.
 
 const (
-	trustedFor = forward.TrustedFor
 	// One call reads at most rereadAtOnce readings.
 	rereadAtOnce = 1024
 	maxRereaders = 64
@@ -43,12 +42,12 @@ func (d *delivery) Ready(now time.Time) bool {
 	s := d.server
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	if s.aged == nil || d.item.Reading == nil || now.Sub(d.readAt) < trustedFor {
+	if s.aged == nil || d.item.Reading == nil || !forward.IsAged(d.readAt, now) {
 		return true
 	}
 	if !d.rereading {
 		d.rereading = true
-		s.aged.add(d)
+		s.aged.add(d.item.Shard, d)
 	}
 	return false
 }
@@ -99,7 +98,7 @@ func (s *Server) withholdShard(shard uint32) (began bool) {
 func (s *Server) takeWithheld(shard uint32, waiting []*delivery) []*delivery {
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	if waiting, s.withheld[shard] = append(waiting, s.withheld[shard]...), nil; slices.ContainsFunc(waiting, func(d *delivery) bool { return time.Since(d.readAt) >= trustedFor }) {
+	if waiting, s.withheld[shard] = append(waiting, s.withheld[shard]...), nil; slices.ContainsFunc(waiting, func(d *delivery) bool { return forward.IsAged(d.readAt, time.Now()) }) {
 		return waiting
 	}
 	for _, d := range inOrder(waiting) {
@@ -124,6 +123,7 @@ func (d *delivery) release() {
 	recalled := d.copies
 	d.withheld, d.copies, d.tried, d.hopeful = false, nil, 0, 0
 	for _, f := range recalled {
+		f.recalled.Store(true)
 		d.pushCopy(f.gateway, f.rxpk)
 	}
 }

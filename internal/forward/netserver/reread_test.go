@@ -42,7 +42,7 @@ func TestAReadingThatIsErasedWhileItWaitsIsNotSent(t *testing.T) {
 	awaitFate(t, forward.SetAside, items[0])
 	mock.SetDeaf(true)
 	send(t, s, items[1:]...)
-	time.Sleep(trustedFor + time.Second)
+	time.Sleep(forward.TrustedFor + time.Second)
 	mock.Ignore()
 	mock.SetDeaf(false)
 	awaitFate(t, forward.Delivered, items...)
@@ -87,7 +87,7 @@ func withholdBefore(t *testing.T, gap time.Duration) {
 	waiting := []*forward.Item{hear(downShard, 1), hear(downShard, erased), hear(downShard, 3)}
 	time.Sleep(gap)
 	other := hear(0, 0)
-	time.Sleep(trustedFor + time.Second)
+	time.Sleep(forward.TrustedFor + time.Second)
 	mock.SetDeaf(false)
 	awaitFate(t, forward.Delivered, other)
 	waiting = append(waiting, hear(downShard, 4))

@@ -1,5 +1,5 @@
 // Package netserver gives a LoRaWAN network server, over Semtech UDP, the
-// standard frames that lean and strong transmissions stand for. Each goes in the
+// standard frames that updated meters' transmissions stand for. Each goes in the
 // names of the gateways that heard it and with their radio details, so the server
 // can answer the meter as if it had heard the frame itself.
 package netserver
@@ -45,9 +45,9 @@ type Server struct {
 
 	fates       sync.Mutex
 	undelivered map[uplink]*delivery
-	setAside    int      // readings
-	stranded    *errands // nil if there is no audit feed to search
-	aged        *errands // nil if there is no feed to read again
+	setAside    int                  // readings
+	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
+	aged        *errands             // nil if there is no feed to read again
 	// withheld has the deliveries of each shard that cannot be asked about erasures.
 	withheld map[uint32][]*delivery
 	searches int // stranded deliveries whose copies are being looked up
@@ -133,6 +133,7 @@ func (s *Server) behind(shard uint32, readings uint64) {
 
 func (s *Server) consider(b *api.VerdictBatch) {
 	defer s.noteLate(b.Verdicts)
+	defer s.flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -182,7 +183,7 @@ func (s *Server) flush() {
 	now := time.Now()
 	due := s.gatherer.due(now)
 	s.mu.Unlock()
-	for _, t := range due {
-		s.push(t, now)
+	for _, next := range due {
+		s.push(next, now)
 	}
 }

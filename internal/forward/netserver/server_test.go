@@ -175,3 +175,22 @@ func TestAFrameWhoseAnswerIsLostArrivesOnce(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAReadingThatIsHeldUpTakesOverItsCopies(t *testing.T) {
+	t.Parallel()
+	s, mock := start(t)
+	s.behind(0, 0)
+	for fcnt, deaf := range []bool{false, true} {
+		mock.SetDeaf(deaf)
+		heard := reception(1, uint32(fcnt), 1, 0)
+		s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(uint32(fcnt), heard, time.Now(), true)}})
+		await.Until(t, "the copy", func() bool { r := mock.Record(); return !deaf && len(r.Uplinks) > 0 || r.Unheard > 0 })
+		p := item(time.Now(), heard)
+		send(t, s, p)
+		if deaf && p.Fate() != forward.Sent {
+			t.Errorf("an unanswered reading has the fate %v", p.Fate())
+		}
+		mock.SetDeaf(false)
+		awaitFate(t, forward.Delivered, p)
+	}
+}

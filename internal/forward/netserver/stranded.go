@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 )
 
 // A reading names only the gateway whose copy came first. If the server ignores that one, and the
@@ -13,11 +14,40 @@ import (
 // copyFinder is client.Client.FindCopies.
 type copyFinder func(ctx context.Context, shard uint32, readings []*api.Reading) ([]*api.Verdict, error)
 
+// reach says which verdicts have been searched for a reading's copies.
+type reach int
+
+const (
+	nowhere reach = iota
+	ownShard
+	// everywhere also has the copies whose addresses were damaged. It costs a search in each shard, and so comes last.
+	everywhere
+)
+
 // searchIn looks up stranded readings' copies, until stop is called.
 func (s *Server) searchIn(find copyFinder) (stop func()) {
-	return s.runErrands(&s.stranded, func(ctx context.Context, shard uint32, deliveries []*delivery) {
+	rescue := func(ctx context.Context, shard uint32, deliveries []*delivery) {
 		s.rescue(ctx, find, shard, deliveries)
-	})
+	}
+	stopNear, stopFar := s.runErrands(&s.stranded[nowhere], rescue), s.runErrands(&s.stranded[ownShard], rescue)
+	return func() {
+		stopNear()
+		stopFar()
+	}
+}
+
+// searchFurther needs the server's fates.
+func (d *delivery) searchFurther() {
+	s, shard := d.server, d.item.Shard
+	if d.searching || d.searched == everywhere || s.stranded[d.searched] == nil {
+		return
+	}
+	if d.searched == ownShard {
+		shard = client.AnyShard
+	}
+	s.stranded[d.searched].add(shard, d)
+	d.searched, d.searching = d.searched+1, true
+	s.searches++
 }
 
 func uplinkOf(r *api.Reading) uplink { return uplink{meter{r.DevEui, r.Session}, r.Fcnt} }
@@ -51,6 +81,7 @@ func (s *Server) rescue(ctx context.Context, find copyFinder, shard uint32, deli
 	for _, d := range deliveries {
 		found := copies[uplinkOf(d.item.Reading)]
 		slices.SortStableFunc(found, strongestFirst)
+		d.searching = false
 		d.push(d.item.Reading.PhyPayload, found)
 		d.review()
 	}

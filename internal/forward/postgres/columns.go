@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/forward/evidence"
 )
 
 // row is a reading, with what its batch says of it.
@@ -61,6 +62,8 @@ var laterColumns = []column{
 	// A relayed frame has its row, with no payload, because a restore learns from the rows which counters were used.
 	{"relayed", "boolean", "", func(r row) any { return r.Relayed }},
 	{"time_uncertain", "boolean", "", func(r row) any { return r.TimeUncertain }},
+	{"evidence", "jsonb", "", func(r row) any { return nullUnless(r.Recovered, evidence.Of(r.Reading)) }},
+	{"no_app_s_key", "boolean", "", func(r row) any { return r.NoAppSKey }},
 }
 
 func nullUnless(present bool, value any) any {

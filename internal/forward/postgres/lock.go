@@ -16,9 +16,10 @@ import (
 // A forwarder that is merely slow loses one transaction, and makes its next ones smaller.
 // Where track_activities is off, nothing says when a statement began, and $2 says whether this forwarder has waited that long.
 const endFrozen = `SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE pid = ANY ($1) AND usename = session_user AND wait_event = 'ClientRead'
-AND (state = 'active' AND query_start < now() - $3::interval OR state = 'disabled' AND $2)`
+AND (state = 'active' AND query_start < now() - $3::interval OR state = 'disabled' AND $2 OR state = 'idle in transaction' AND $4 AND state_change < now() - $3::interval)`
 
-const frozenAfter = 10 * time.Second
+// A standby that takes over is less patient, since the nodes have already missed its predecessor for longer than that.
+const frozenAfter, frozenAtTakeover = 10 * time.Second, 2 * time.Second
 
 // lockersQuery finds the other sessions that have the cursors, or wait for them.
 const lockersQuery = `SELECT array_agg(DISTINCT pid) FROM pg_locks JOIN pg_database ON database = pg_database.oid
@@ -45,6 +46,10 @@ func (c *connection) transact(ctx context.Context, steps func(pgx.Tx) error) err
 
 func (c *connection) endFrozenLockers(ctx context.Context, waitedLong bool) (lockers []int32, err error) {
 	var ended int
+	patience := frozenAfter
+	if c.takesOver {
+		patience = frozenAtTakeover
+	}
 	err = pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
 		if err := tx.QueryRow(ctx, lockersQuery, c.cursors.Sanitize()).Scan(&lockers); err != nil {
 			return err
@@ -53,7 +58,7 @@ func (c *connection) endFrozenLockers(ctx context.Context, waitedLong bool) (loc
 		if _, err := tx.Exec(ctx, "SET LOCAL ROLE NONE"); err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, endFrozen, lockers, waitedLong, frozenAfter).Scan(&ended)
+		return tx.QueryRow(ctx, endFrozen, lockers, waitedLong, patience, c.takesOver).Scan(&ended)
 	})
 	if ended > 0 {
 		c.log.Warn("ended the database session of another forwarder, which held the cursors and had stalled")
@@ -63,14 +68,18 @@ func (c *connection) endFrozenLockers(ctx context.Context, waitedLong bool) (loc
 
 // lockCursors reads them in a statement of its own. One that has waited for
 // a lock does not see the rows that the lock's holder added, such as a child's.
-func (t *Table) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors, error) {
-	_, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '3s'; SELECT FROM "+t.cursors.Sanitize()+" ORDER BY shard FOR UPDATE; SET LOCAL lock_timeout TO DEFAULT")
+func (c *connection) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors, error) {
+	wait := "3s"
+	if c.takesOver {
+		wait = "200ms"
+	}
+	_, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '"+wait+"'; SELECT FROM "+c.cursors.Sanitize()+" ORDER BY shard FOR UPDATE; SET LOCAL lock_timeout TO DEFAULT")
 	if hasCode(err, lockNotAvailable, queryCanceled) { // the latter if the owner's statement_timeout is shorter
 		return nil, errLocked
 	} else if err != nil {
 		return nil, err
 	}
-	return t.readCursors(ctx, tx.Conn())
+	return c.readCursors(ctx, tx.Conn())
 }
 
 func (t *Table) readCursors(ctx context.Context, conn *pgx.Conn) (client.Cursors, error) {

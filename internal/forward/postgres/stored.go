@@ -40,6 +40,10 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 		return nil, err
 	}
 	s := &Stored{table: t, conn: conn, place: client.Place{}.Clone()}
+	if _, err := conn.BeginTx(opening, beginRead); err != nil { // it ends with the connection
+		s.Close(ctx)
+		return nil, err
+	}
 	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	var number uint32
 	var offset uint64
@@ -133,4 +137,34 @@ func (s *Stored) Samples(ctx context.Context) (samples []*api.Reading, _ error) 
 		}
 	}
 	return samples, nil
+}
+
+// Had implements forward.StoreConn.
+func (c *connection) Had(ctx context.Context, gap forward.RestoreGap, visit func(session uint64, fcnt uint32)) error {
+	return pgx.BeginTxFunc(ctx, c.conn, beginRead, func(tx pgx.Tx) error { return c.visitGap(ctx, tx, gap, visit) })
+}
+
+// visitGap has a bound on time, which keeps it out of the later days' partitions.
+func (t *Table) visitGap(ctx context.Context, tx pgx.Tx, gap forward.RestoreGap, visit func(session uint64, fcnt uint32)) error {
+	for number := uint32(0); ; number++ { // by the rows, since cursors may have been deleted
+		err := tx.QueryRow(ctx, "SELECT shard FROM "+t.readings.Sanitize()+" WHERE shard >= $1 ORDER BY shard LIMIT 1", number).Scan(&number)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, "SELECT session, fcnt FROM "+t.readings.Sanitize()+" WHERE shard = $1 AND feed_offset >= $2 AND time <= $3",
+			number, gap.From(number), gap.Until) // ForEachRow has the error
+		var hex string
+		var fcnt uint32
+		if _, err := pgx.ForEachRow(rows, []any{&hex, &fcnt}, func() error {
+			session, err := strconv.ParseUint(hex, 16, 64)
+			if err == nil {
+				visit(session, fcnt)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 }

@@ -100,6 +100,7 @@ type connection struct {
 	filled    []column
 	migrateAt time.Time // zero if the table lacks no column
 	reopened  bool
+	takesOver bool           // from a forwarder that may have frozen with the cursors locked
 	first     client.Cursors // those that it has given an empty table
 	eras      client.Eras    // as of Open
 
@@ -133,6 +134,17 @@ func (t *Table) toPrimary() *pgx.ConnConfig {
 	return config
 }
 
+// Reach sees whether the database takes a login.
+func (t *Table) Reach(ctx context.Context) error {
+	config := t.toPrimary()
+	config.ConnectTimeout = forward.ReachWithin // for each address
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err == nil {
+		conn.Close(ctx)
+	}
+	return err
+}
+
 // Open implements forward.Store.
 func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
 	conn, err := pgx.ConnectConfig(ctx, t.toPrimary())
@@ -140,7 +152,9 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 		return nil, nil, err
 	}
 	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
+	c.takesOver = from.TakesOver() && from.CheckNotBegun() == nil
 	cursors, err := c.prepare(ctx, from, initial)
+	c.takesOver = false
 	if err == nil {
 		err = c.migrate(ctx)
 	}
@@ -288,11 +302,13 @@ func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
 // Commit implements forward.StoreConn.
 func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
 	if len(batches) == 0 {
-		stored, err := c.readCursors(ctx, c.conn)
-		if err != nil {
-			return 0, err
-		}
-		return 0, checkNotRewound(read, stored)
+		return 0, pgx.BeginTxFunc(ctx, c.conn, beginRead, func(tx pgx.Tx) error {
+			stored, err := c.readCursors(ctx, tx.Conn())
+			if err != nil {
+				return err
+			}
+			return checkNotRewound(read, stored)
+		})
 	}
 	if err := c.spellTypes(ctx, batches); err != nil {
 		return 0, err

@@ -119,6 +119,13 @@ func TestHistories(t *testing.T) {
 		s.wait(after)
 		s.resolve(s.hopeless(1))
 	}
+	const dataUplink, joinRequest = "\x40addr\x00 and the rest", "\x00addr\x00 and the rest"
+	atOnce := func(s *script, crc api.RadioCRC, damaged string) {
+		s.offered[1] = &api.Report{Id: 1, Frame: []byte(damaged), Crc: crc}
+		s.Offered(s.now, gateway, s.offered[1], s.Sent(transmission(1)))
+		s.Acked(s.now, gateway, 1)
+		s.resolve(s.hopeless(1))
+	}
 	reboot := func(s *script) Transmission {
 		s.serve(1)
 		again := transmission(1)
@@ -232,6 +239,9 @@ func TestHistories(t *testing.T) {
 		{"a refusal of nothing", func(s *script) { s.Refused(gateway, 9) }, []Kind{AnswerUnoffered}},
 		{"a verdict on nothing", func(s *script) { s.resolve(s.hopeless(9)) }, []Kind{AnswerUnoffered}},
 		{"giving up early", func(s *script) { lateVerdict(s, Hold-time.Millisecond) }, []Kind{GaveUpEarly}},
+		{"giving up early on an uplink with a good CRC", func(s *script) { atOnce(s, api.RadioCRC_RADIO_CRC_GOOD, dataUplink) }, []Kind{GaveUpEarly}},
+		{"giving up early on a bad CRC", func(s *script) { atOnce(s, api.RadioCRC_RADIO_CRC_BAD, joinRequest) }, []Kind{GaveUpEarly}},
+		{"giving up at once on a good CRC that is no uplink", func(s *script) { atOnce(s, api.RadioCRC_RADIO_CRC_GOOD, joinRequest) }, nil},
 		{"a skipped reading offset", func(s *script) {
 			s.serve(1)
 			s.readingsAt++

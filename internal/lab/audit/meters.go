@@ -26,6 +26,10 @@ type Transmission struct {
 	// Kept says that it cannot be delivered yet, as when its keys come late. It is
 	// still owed, and its deadline runs from Auditor.Settleable.
 	Kept bool
+	// Spooled says that its copies come as backlog. Their deadlines are checked, but their
+	// waits for acknowledgement and delivery are left out of the figures, which are of live traffic.
+	Spooled bool
+	Cohort  Cohort
 }
 
 // Origin names the transmission that a report is a copy of.
@@ -44,6 +48,7 @@ type truth struct {
 	firstOffer instant
 	cleanAck   instant // or when it became deliverable, if that was later
 	state      txState
+	cohort     Cohort
 }
 
 type txState uint16
@@ -60,6 +65,7 @@ const (
 	txDelivered
 	txInTime // delivered within Deadline of the first offer
 	txErased
+	txSpooled
 )
 
 func (t *truth) is(s txState) bool { return t.state&s != 0 }
@@ -122,7 +128,7 @@ func locate(devEUI uint64, fcnt uint32) (stripe, key uint32) {
 // one of the two may be delivered.
 func (a *Auditor) Sent(tx Transmission) Origin {
 	fresh := truth{
-		devEUI: tx.DevEUI, fcnt: tx.FCnt, session: tx.Session,
+		devEUI: tx.DevEUI, fcnt: tx.FCnt, session: tx.Session, cohort: tx.Cohort,
 		content: contentPrint(tx.Payload, tx.PHYPayload, tx.PHYPayload != nil),
 	}
 	if tx.Optional {
@@ -130,6 +136,9 @@ func (a *Auditor) Sent(tx Transmission) Origin {
 	}
 	if tx.Kept {
 		fresh.state |= txKept
+	}
+	if tx.Spooled {
+		fresh.state |= txSpooled
 	}
 	if tx.PHYPayload != nil {
 		fresh.state |= txHasPHY

@@ -133,7 +133,14 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) Origin
 			flag(Mislabelled, "it names a report that is no copy of it")
 		}
 	}
-	a.recordWait(uint64(shard), stageDeliver, sufficed, now)
+	if !was.is(txSpooled) {
+		a.recordWait(uint64(shard), stageDeliver, sufficed, now)
+		if r.Confirmed && r.Recovered {
+			a.recordWait(uint64(shard), stageConfirmedRepaired, sufficed, now)
+		} else if r.Confirmed {
+			a.recordWait(uint64(shard), stageConfirmedClean, sufficed, now)
+		}
+	}
 	return origin
 }
 

@@ -44,6 +44,11 @@ type Result struct {
 	DeliverP99Ms  float64 `json:"deliver_p99_ms"`
 	DeliverP999Ms float64 `json:"deliver_p999_ms"`
 	DeliverMaxMs  float64 `json:"deliver_max_ms"`
+	// These are of the deliveries of confirmed uplinks.
+	ConfirmedCleanP50Ms    float64 `json:"confirmed_clean_p50_ms"`
+	ConfirmedCleanP99Ms    float64 `json:"confirmed_clean_p99_ms"`
+	ConfirmedRepairedP50Ms float64 `json:"confirmed_repaired_p50_ms"`
+	ConfirmedRepairedP99Ms float64 `json:"confirmed_repaired_p99_ms"`
 
 	Violations []Violation `json:"violations"`
 	// EvidenceFile has every example of the violations, each with its evidence. EvidenceError says why not, if not.
@@ -157,6 +162,8 @@ func (a *Auditor) judgeAll() Result {
 	r.AckP50Ms, r.AckP99Ms, r.AckP999Ms, r.AckMaxMs = ack.ms(50), ack.ms(99), ack.ms(99.9), ack.ms(100)
 	r.ResolveP99Ms, r.ResolveMaxMs = resolve.ms(99), resolve.ms(100)
 	r.DeliverP50Ms, r.DeliverP99Ms, r.DeliverP999Ms, r.DeliverMaxMs = deliver.ms(50), deliver.ms(99), deliver.ms(99.9), deliver.ms(100)
+	clean, repaired := &all[stageConfirmedClean], &all[stageConfirmedRepaired]
+	r.ConfirmedCleanP50Ms, r.ConfirmedCleanP99Ms, r.ConfirmedRepairedP50Ms, r.ConfirmedRepairedP99Ms = clean.ms(50), clean.ms(99), repaired.ms(50), repaired.ms(99)
 	return r
 }
 

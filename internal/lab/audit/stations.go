@@ -26,6 +26,7 @@ const (
 	reportAcked
 	reportResolved
 	reportUntimed
+	reportSpooled
 )
 
 func (r report) is(s reportState) bool { return r.state&s != 0 }
@@ -154,6 +155,9 @@ func (a *Auditor) Offered(at time.Time, eui uint64, r *api.Report, origin Origin
 				t.firstOffer = now
 			}
 			t.state |= txOffered
+			if t.is(txSpooled) {
+				fresh.state |= reportSpooled
+			}
 			if bytes.Equal(frame, r.Frame) {
 				fresh.state |= reportIntact
 				t.state |= txIntactOffered
@@ -198,7 +202,9 @@ func (a *Auditor) Acked(at time.Time, eui, id uint64) {
 		return
 	}
 	a.noteAnswer(eventAcked, now, was.origin, eui, id)
-	a.recordWait(eui, stageAck, times.offered, now)
+	if !was.is(reportSpooled) {
+		a.recordWait(eui, stageAck, times.offered, now)
+	}
 	if was.is(reportResolved) {
 		a.recordWait(eui, stageResolve, now, now)
 	} else {

@@ -1,17 +1,23 @@
 package audit
 
-import "iter"
+import (
+	"iter"
+	"time"
+)
 
-// NoCleanCopy yields the meter of each transmission that Result.NoCleanCopy
-// counts, and whether Result.Recovered does. Call it after recording has stopped.
-func (a *Auditor) NoCleanCopy() iter.Seq2[uint64, bool] {
-	return func(yield func(devEUI uint64, recovered bool) bool) {
-		for i := range a.meters {
-			s := &a.meters[i]
-			for j := range s.count {
-				if t := s.at(j); t.is(txOffered) && !t.is(txCleanOffered) && !yield(t.devEUI, t.is(txInTime)) {
-					return
-				}
+// Unclean is a transmission that Result.NoCleanCopy counts.
+type Unclean struct {
+	DevEUI    uint64
+	Offered   time.Time // first
+	Recovered bool      // Result.Recovered counts it too
+}
+
+// NoCleanCopy yields them all. Call it after recording has stopped.
+func (a *Auditor) NoCleanCopy() iter.Seq[Unclean] {
+	return func(yield func(Unclean) bool) {
+		for t := range a.truths {
+			if t.is(txOffered) && !t.is(txCleanOffered) && !yield(Unclean{t.devEUI, a.time(t.firstOffer), t.is(txInTime)}) {
+				return
 			}
 		}
 	}

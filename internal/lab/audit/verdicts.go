@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // VerdictReader is a consumer that follows the whole verdicts feed.
@@ -27,8 +28,8 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 		if v.Erased {
 			continue
 		}
-		frame := sum(v.Report.GetFrame())
-		fresh, changed := feed.enter(v.Offset, mix(v.Station, v.Report.GetId(), frame, uint64(v.Outcome)<<8|uint64(v.Reason), v.DevEui+uint64(v.Fcnt)))
+		frameSum := sum(v.Report.GetFrame())
+		fresh, changed := feed.enter(v.Offset, mix(v.Station, v.Report.GetId(), frameSum, uint64(v.Outcome)<<8|uint64(v.Reason), v.DevEui+uint64(v.Fcnt)))
 		if changed {
 			a.findings.add(OffsetChanged, about(subject{aboutVerdict, uint64(batch.Shard), v.Offset}), "verdict offset %d of shard %d now holds station %016x report %d", v.Offset, batch.Shard, v.Station, v.Report.GetId())
 		}
@@ -39,7 +40,7 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 			source, uint64(batch.Shard), v.Offset, a.stations.findOrAdd(v.Station).number, v.Report.GetId(), uint64(v.Outcome), uint64(v.Reason),
 		}}
 		if !a.byAgent(v.Station) {
-			e.origin = a.judgeVerdict(e.at, batch.Shard, v, frame)
+			e.origin = a.judgeVerdict(e.at, batch.Shard, v, frameSum)
 		}
 		a.note(&e, uint64(batch.Shard))
 	}
@@ -49,7 +50,7 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 func (a *Auditor) Untimed(station, id uint64) { a.mark(station, id, reportUntimed, 0) }
 
 // judgeVerdict returns the transmission that the report is a copy of.
-func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame uint64) Origin {
+func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frameSum uint64) Origin {
 	flag := func(kind Kind, why string) {
 		a.findings.add(kind, append(a.sentWith(v.DevEui, v.Fcnt), reportOf(v.Station, v.Report.GetId())),
 			"station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s; time %d, frame %x, rebuilt %x",
@@ -71,7 +72,7 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		}
 		defer a.unresolved.add(uint64(shard), -1) // last, so that Pending is never empty too soon
 	}
-	if uint16(frame) != was.frame {
+	if uint16(frameSum) != was.frame {
 		flag(FrameChanged, "the stored frame is not the one that was offered")
 	}
 	if !belongs && (v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE || v.Reason == api.Reason_REASON_UNSPECIFIED) {
@@ -107,9 +108,13 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		flag(Mislabelled, "the report was a damaged copy of "+sent.String())
 	case was.clean() && !sent.is(txOptional) && (v.Outcome == api.Outcome_OUTCOME_RECOVERED || gaveUp):
 		flag(Mislabelled, "the report was an undamaged copy of "+sent.String())
-	// A copy with a bad radio CRC is of the plain profile, and never repaired.
-	case gaveUp && !was.clean() && !was.is(reportBadCRC) && now.since(sent.firstOffer) < Hold:
+	case gaveUp && !was.clean() && !isForeign(v.Report) && now.since(sent.firstOffer) < Hold:
 		flag(GaveUpEarly, fmt.Sprintf("%v after the first copy of %s", now.since(sent.firstOffer), sent.String()))
 	}
 	return was.origin
+}
+
+// isForeign reports whether a frame passed the radio's CRC, as some damage does, and is no data uplink. The promise lets it be given up at once.
+func isForeign(r *api.Report) bool {
+	return r.GetCrc() == api.RadioCRC_RADIO_CRC_GOOD && !frame.Default().Layout(frame.Plain).Intact(r.Frame)
 }

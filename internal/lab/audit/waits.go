@@ -13,6 +13,9 @@ const (
 	stageAck     stage = iota // offer to acknowledgement
 	stageResolve              // acknowledgement to verdict
 	stageDeliver              // offer of the copy that sufficed to delivery
+	// These are stageDeliver for the uplinks whose meters wait for an answer.
+	stageConfirmedClean
+	stageConfirmedRepaired
 	stages
 )
 

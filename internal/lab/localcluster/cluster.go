@@ -34,7 +34,8 @@ type Config struct {
 
 	// The rest shapes a new cluster. A count or length that differs from an
 	// existing cluster's is an error.
-	Nodes        int        // by default len(Specs), and at least 3
+	Nodes        int        // by default len(Specs), and at least Replicas
+	Replicas     int        // by default 3
 	Specs        []NodeSpec // for the first nodes
 	Shards       int
 	ReadingBytes int

@@ -21,6 +21,7 @@ import (
 type record struct {
 	Version      int      `json:"version"`
 	Shards       int      `json:"shards"`
+	Replicas     int      `json:"replicas,omitempty"` // at first
 	ReadingBytes int      `json:"reading_bytes"`
 	Nodes        []member `json:"nodes"`
 }
@@ -65,6 +66,7 @@ func (c *Cluster) openRecord(ctx context.Context) error {
 	return errors.Join(
 		same("nodes", c.config.Nodes, len(c.record.Nodes)),
 		same("shards", c.config.Shards, c.record.Shards),
+		same("replicas", c.config.Replicas, cmp.Or(c.record.Replicas, topology.Replicas)),
 		same("bytes in a reading", c.config.ReadingBytes, c.record.ReadingBytes))
 }
 
@@ -72,15 +74,20 @@ func (c *Cluster) openRecord(ctx context.Context) error {
 // its version, whichever version this process is.
 func (c *Cluster) create(ctx context.Context) error {
 	config := c.config
-	count := cmp.Or(config.Nodes, max(len(config.Specs), topology.Replicas))
+	size := cmp.Or(config.Replicas, topology.Replicas)
+	count := cmp.Or(config.Nodes, max(len(config.Specs), size))
 	c.record = record{
-		Version: recordVersion, Shards: cmp.Or(config.Shards, topology.ShardsFor(count)),
+		Version: recordVersion, Replicas: size, Shards: cmp.Or(config.Shards, topology.ShardsFor(count)),
 		ReadingBytes: cmp.Or(config.ReadingBytes, frame.DefaultReadingLen),
 	}
-	if count < topology.Replicas {
-		return fmt.Errorf("a cluster needs at least %d nodes, not %d", topology.Replicas, count)
+	if err := topology.CheckSize(size, count); err != nil {
+		return err
 	}
-	args := []string{"cluster", "init", "--shards", strconv.Itoa(c.record.Shards), "--reading-bytes", strconv.Itoa(c.record.ReadingBytes), "--", config.Dir}
+	args := []string{"cluster", "init", "--shards", strconv.Itoa(c.record.Shards), "--reading-bytes", strconv.Itoa(c.record.ReadingBytes)}
+	if size != topology.Replicas { // the last release has no such flag
+		args = append(args, "--replicas", strconv.Itoa(size))
+	}
+	args = append(args, "--", config.Dir)
 	for i := range count {
 		m := member{ID: uint32(i + 1)}
 		if i < len(config.Specs) {

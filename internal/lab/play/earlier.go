@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 const (
@@ -110,7 +111,7 @@ func (r *run) sendWave(ctx context.Context, from, to int, sent *atomic.Int64) er
 			}
 			defer station.Close()
 			// No run's ids are this high, and the clock keeps them apart from the last wave's.
-			c := uploader{station: station, report: api.Report{Id: uint64(time.Now().UnixMicro())<<8 | uint64(r.Traffic.share.Index)}}
+			c := uploader{station: station, age: r.Traffic.EarlierAge, report: api.Report{Id: uint64(time.Now().UnixMicro())<<8 | uint64(r.Traffic.share.Index)}}
 			for {
 				at := from + earlierBatch*int(taken.Add(1)-1)
 				if at >= to {
@@ -134,6 +135,7 @@ func (r *run) sendWave(ctx context.Context, from, to int, sent *atomic.Int64) er
 // An uploader takes earlier readings to the cluster through one station.
 type uploader struct {
 	station *client.Station
+	age     func(following int) time.Duration // may be nil
 	batch   []member
 	report  api.Report
 }
@@ -169,8 +171,13 @@ func (c *uploader) offer(m *member, turn int) error {
 	r.Id += maxShares
 	r.Frame = m.fleet.AppendFrame(r.Frame[:0], m.EarlierLine(m.meter, m.Earlier[turn]))
 	r.FrequencyHz, r.DataRate, r.RssiDbm, r.Tmst = 868_100_000, 7+m.meter%6, -100, uint32(time.Now().UnixMicro())
-	r.Crc = m.fleet.RadioCRC(true)
-	return c.station.Offer(r, time.Time{})
+	r.Crc = sim.Copy{}.RadioCRC(m.fleet.Profile)
+	m.fleet.AddCRC(r, sim.Copy{}, r.Frame)
+	var heard time.Time
+	if c.age != nil {
+		heard = time.Now().Add(-c.age(len(m.Earlier) - 1 - turn))
+	}
+	return c.station.Offer(r, heard)
 }
 
 // awaitEarlier waits until no report lacks its verdict, so that none shows in the

@@ -31,6 +31,7 @@ type feeds struct {
 	// that the shares together are one ordinary consumer.
 	part          client.Share
 	verdictsAfter bool
+	subscribe     bool
 
 	shards  *shardmap.Map // as of the start
 	handled sync.Map      // each shard's readings cursor
@@ -69,7 +70,7 @@ func (r *run) joinAsConsumer(ctx context.Context) (c *client.Client, leave func(
 
 func (r *run) newFeeds(c *client.Client, name string) *feeds {
 	f := &feeds{
-		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, shards: r.shards,
+		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, subscribe: r.Subscribe, shards: r.shards,
 		opened: make(chan struct{}), release: make(chan struct{}), caughtUp: make(chan struct{}),
 	}
 	if share := r.Traffic.share; share.Of > 1 { // or the nodes would send both feeds whole to every share
@@ -94,6 +95,10 @@ func (f *feeds) run(ctx context.Context) error {
 	ownPart, beat := f.part.Of(f.shards.First()), time.Now()
 	for _, shard := range f.shards.Live() {
 		for _, verdicts := range []bool{false, true} {
+			if f.subscribe && !verdicts {
+				caughtUp()
+				continue
+			}
 			live := slices.Contains(ownPart, uint32(f.shards.Lineage(shard)[0])) && (!verdicts || !f.verdictsAfter)
 			s := stream{
 				options: client.ReadOptions{Start: client.Newest, Shards: []uint32{uint32(shard)}},
@@ -115,6 +120,9 @@ func (f *feeds) run(ctx context.Context) error {
 		}
 	}
 	streams.Go(func() error {
+		if f.subscribe {
+			return f.followSubscription(reading, opened)
+		}
 		every(reading, time.Second, func() { f.confirm(reading) })
 		return nil
 	})
@@ -141,6 +149,22 @@ func (f *feeds) readings(options client.ReadOptions) readFunc {
 			}})
 		})
 	}
+}
+
+// followSubscription passes over the readings from before the run, and calls opened as each shard gets past them.
+func (f *feeds) followSubscription(ctx context.Context, opened func()) error {
+	reader, open := f.auditor.Reader(f.name), map[uint32]bool{}
+	return f.client.NewSubscription(f.name, client.SubscribeOptions{}).Run(ctx, func(b *api.ReadingBatch) error {
+		switch number := int(b.Shard); {
+		case open[b.Shard] || !f.shards.Has(number):
+			reader.Readings(time.Now(), b)
+		case b.NextOffset >= b.EndOffset && !f.shards.Sealed(number):
+			open[b.Shard] = true
+			reader.Readings(time.Now(), &api.ReadingBatch{Shard: b.Shard, NextOffset: b.NextOffset})
+			opened()
+		}
+		return nil
+	})
 }
 
 func (f *feeds) verdicts(options client.ReadOptions) readFunc {

@@ -19,6 +19,7 @@ type NodeUse struct {
 	RSSMB           float64 `json:"rss_mb"`
 	RSSMaxMB        float64 `json:"rss_max_mb"`
 	FailedTagTrials uint64  `json:"failed_tag_trials"`
+	FailedMICTrials uint64  `json:"failed_mic_trials"`
 }
 
 const bytesPerMB = 1e6
@@ -73,6 +74,7 @@ func (w *nodeWatch) sample(ctx context.Context) error {
 		use.RSSMaxMB = max(use.RSSMaxMB, use.RSSMB)
 		use.CPUSeconds += max(0, now.CpuS-last.GetCpuS())
 		use.FailedTagTrials += now.FailedTagTrials - min(now.FailedTagTrials, last.GetFailedTagTrials())
+		use.FailedMICTrials += now.FailedMicTrials - min(now.FailedMicTrials, last.GetFailedMicTrials())
 		w.last[now.Id], w.use[now.Id] = now, use
 	}
 	return err
@@ -86,7 +88,7 @@ func (w *nodeWatch) nodes() []NodeUse {
 	for _, n := range w.localNodes() {
 		if kernel := n.Usage(); kernel.PeakResident > 0 {
 			all[n.ID] = NodeUse{
-				ID: n.ID, CPUSeconds: (kernel.CPU - w.cpuBefore[n.ID]).Seconds(), FailedTagTrials: all[n.ID].FailedTagTrials,
+				ID: n.ID, CPUSeconds: (kernel.CPU - w.cpuBefore[n.ID]).Seconds(), FailedTagTrials: all[n.ID].FailedTagTrials, FailedMICTrials: all[n.ID].FailedMICTrials,
 				RSSMB: float64(kernel.Resident) / bytesPerMB, RSSMaxMB: float64(kernel.PeakResident) / bytesPerMB,
 			}
 		}

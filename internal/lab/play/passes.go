@@ -9,29 +9,68 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// awaitSecondPasses returns once none can give a reading from an earlier run's reports. The
-// auditor was never told of those, and would call it wrong. A new cluster has none, and is not waited for.
-func (r *run) awaitSecondPasses(ctx context.Context) error {
-	const poll, tellEvery, patience = 250 * time.Millisecond, 30 * time.Second, 15 * time.Minute
-	owes := func(node *api.NodeStatus) bool { return node.GetSecondPass().GetOwed() > 0 }
-	hasUnexplained := func(node *api.NodeStatus) bool {
-		return slices.ContainsFunc(node.Replicas, func(replica *api.ReplicaStatus) bool {
-			return slices.ContainsFunc(replica.GetTotals().GetUnrecoverable(), func(reports uint64) bool { return reports > 0 })
-		})
+// awaitEarlierPasses returns once no second pass can give a reading from an earlier run's reports. The
+// auditor was never told of those, and would call it wrong.
+func (r *run) awaitEarlierPasses(ctx context.Context) error {
+	owed, err := r.awaitPasses(ctx, 15*time.Minute, "an earlier run's", hasUnexplained)
+	if err == nil && owed > 0 {
+		return errors.New("the cluster still owes second passes; run again once `reweave status` shows none")
 	}
-	for waited := time.Duration(0); ; waited += poll {
+	return err
+}
+
+// awaitImportsPasses keeps a large import's sweep out of the CPU that the run measures. Busy nodes put that off until
+// the earlier readings are in, and it then reads all of their verdicts. A small import's takes under a second.
+func (r *run) awaitImportsPasses(ctx context.Context) error {
+	const largeImport = 1_000_000
+	if r.result.Registered < largeImport || !r.StartAt.IsZero() {
+		return nil
+	}
+	_, err := r.awaitPasses(ctx, r.Passes, "the new meters'", func(*api.NodeStatus) bool { return true })
+	return err
+}
+
+// auditPasses keeps the feeds open for the readings that second passes give of this run's reports.
+func (r *run) auditPasses(ctx context.Context, stations *stations, live liveFeeds) error {
+	began := time.Now()
+	owed, err := r.awaitPasses(ctx, r.Passes, "this run's", hasUnexplained)
+	if r.result.SecondPassesOwed, r.result.SecondPassesSeconds = owed, time.Since(began).Seconds(); owed > 0 || err != nil { // a fault may hide the nodes
+		r.Logf("Some second passes may not be done, and their later readings are not audited.")
+	}
+	if time.Since(began) < askEvery {
+		return nil
+	}
+	return r.drain(ctx, stations, live)
+}
+
+const askEvery = 250 * time.Millisecond
+
+func hasUnexplained(node *api.NodeStatus) bool {
+	return slices.ContainsFunc(node.Replicas, func(replica *api.ReplicaStatus) bool {
+		return slices.ContainsFunc(replica.GetTotals().GetUnrecoverable(), func(reports uint64) bool { return reports > 0 })
+	})
+}
+
+// awaitPasses returns how many are owed once its patience is over. They count only if they matter to some node.
+func (r *run) awaitPasses(ctx context.Context, patience time.Duration, whose string, matter func(*api.NodeStatus) bool) (owed uint32, _ error) {
+	const tellEvery = 30 * time.Second
+	for began, told := time.Now(), (time.Time{}); ; owed = 0 {
 		status, err := r.admin.GetStatus(ctx, &api.StatusRequest{})
-		if err != nil || !slices.ContainsFunc(status.Nodes, owes) || !slices.ContainsFunc(status.Nodes, hasUnexplained) {
-			return err
+		if err != nil || !slices.ContainsFunc(status.Nodes, matter) {
+			return 0, err
 		}
-		if waited >= patience {
-			return errors.New("the cluster still owes second passes; run again once `reweave status` shows none")
+		for _, node := range status.Nodes {
+			owed += node.GetSecondPass().GetOwed()
 		}
-		if waited%tellEvery == 0 {
-			r.Logf("The cluster is still searching an earlier run's reports again.")
+		if owed == 0 || time.Since(began) >= patience {
+			return owed, nil
 		}
-		if err := sleepUntil(ctx, time.Now().Add(poll)); err != nil {
-			return err
+		if time.Since(told) >= tellEvery {
+			told = time.Now()
+			r.Logf("The cluster is still searching %s reports again.", whose)
+		}
+		if err := sleepUntil(ctx, time.Now().Add(askEvery)); err != nil {
+			return owed, err
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (r *run) play(ctx context.Context) error {
 	ballast := make([]byte, r.Traffic.garbage)
 	defer runtime.KeepAlive(ballast)
 	hugepage.Prefer(6 * r.Traffic.garbage)
-	stations := &stations{Auditor: r.Auditor, traffic: r.Traffic}
+	stations := &stations{Auditor: r.Auditor, traffic: r.Traffic, remember: r.Remember}
 	stations.period, r.Station.Linger = r.Traffic.lingering(r.Station.Linger)
 	tally := newTally(r.Traffic.fleet, r.Traffic.repeatsWithin)
 
@@ -45,8 +45,11 @@ func (r *run) play(ctx context.Context) error {
 	group.Go(func() error {
 		defer stopReading()
 		defer stations.close()
-		if err := stations.connect(ctx, r.Authority, r.servers, r.Station); err != nil {
-			return err
+		if r.Sink == nil {
+			r.Sink = stations
+			if err := stations.connect(ctx, r.Authority, r.servers, r.Station); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-feeds.opened:
@@ -56,6 +59,11 @@ func (r *run) play(ctx context.Context) error {
 			return ctx.Err()
 		}
 		r.Logf("Connected %d stations and a consumer.", len(r.Traffic.Stations))
+		if r.Before != nil {
+			if err := r.Before(ctx, &r.cast.speaking); err != nil {
+				return err
+			}
+		}
 		live := liveFeeds{readings: !feeds.split(), verdicts: !feeds.split() && !r.VerdictsAfter}
 		if err := r.perform(ctx, stations, tally, live); err != nil || live == bothFeeds {
 			return err
@@ -81,6 +89,7 @@ func (r *run) play(ctx context.Context) error {
 	res.Result = r.Auditor.Finish()
 	tally.finish()
 	res.ByType = r.byType()
+	addUnclean(res.Timeline, r.Auditor.NoCleanCopy())
 	res.IdealSplice, res.RecoveredShare = tally.idealSplice, ratio(res.Recovered, res.NoCleanCopy)
 	today := ratio(tally.airtime(frame.Plain), float64(res.Readings-res.NoCleanCopy))
 	res.AirtimePerReading = ratio(ratio(tally.airtime(fleet.Profile), float64(res.Delivered)), today)
@@ -88,6 +97,7 @@ func (r *run) play(ctx context.Context) error {
 	for _, n := range res.Nodes {
 		res.ServerCPUSeconds += n.CPUSeconds
 		res.FailedTagTrials += n.FailedTagTrials
+		res.FailedMICTrials += n.FailedMICTrials
 		res.NodeRSSMaxMB = max(res.NodeRSSMaxMB, n.RSSMaxMB)
 	}
 	if r.Traffic.share.Of <= 1 {
@@ -102,8 +112,8 @@ func (r *run) play(ctx context.Context) error {
 // byType divides the main figure among the kinds of meter, if there are several.
 func (r *run) byType() map[string]TypeResult {
 	t, all := &r.Traffic, map[string]TypeResult{}
-	for eui, recovered := range r.Auditor.NoCleanCopy() {
-		meter, _ := t.fleet.Meter(frame.EUI64(eui))
+	for u := range r.Auditor.NoCleanCopy() {
+		meter, _ := t.fleet.Meter(frame.EUI64(u.DevEUI))
 		name := t.senders[meter].Type
 		if source := t.population.Source(r.cast.base.Seed, meter); source != nil {
 			name = source.Name // even if the service is not told
@@ -112,7 +122,7 @@ func (r *run) byType() map[string]TypeResult {
 		}
 		of := all[name]
 		of.NoCleanCopy++
-		if recovered {
+		if u.Recovered {
 			of.Recovered++
 		}
 		of.RecoveredShare = ratio(of.Recovered, of.NoCleanCopy)
@@ -160,7 +170,7 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally, liv
 	watchers.Go(func() error {
 		_ = sleepUntil(watching, start)
 		every(watching, r.Interval, func() {
-			if p := timeline.add(time.Since(start), r.Auditor.Progress(), r.Auditor.Interval(), nodes.nodes()); r.OnPoint != nil {
+			if p := timeline.add(start, time.Now(), r.Auditor.Progress(), r.Auditor.Interval(), nodes.nodes()); r.OnPoint != nil {
 				r.OnPoint(p)
 			}
 		})
@@ -191,7 +201,10 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally, liv
 		killed := start.Add(*r.KillAt)
 		res.FailoverMs = float64(r.Auditor.WorstAck(killed.Add(-time.Second), killed.Add(5*time.Second))) / float64(time.Millisecond)
 	}
-	return nil
+	if r.Passes == 0 {
+		return nil
+	}
+	return r.auditPasses(ctx, stations, live)
 }
 
 // awaitStart returns shortly before the log begins, with the time when it does.
@@ -221,7 +234,7 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 					return
 				}
 			}
-		}, r.cast.speaking, start, stations, stations.period)
+		}, r.cast.speaking, start, r.Sink, stations.period)
 		r.result.PlayerLateP99Ms, r.result.PlayerLateMaxMs = float64(late.ValueAtQuantile(99))/1000, float64(late.Max())/1000
 		if ms := r.result.PlayerLateP99Ms; ms > noticeablyLateMs && ctx.Err() == nil {
 			r.Logf("This machine was short of CPU: the player itself was %.0f ms late at p99, which is part of every wait.", ms)
@@ -236,7 +249,8 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 			return do()
 		})
 	}
-	if r.Traffic.share.Of > 1 { // not before the start, by when every share has read the old roster
+	// Not before the start, by when every share has read the old roster. All would store the same, and void each other's tickets.
+	if share := r.Traffic.share; share.Of > 1 && share.Index == 0 {
 		after(0, func() error { return r.cast.roster.after(r.Traffic).store(ctx, r.admin) })
 	}
 	if r.KillAt != nil {

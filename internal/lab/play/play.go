@@ -33,9 +33,13 @@ type Config struct {
 	// Station gives each station's servers (by default all nodes), transport,
 	// linger and queue. Its callbacks and position are replaced.
 	Station client.StationOptions
+	// Remember, if set, is how many bytes of acknowledged reports each station keeps for a restored cluster.
+	Remember int64
 	// Auditor records the history. By default it is a new one, which covers the
 	// share's meters, or everything if the cluster is Local.
 	Auditor *audit.Auditor
+	// Sink, if set, takes the reports in place of the run's own stations, and tells Auditor of them.
+	Sink Sink
 
 	// StartAt is when the log begins; by default, once all is ready. Shares need it.
 	StartAt time.Time
@@ -45,6 +49,8 @@ type Config struct {
 	Freeze, CutOff bool
 	// SplitAt, if set, is when to split every shard.
 	SplitAt *time.Duration
+	// Before runs once the feeds are being read, and the log waits for it. It may change the fleet that will send the log.
+	Before func(ctx context.Context, fleet *sim.Fleet) error
 	// During runs beside the log, which begins at start. The run waits for it
 	// before it waits for what the cluster still owes.
 	During func(ctx context.Context, start time.Time, fleet sim.Fleet) error
@@ -52,6 +58,10 @@ type Config struct {
 	// Drain is how long the stations go on after the last report is due, if they
 	// are still getting answers. They then give up the rest. By default 30 s.
 	Drain time.Duration
+	// Subscribe takes the readings through a named subscription, as a forwarder does. It is for a run of one share.
+	Subscribe bool
+	// Passes, if set, is how long the run then waits for second passes, so that it audits their readings too.
+	Passes time.Duration
 	// VerdictsAfter reads the verdicts only once the nodes' CPU has been measured,
 	// as if no auditor were listening.
 	VerdictsAfter bool
@@ -118,7 +128,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return Result{}, err
 		}
 	}
-	if err := r.awaitSecondPasses(ctx); err != nil {
+	if err := r.awaitEarlierPasses(ctx); err != nil {
+		return Result{}, err
+	}
+	if err := r.awaitImportsPasses(ctx); err != nil {
 		return Result{}, err
 	}
 	err = r.play(ctx)
@@ -184,7 +197,7 @@ func prepare(ctx context.Context, config Config, playsAlone bool) (_ *run, err e
 	if t.generator == nil || playsAlone {
 		err = roster.after(t).store(ctx, r.admin)
 	} else if !held {
-		err = roster.store(ctx, r.admin)
+		err = roster.storeUnlessHeld(ctx, r.admin, t)
 	}
 	if err != nil {
 		return nil, err

@@ -27,6 +27,9 @@ type Result struct {
 	EarlierSeconds   float64 `json:"earlier_s"`
 	// PlaySeconds runs from the start of the log until nothing more was owed.
 	PlaySeconds float64 `json:"play_s"`
+	// SecondPassesSeconds is how long it then waited for second passes, and SecondPassesOwed how many it left.
+	SecondPassesSeconds float64 `json:"second_passes_s"`
+	SecondPassesOwed    uint32  `json:"second_passes_owed"`
 
 	audit.Result
 	// RecoveredShare is the main figure: Recovered as a share of NoCleanCopy.
@@ -37,6 +40,7 @@ type Result struct {
 	// to today's: plain frames, with damaged copies dropped.
 	AirtimePerReading float64          `json:"airtime_per_reading"`
 	FailedTagTrials   uint64           `json:"failed_tag_trials"`
+	FailedMICTrials   uint64           `json:"failed_mic_trials"`
 	RefusalsByReason  map[string]int64 `json:"refusals_by_reason"`
 	Reconnects        int64            `json:"reconnects"`
 
@@ -111,9 +115,11 @@ func (r Result) WriteText(out io.Writer) error {
 	line("airtime per delivered reading\t%.3f of today's", r.AirtimePerReading)
 	line("wrong, duplicate\t%d, %d", r.Wrong, r.Duplicates)
 	line("clean yet missed, unresolved\t%d, %d", r.CleanMissed, r.AckedUnresolved)
-	line("failed tag trials\t%d", r.FailedTagTrials)
+	line("failed trials of a tag, of a MIC\t%d, %d", r.FailedTagTrials, r.FailedMICTrials)
 	line("acknowledgement, ms\tp50 %.1f, p99 %.1f, p99.9 %.1f, longest %.1f", r.AckP50Ms, r.AckP99Ms, r.AckP999Ms, r.AckMaxMs)
 	line("delivery, ms\tp50 %.1f, p99 %.1f, p99.9 %.1f, longest %.1f", r.DeliverP50Ms, r.DeliverP99Ms, r.DeliverP999Ms, r.DeliverMaxMs)
+	line("  confirmed and clean\tp50 %.1f, p99 %.1f", r.ConfirmedCleanP50Ms, r.ConfirmedCleanP99Ms)
+	line("  confirmed and repaired\tp50 %.1f, p99 %.1f", r.ConfirmedRepairedP50Ms, r.ConfirmedRepairedP99Ms)
 	line("verdict, ms\tp99 %.1f, longest %.1f", r.ResolveP99Ms, r.ResolveMaxMs)
 	if r.KilledNode != 0 {
 		fate := "killed"

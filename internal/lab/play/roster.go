@@ -102,6 +102,7 @@ func refuseRealReadings(ctx context.Context, admin *client.Client) error {
 // turn is where a scenario begins, counted through all its meters. Fewer meters
 // than the roster's take their turns in another order, so they begin a new round.
 func (r roster) turn(t Traffic) uint64 {
+	r.used += t.Unheard
 	if t.meters == r.meters {
 		return uint64(r.used)*uint64(t.meters) + uint64(r.begun)
 	}
@@ -120,6 +121,14 @@ func (r roster) after(t Traffic) roster {
 	}
 	r.used, r.begun = uint32(min(end/meters, maxUsed)), uint32(end%meters)
 	return r
+}
+
+// storeUnlessHeld leaves that to the share which registers its meters first. Shares that store at once void each other's tickets.
+func (r roster) storeUnlessHeld(ctx context.Context, admin *client.Client, t Traffic) error {
+	if _, held, err := loadRoster(ctx, admin, t); held || err != nil {
+		return err
+	}
+	return r.store(ctx, admin)
 }
 
 func (r roster) store(ctx context.Context, admin *client.Client) error {

@@ -133,9 +133,18 @@ func (b *bucket) add(c waiting, frame []byte) {
 
 func (b *bucket) frame(c *waiting) []byte { return b.frames[c.frameAt:][:c.size] }
 
+// take moves all of another bucket's copies here.
+func (b *bucket) take(from *bucket) {
+	for i := range from.copies {
+		b.add(from.copies[i], from.frame(&from.copies[i]))
+	}
+	from.empty()
+}
+
 func (b *bucket) empty() { b.copies, b.frames = b.copies[:0], b.frames[:0] }
 
 type waiting struct {
+	crcHeard                   uint16
 	due                        time.Duration
 	station                    uint32
 	origin                     audit.Origin
@@ -182,13 +191,9 @@ func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
 
 func (w *worker) passOn() {
 	for i, to := range w.all {
-		out := &w.outboxes[i]
 		to.mu.Lock()
-		for j := range out.copies {
-			to.inbox.add(out.copies[j], out.frame(&out.copies[j]))
-		}
+		to.inbox.take(&w.outboxes[i])
 		to.mu.Unlock()
-		out.empty()
 	}
 }
 
@@ -228,12 +233,12 @@ func (w *worker) encode(t *sim.Transmission) {
 	}
 	for _, c := range t.Copies {
 		w.heard = c.AppendHeard(w.heard[:0], w.sent)
+		crc, _ := w.fleet.CRCHeard(c, w.sent)
 		w.outboxes[c.Station%uint32(len(w.all))].add(waiting{
 			due: t.At + c.Lag, station: c.Station, origin: origin, repeat: int32(c.Repeat),
-			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(sim.RadioCRC(layout.Profile(), c.Clean())), marks: layout.Marks(w.heard),
+			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(c.RadioCRC(layout.Profile())), marks: layout.Marks(w.heard),
 			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
-			// Each concentrator's counter began at a time of its own.
-			tmst: uint32((t.At + c.ClockErr).Microseconds()) + c.Station*0x9e3779b1,
+			tmst: c.Tmst(t.At), crcHeard: crc,
 		}, w.heard)
 	}
 }
@@ -257,6 +262,19 @@ func (w *worker) offer(at int64) {
 	if b == nil {
 		return
 	}
+	w.hand(b)
+	done := time.Since(w.start)
+	for i := range b.copies {
+		planned := time.Duration(w.turn(&b.copies[i], 0)) * tick
+		_ = w.late.RecordValue(min(done-planned, time.Hour).Microseconds()) // it is in range
+	}
+	delete(w.wheel, at)
+	b.empty()
+	w.spare = append(w.spare, b)
+}
+
+// hand gives the sink a bucket's copies, station by station.
+func (w *worker) hand(b *bucket) {
 	w.order = w.order[:0]
 	for i := range b.copies {
 		w.order = append(w.order, uint64(b.copies[i].station)<<32|uint64(i))
@@ -268,16 +286,11 @@ func (w *worker) offer(at int64) {
 		r.Marks, r.Crc = uint32(c.marks), api.RadioCRC(c.crc)
 		r.FrequencyHz, r.DataRate, r.Tmst = c.frequency, uint32(c.spreadingFactor), c.tmst
 		r.RssiDbm, r.SnrQuarterDb = int32(c.rssi), int32(c.snrQuarter)
+		if r.Radio = r.Radio[:0]; w.fleet.ReceivedCRC && r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+			r.AddReceivedCRC(c.crcHeard)
+		}
 		for range 1 + c.repeat {
 			w.sink.Offer(c.station, r, c.origin, w.start.Add(c.due))
 		}
 	}
-	done := time.Since(w.start)
-	for i := range b.copies {
-		planned := time.Duration(w.turn(&b.copies[i], 0)) * tick
-		_ = w.late.RecordValue(min(done-planned, time.Hour).Microseconds()) // it is in range
-	}
-	delete(w.wheel, at)
-	b.empty()
-	w.spare = append(w.spare, b)
 }

@@ -78,7 +78,7 @@ func TestEachCopyIsOfferedAsHeardAndNeverEarly(t *testing.T) {
 				}
 				want := offered{c.Station, sent.At + c.Lag, string(heard), uint32(fleet.Layout().Marks(heard)), api.RadioCRC_RADIO_CRC_ABSENT, sent.Noise}
 				if profile == frame.Plain {
-					want.crc = map[bool]api.RadioCRC{true: api.RadioCRC_RADIO_CRC_GOOD, false: api.RadioCRC_RADIO_CRC_BAD}[c.Clean()]
+					want.crc = map[bool]api.RadioCRC{true: api.RadioCRC_RADIO_CRC_GOOD, false: api.RadioCRC_RADIO_CRC_BAD}[c.Clean() || frame.PassesRadioCRC(c.Flip)]
 				}
 				r.got[want] -= 1 + c.Repeat
 				if r.got[want] == 0 {

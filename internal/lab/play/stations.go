@@ -19,9 +19,10 @@ import (
 // one TLS connection for each station, and records the exchange.
 type stations struct {
 	*audit.Auditor
-	traffic Traffic
-	period  time.Duration // between a station's turns
-	byIndex map[uint32]*station
+	traffic  Traffic
+	period   time.Duration // between a station's turns
+	remember int64         // as in Config
+	byIndex  map[uint32]*station
 
 	// abandoned counts the reports that will not be offered again.
 	abandoned  atomic.Int64
@@ -58,7 +59,11 @@ func (s *stations) connect(ctx context.Context, authority *pki.Authority, server
 		st.lastID.Store(firstID(t.share.Index))
 		s.byIndex[index] = st
 		dials.Go(func() (err error) {
-			st.Station, err = t.dial(ctx, authority, servers, index, s.recording(eui, options))
+			own := s.recording(eui, options)
+			if s.remember > 0 {
+				own.Memory = client.NewMemory(s.remember)
+			}
+			st.Station, err = t.dial(ctx, authority, servers, index, own)
 			return err
 		})
 	}

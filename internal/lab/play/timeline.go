@@ -2,6 +2,8 @@ package play
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/lab/audit"
@@ -19,9 +21,15 @@ type Point struct {
 	AckMaxMs      float64 `json:"ack_max_ms"`
 	DeliverP99Ms  float64 `json:"deliver_p99_ms"`
 	DeliverMaxMs  float64 `json:"deliver_max_ms"`
+	// NoCleanCopy and Recovered go by a reading's first offer, and are known only once the run has ended.
+	NoCleanCopy     int64  `json:"no_clean_copy"`
+	Recovered       int64  `json:"recovered"`
+	FailedMICTrials uint64 `json:"failed_mic_trials"`
 	// In order of node id.
 	NodeCores []float64 `json:"node_cores"`
 	NodeRSSMB []float64 `json:"node_rss_mb"`
+
+	end time.Time
 }
 
 func (p Point) String() string {
@@ -31,17 +39,19 @@ func (p Point) String() string {
 
 // timeline turns running totals into Points.
 type timeline struct {
-	points []Point
-	at     time.Duration
-	counts audit.Result
-	cpu    map[uint32]float64
+	points    []Point
+	at        time.Duration
+	counts    audit.Result
+	cpu       map[uint32]float64
+	micTrials uint64
 }
 
-func (t *timeline) add(at time.Duration, counts audit.Result, waits audit.Interval, nodes []NodeUse) Point {
+func (t *timeline) add(start, now time.Time, counts audit.Result, waits audit.Interval, nodes []NodeUse) Point {
+	at := now.Sub(start)
 	seconds, before := (at - t.at).Seconds(), t.counts
 	rate := func(now, before int64) float64 { return float64(now-before) / seconds }
 	p := Point{
-		Seconds:     at.Seconds(),
+		Seconds: at.Seconds(), end: now,
 		OfferedPerS: rate(counts.Reports, before.Reports), AckedPerS: rate(counts.Acked, before.Acked),
 		RefusalsPerS: rate(counts.Refusals, before.Refusals), DeliveredPerS: rate(counts.Delivered, before.Delivered),
 		RebuiltPerS: rate(counts.DeliveredRebuilt, before.DeliveredRebuilt),
@@ -49,9 +59,21 @@ func (t *timeline) add(at time.Duration, counts audit.Result, waits audit.Interv
 	}
 	cpu := map[uint32]float64{}
 	for _, n := range nodes {
-		cpu[n.ID] = n.CPUSeconds
+		cpu[n.ID], p.FailedMICTrials = n.CPUSeconds, p.FailedMICTrials+n.FailedMICTrials
 		p.NodeCores, p.NodeRSSMB = append(p.NodeCores, (n.CPUSeconds-t.cpu[n.ID])/seconds), append(p.NodeRSSMB, n.RSSMB)
 	}
+	p.FailedMICTrials, t.micTrials = p.FailedMICTrials-t.micTrials, p.FailedMICTrials
 	t.points, t.at, t.counts, t.cpu = append(t.points, p), at, counts, cpu
 	return p
+}
+
+// addUnclean counts each reading in the interval of its first offer.
+func addUnclean(points []Point, all iter.Seq[audit.Unclean]) {
+	for u := range all {
+		if i, _ := slices.BinarySearchFunc(points, u.Offered, func(p Point, at time.Time) int { return p.end.Compare(at) }); i < len(points) {
+			if points[i].NoCleanCopy++; u.Recovered {
+				points[i].Recovered++
+			}
+		}
+	}
 }

@@ -24,6 +24,10 @@ type Traffic struct {
 	Stations []uint32
 	// Length is when the last report is offered, at the latest.
 	Length time.Duration
+	// Unheard is how many turns each meter of a scenario has had between its earlier readings and the log.
+	Unheard uint32
+	// EarlierAge, if set, says how long ago a meter's earlier reading was heard, which so many more followed.
+	EarlierAge func(following int) time.Duration
 
 	fleet  sim.Fleet
 	meters int // how many to register

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 
 	"fernmoor.example/reweave/api"
@@ -17,6 +18,8 @@ type Fleet struct {
 	Profile frame.Profile
 	// Version is as in a frame.Session.
 	Version uint8
+	// ReceivedCRC says that its stations pass on the CRC that came with a plain frame.
+	ReceivedCRC bool
 }
 
 // euiBase is locally administered, so no real device has one of the fleet's EUIs.
@@ -110,18 +113,35 @@ func (f Fleet) Register(row *api.Meter, meter uint32, sender Sender, next uint32
 	return row
 }
 
-// RadioCRC is what a radio says of a copy of a usual frame.
-func (f Fleet) RadioCRC(clean bool) api.RadioCRC { return RadioCRC(f.Profile, clean) }
-
-// RadioCRC is what a radio says of a copy. Only plain frames are sent with its CRC on.
-func RadioCRC(p frame.Profile, clean bool) api.RadioCRC {
+// RadioCRC is what a radio says of a copy. Only plain frames are sent with its CRC on, and some damaged copies pass it.
+func (c Copy) RadioCRC(p frame.Profile) api.RadioCRC {
 	switch {
-	case p != frame.Plain:
+	case !p.HasRadioCRC():
 		return api.RadioCRC_RADIO_CRC_ABSENT
-	case clean:
+	case c.Clean() || frame.PassesRadioCRC(c.Flip):
 		return api.RadioCRC_RADIO_CRC_GOOD
 	}
 	return api.RadioCRC_RADIO_CRC_BAD
+}
+
+// CRCHeard returns the CRC that a station passes on with its copy of a frame that has one, if it does.
+func (f Fleet) CRCHeard(c Copy, sent []byte) (crc uint16, passed bool) {
+	if !f.ReceivedCRC {
+		return 0, false
+	}
+	if crc = frame.RadioCRC(sent); len(c.Flip) >= len(sent)+2 {
+		crc ^= binary.LittleEndian.Uint16(c.Flip[len(sent):])
+	}
+	return crc, true
+}
+
+// AddCRC puts CRCHeard in a report whose Crc is set, as its only radio detail.
+func (f Fleet) AddCRC(r *api.Report, c Copy, sent []byte) *api.Report {
+	r.Radio = r.Radio[:0]
+	if crc, passed := f.CRCHeard(c, sent); passed && r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+		r.AddReceivedCRC(crc)
+	}
+	return r
 }
 
 // LastCounter is the counter to register a meter with: 1 to 16 below its lowest

@@ -257,8 +257,9 @@ func (g *Generator) withReading(e emission) emission {
 	sent := p.Reading(seed, e.Meter, uint32(p.Earlier)+e.round)
 	e.FCnt, e.Payload, e.Type = sent.FCnt, sent.Payload, p.Sender(seed, e.Meter).Type
 	if dice := mix(e.seed); float64(dice>>11)/(1<<53) < g.scenario.FOpts {
-		e.FOpts = streamReading.append(nil, 1+int(dice%5), dice, 0)
+		e.FOpts = macCommands(1+int(dice%5), dice)
 	}
+	e.ADRACKReq = float64(mix(^e.seed)>>11)/(1<<53) < g.scenario.ADRACKReq
 	if e.round == 0 && !g.resumed {
 		e.Earlier = p.Readings(seed, e.Meter, 0, p.Earlier)
 		for i := range e.Earlier {

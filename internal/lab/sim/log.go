@@ -69,8 +69,7 @@ type Copy struct {
 func (c Copy) Clean() bool { return c.Flip == nil }
 
 // AppendHeard appends what the station heard when sent was on the air. A
-// radio does not hand over its own CRC, so the mask may be longer than sent; a
-// copy that is not Clean has failed that CRC.
+// radio does not hand over its own CRC, so the mask may be longer than sent.
 func (c Copy) AppendHeard(dst, sent []byte) []byte {
 	at := len(dst)
 	dst = append(dst, sent...)

@@ -17,6 +17,8 @@ type Population struct {
 	Earlier int
 	// Missed is the share of readings that no station hears, on top of a file's own gaps.
 	Missed float64
+	// Gap is how many readings each meter has sent, unheard, between its Earlier ones and the log.
+	Gap uint32
 }
 
 // The usual values for a Population that has Sources. A type's model learns from
@@ -35,7 +37,7 @@ func (p Population) validate() error {
 
 // Digest differs between populations whose meters differ. It is 0 without Sources.
 func (p Population) Digest() uint64 {
-	digest := uint64(p.Earlier) ^ math.Float64bits(p.Missed)
+	digest := uint64(p.Earlier) ^ uint64(p.Gap)<<16 ^ math.Float64bits(p.Missed)
 	for i, s := range p.Sources {
 		digest = digestOf(digest^s.digest+uint64(s.ReadingBytes), []byte(p.typeName(&p.Sources[i])))
 		digest = digestOf(digest, []byte(s.Name))
@@ -66,7 +68,11 @@ func (p Population) Reading(seed uint64, meter, turn uint32) Sent {
 		return Sent{FCnt: first + turn}
 	}
 	key, payload := streamMeter.draw(seed, uint64(meter)), make([]byte, source.ReadingBytes)
-	return Sent{FCnt: first + source.reading(payload, key, turn+p.missedBefore(key, turn)), Payload: payload}
+	n := turn + p.missedBefore(key, turn)
+	if turn >= uint32(p.Earlier) {
+		n += p.Gap
+	}
+	return Sent{FCnt: first + source.reading(payload, key, n), Payload: payload}
 }
 
 // Readings gives n of a meter's readings, from a turn on.

@@ -62,7 +62,7 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	if t.Payload != nil {
 		frameBytes += len(t.Payload) - s.ReadingBytes
 	}
-	if s.Profile == frame.Full || t.FOpts != nil {
+	if s.Profile == frame.Full || t.FOpts != nil || t.ADRACKReq {
 		frameBytes = Fleet{Format: frame.FormatOf(s.ReadingBytes), Profile: s.Profile}.OnAirSize(&t)
 	}
 	n := heardBy[r.IntN(len(heardBy))]

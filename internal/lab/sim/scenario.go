@@ -37,6 +37,8 @@ type Scenario struct {
 	Collide float64
 	// FOpts is the share of readings that are sent with 1 to 5 bytes of MAC commands.
 	FOpts float64
+	// ADRACKReq is the share that are sent with that bit set.
+	ADRACKReq float64
 	// Exploding is how many of each second's readings get damage.Explosion.
 	Exploding float64
 
@@ -134,6 +136,7 @@ func (s Scenario) validate() error {
 		within("noise share", s.Noise, 0, 0.99),
 		within("retransmission chance", s.Retransmit, 0, 1),
 		within("share with FOpts", s.FOpts, 0, 1),
+		within("share with ADRACKReq", s.ADRACKReq, 0, 1),
 		within("colliding share", s.Collide, 0, 0.5),
 		within("exploding rate", s.Exploding, 0, maxRate),
 		within("damaged share", s.Damaged, 0, 1),

@@ -48,14 +48,6 @@ func (c *cluster) slowestClock() time.Duration {
 	return slowest
 }
 
-// fastestClock returns a time that no shard has passed.
-func (c *cluster) fastestClock() (fastest time.Duration) {
-	for _, a := range c.replicas.ages {
-		fastest = max(fastest, a.clock)
-	}
-	return fastest
-}
-
 // agedOut returns the write of a verdict, if some replica could rightly find that older than the history that it keeps.
 func (c *cluster) agedOut(shard uint32, offset uint64) (_ write, ok bool) {
 	a := c.replicas.ages[int(shard)]

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"testing"
@@ -64,7 +65,7 @@ func (k *slowLink) Write(p []byte) (int, error) {
 	return k.sent.Write(p)
 }
 
-// restoreShard does what the command does for a shard's first replica, on a disk of its own.
+// restoreShard does what the command does for a shard's first two replicas, on disks of their own.
 func (c *cluster) restoreShard(l *life, number int, export io.Reader) {
 	config := hosted.Config{ID: l.id, Dir: dataDir, FS: fake.New(0).Mount(l), Process: l, Limits: c.limits, Logger: slog.New(slog.DiscardHandler)}
 	restorer, err := hosted.NewRestorer(config, c.topology(), c.machine(l.id).storageKeys()...)
@@ -74,9 +75,16 @@ func (c *cluster) restoreShard(l *life, number int, export io.Reader) {
 		c.fail("lost: a backup of shard %d does not restore: %v", number, err)
 	}
 	c.check(restored.State().Check())
-	c.check(restored.Send(io.Discard))
+	config.FS = fake.New(0).Mount(l)
+	second, err := hosted.NewRestorer(config, c.topology(), c.machine(l.id).storageKeys()...)
+	c.check(err)
+	var files bytes.Buffer
+	c.check(restored.SendFiles(&files))
+	copied, err := second.Copy(restored, &files)
+	c.check(err)
+	copied.Close()
 	restored.Close()
-	c.check(restorer.Close())
+	c.check(errors.Join(second.Close(), restorer.Close()))
 	c.see(backupRestored)
 }
 

@@ -37,8 +37,8 @@ var bugs = []bug{
 	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", randomRun, []edit{
-		{"replica/consensus/roster.go", "\t\tr.add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
-		{"replica/consensus/roster.go", "c.mark.roster.join(theirs)", "c.mark.roster.join(theirs)\nif m.Trust == Suspect && m.Commit == 0 {\nc.mark.roster.add(admission{from, lifeOf(c.peer(from).boot), c.Term + 1})\n}"},
+		{"core/quorum/roster.go", "\t\tr.Add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
+		{"replica/consensus/roster.go", "c.mark.roster.Join(theirs)", "c.mark.roster.Join(theirs)\nif m.Trust == quorum.Suspect && m.Commit == 0 {\nc.mark.roster.Add(quorum.Admission{Node: from, Life: lifeOf(c.peer(from).boot), Term: c.Term + 1})\n}"},
 		withoutAssertions,
 	}},
 

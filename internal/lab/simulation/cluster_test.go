@@ -43,6 +43,8 @@ const (
 type shape struct {
 	nodes, shards int
 	diskBytes     int64
+	// size is the number of replicas in each group, or of those that it is to have. zones is 0 if the nodes have none.
+	size, zones int
 	// splits is how many shards may yet be split.
 	splits int
 	// level, if set, is the format level at which it starts.
@@ -144,7 +146,7 @@ func newCluster(seed uint64) *cluster {
 		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}, ages: map[int]*ages{}, needs: map[int]needs{}, owing: map[afterLeap]arrears{}},
 	}
 	c.shape = shape{
-		nodes: pick(c, 3, 3, 3, 4, 4, 6), diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2, otherLen: frame.DefaultReadingLen,
+		nodes: pick(c, 3, 3, 3, 4, 4, 6), size: topology.Replicas, diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2, otherLen: frame.DefaultReadingLen,
 		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second, keepHistory: time.Hour,
 		recentBytes: 4 << 20, waitingBytes: 8 << 20, compareEvery: 256,
 	}
@@ -336,10 +338,9 @@ func (c *cluster) begin() {
 	c.chores = loop.NewGroup(c.clients)
 	var nodes []*api.Node
 	for range c.nodes {
-		m := c.newMachine()
-		nodes = append(nodes, &api.Node{Id: m.id, Address: address(m.id)})
+		nodes = append(nodes, c.newMachine().listing())
 	}
-	c.newest = must(topology.Genesis(nodes, c.shards, frame.DefaultReadingLen))
+	c.newest = must(topology.GenesisOfSize(c.size, nodes, c.shards, frame.DefaultReadingLen))
 	c.newest.Level = cmp.Or(c.level, c.newest.Level)
 	c.do("the first state", func() {
 		for _, m := range c.machines {

@@ -15,7 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
-// episode is a series of faults that may take any majority away. At most one disk loses anything in it.
+// episode is a series of faults that may take any majority away. No more disks lose anything in it than a group outlives.
 type episode struct {
 	name   string
 	weight float64
@@ -30,12 +30,12 @@ var episodes = []episode{
 }
 
 func (c *cluster) pileUp() {
-	spoilable := c.anyMachine()
-	for range 2 + c.IntN(5) {
+	spoilable := c.someMachines(c.tolerance())
+	for i := range c.tolerance() * (2 + c.IntN(5)) {
 		c.stir(4 * time.Second)
 		f, m := c.nextFault(), c.anyMachine()
 		if f.spoils {
-			m = spoilable
+			m = spoilable[i%len(spoilable)]
 		}
 		c.maybeSplit()
 		c.strike(f, m)
@@ -172,6 +172,9 @@ func (c *cluster) putAway(m *machine) {
 // stir does what operators, meters and time do between faults.
 func (c *cluster) stir(within time.Duration) {
 	c.churn(within)
+	if c.predictable && !c.lodgers {
+		c.chores.Go(c.overtakeABacklog)
+	}
 	if c.chance(0.3) {
 		c.archive.stalled = !c.archive.stalled // so that old readings are read again in the end
 	}

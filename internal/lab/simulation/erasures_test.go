@@ -27,9 +27,9 @@ type erasures struct {
 	readings, verdicts map[place]uint64
 	// withheldFrom is when an erasure returned, for the verdicts that had been seen to name its meter before it began.
 	withheldFrom map[place]time.Duration
-	// The last one returned at lastAt on the calendar, and by lastClock on every shard's clock. running counts those that have yet to.
-	lastAt, lastClock time.Duration
-	running           int
+	// The last one returned at lastAt on the calendar. running counts those that have yet to.
+	lastAt  time.Duration
+	running int
 }
 
 func newErasures() erasures {
@@ -68,7 +68,7 @@ func (k *cohort) erase(some []*resident) {
 			return err
 		})
 	})
-	k.erasures.lastAt, k.erasures.lastClock, k.erasures.running = k.calendar(), k.fastestClock(), k.erasures.running-1
+	k.erasures.lastAt, k.erasures.running = k.calendar(), k.erasures.running-1
 	for _, at := range verdicts {
 		k.erasures.withheldFrom[at] = k.Now()
 	}
@@ -89,15 +89,10 @@ func (k *cohort) erase(some []*resident) {
 	k.pry(request.DevEuis)
 }
 
-// excuseIfBackdated takes a frame that a station sends with some wait, which may be that of an older one in its batch. If its meter has
-// been erased, and the wait reaches back to within seconds of an erasure, only the nodes' times of day tell which came first. Here those are far off.
-// The seconds are a shard's, whose clock misses an outage, and a leap just before one.
+// excuseIfBackdated takes a frame that a station sends with some wait, which may be that of an older one in its batch.
+// It is erased with its meter if that wait truly reaches back to an erasure.
 func (c *cluster) excuseIfBackdated(tx *transmission, wait time.Duration) {
-	const inTransit = 8 * time.Second
-	if tx == nil || !c.erasures.begun[tx.eui] {
-		return
-	}
-	if since := min(c.calendar()-c.erasures.lastAt, c.slowestClock()-c.erasures.lastClock); c.erasures.running > 0 || since <= wait+inTransit {
+	if tx != nil && c.erasures.begun[tx.eui] && (c.erasures.running > 0 || c.calendar()-c.erasures.lastAt <= wait) {
 		c.forgo("it was dated before its meter's erasure", tx)
 		c.history.Erased(tx.origin)
 	}
@@ -186,5 +181,25 @@ func TestNoReplicaGivesAnErasedReadingAsItReturns(t *testing.T) {
 				loop.Sleep(c.ctx, c.clients, 5*ms)
 			}
 		})
+	})
+}
+
+func TestNoWrongClockWidensAnErasure(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.usualSync, s.rate = 3, 2, ms, 1 }, func(c *cluster) {
+		for i, m := range c.active() {
+			m.stepClock(time.Duration(i)*5*time.Second - m.skew)
+		}
+		c.wait(time.Second)
+		for range 8 {
+			k := c.newCohort(6)
+			k.damaged = 0
+			c.do("a meter that returns", func() {
+				k.importRightly(k.residents)
+				k.erase(k.residents[:1])
+				k.importRightly(k.residents)
+				k.sendOne(k.residents[0].session, false, 0)
+				loop.Sleep(c.ctx, c.clients, time.Second)
+			})
+		}
 	})
 }

@@ -166,7 +166,7 @@ func (c *cluster) changeTopology(change *api.TopologyChange) {
 
 func (c *cluster) addNode() {
 	m := c.newMachine()
-	c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Add{Add: &api.Node{Id: m.id, Address: address(m.id)}}})
+	c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Add{Add: m.listing()}})
 	m.start()
 }
 

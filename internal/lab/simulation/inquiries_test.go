@@ -106,6 +106,7 @@ func (c *cluster) checkAccounts() {
 	asked := c.Now()
 	before := c.history.Progress().Delivered
 	accounts := ask(c, "GetAccounts", api.AdminClient.GetAccounts, &api.AccountsRequest{})
+	passed := c.passedCounters()
 	var sum api.Tally
 	for _, day := range accounts.GetDays() {
 		sum.Delivered, sum.Lost = sum.Delivered+day.Tally.Delivered, sum.Lost+day.Tally.Lost
@@ -114,13 +115,13 @@ func (c *cluster) checkAccounts() {
 	if most := c.history.Progress().Delivered + int64(c.seen[readingErased]); int64(sum.Delivered) < before || int64(sum.Delivered) > most {
 		c.fail("at %v the accounts have %d readings, and from %d to %d were delivered", asked, sum.Delivered, before, most)
 	}
-	if missed := c.missedCounters(); sum.Lost > missed {
+	if missed := passed - uint64(before); sum.Lost > missed {
 		c.fail("the accounts call %d readings lost, and the meters have passed only %d counters that have none", sum.Lost, missed)
 	}
 }
 
-// missedCounters counts those that meters have sent or skipped, and of which no consumer has a reading.
-func (c *cluster) missedCounters() uint64 {
+// passedCounters counts those that meters have sent or skipped.
+func (c *cluster) passedCounters() uint64 {
 	passed := c.fleetFrames
 	for _, s := range c.sessions {
 		lowest := s.first
@@ -129,7 +130,7 @@ func (c *cluster) missedCounters() uint64 {
 		}
 		passed += (s.top - lowest) * (1 + s.removals) // below the fourth level, a new row may count a gap again
 	}
-	return passed - uint64(c.history.Progress().Delivered)
+	return passed
 }
 
 // explain requires the history of a fleet's meter to have a reading that a consumer has received.

@@ -9,7 +9,7 @@ import (
 )
 
 // throughFaults plays faults that may overlap, and heals them. Unlike withoutMajority, it stops the
-// deadline only while more than one node is in trouble. Trouble is judged by what was done to a
+// deadline only while more nodes are in trouble than a group outlives. Trouble is judged by what was done to a
 // node, so nodes that fail to serve with nothing wrong get no excuse from that.
 func (c *cluster) throughFaults(play func()) {
 	watching, stop := context.WithCancel(c.ctx)
@@ -19,7 +19,7 @@ func (c *cluster) throughFaults(play func()) {
 	}
 	c.clients.Go(func() {
 		loop.Every(watching, c.clients, 20*ms, func() {
-			if hurt.update(); !hurt.atMostOne() {
+			if hurt.update(); !hurt.atMost(c.tolerance(), nil) {
 				c.history.Excuse(last, c.wall())
 			}
 			last = c.wall()
@@ -50,21 +50,22 @@ func (t troubles) update() {
 	}
 }
 
-// atMostOne reports whether all nodes but one are sound, and reach each other.
-func (t troubles) atMostOne() bool {
-	return slices.ContainsFunc(t.c.activeNodes(), func(one uint32) bool {
-		for id := range t.lastAt {
-			if id != one {
-				return false
-			}
+// atMost reports whether all nodes are sound and reach each other, but for those that are blamed and so many more.
+func (t troubles) atMost(more int, blamed []uint32) bool {
+	if more > 0 {
+		return slices.ContainsFunc(t.c.activeNodes(), func(id uint32) bool { return t.atMost(more-1, append(blamed, id)) })
+	}
+	for id := range t.lastAt {
+		if !slices.Contains(blamed, id) {
+			return false
 		}
-		for link, cut := range t.c.cut {
-			if cut && link[0] != one && link[1] != one {
-				return false
-			}
+	}
+	for link, cut := range t.c.cut {
+		if cut && !slices.Contains(blamed, link[0]) && !slices.Contains(blamed, link[1]) {
+			return false
 		}
-		return true
-	})
+	}
+	return true
 }
 
 func (m *machine) hasFault() bool {
@@ -74,7 +75,7 @@ func (m *machine) hasFault() bool {
 			cutFrom++
 		}
 	}
-	return m.life == nil || !m.life.listening || m.life.Paused() || m.life.StepCost > 0 || cutFrom > 1 || c.delay[m.id] > 0 ||
+	return m.life == nil || !m.life.listening || m.life.Paused() || m.life.StepCost > 0 || cutFrom > c.tolerance() || c.delay[m.id] > 0 ||
 		c.Now() < m.hungUntil || m.syncTime != c.usualSync || m.readOnly != "" || m.refusing != "" || m.disk.Taken > 0 ||
 		m.deleteTime+m.readTime > 0 || m.undeletable+m.unreadable != ""
 }

@@ -279,7 +279,7 @@ func (c *cluster) broadcast(tx *transmission, damagedShare float64, within time.
 		}
 		report.Marks = uint32(tx.layout.Marks(report.Frame))
 		if tx.profile == frame.Plain {
-			report.Crc = map[bool]api.RadioCRC{false: api.RadioCRC_RADIO_CRC_GOOD, true: api.RadioCRC_RADIO_CRC_BAD}[damaged]
+			markPlain(report, tx.frame, (first+i)%len(c.stations))
 		}
 		s := c.stations[(first+i)%len(c.stations)]
 		c.inTheAir++

@@ -59,8 +59,9 @@ type afterLeap struct {
 }
 
 type arrears struct {
-	entries   uint64
-	countedAt time.Duration
+	entries            uint64
+	tries              int
+	countedAt, triedAt time.Duration
 }
 
 type applied struct {
@@ -101,6 +102,9 @@ func (l *life) inspect(in hosted.Inspection) {
 		now.totals, now.digest = in.State.Totals(), in.State.Digest()
 		if c.replicas.at[at] == nil { // the others must have the same digest
 			c.checkState(in)
+			if _, bookmarks := in.State.Traces(); bookmarks > 0 {
+				c.see(bookmarked)
+			}
 		}
 		if latest := c.replicas.latest[in.Shard]; latest == nil || latest.index < in.Index {
 			c.replicas.latest[in.Shard] = now
@@ -137,8 +141,13 @@ func (c *cluster) checkCatchesUp(in hosted.Inspection) {
 	if owing.countedAt == c.Now() { // a small EntryBytes cuts one moment's work into dozens of entries
 		return
 	}
-	owing = arrears{owing.entries + c.compareEvery, c.Now()}
-	if c.replicas.owing[after] = owing; owing.entries > mostEntries {
+	owing.entries, owing.countedAt = owing.entries+c.compareEvery, c.Now()
+	if tries := in.State.Kept().Tries; tries != owing.tries {
+		owing.tries, owing.triedAt = tries, c.Now()
+	}
+	// A busy shard writes those entries sooner. It gets the rest of the time only while its tries go on.
+	gainsGround := owing.triedAt > 0 && c.Now()-owing.triedAt < 5*time.Second && c.Now()-c.leaptAt < 20*time.Second
+	if c.replicas.owing[after] = owing; owing.entries > mostEntries && !gainsGround {
 		c.fail("stuck: at index %d of shard %d, keys from before the last leap are still owed a try", in.Index, in.Shard)
 	}
 }

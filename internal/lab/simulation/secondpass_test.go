@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
@@ -328,36 +326,63 @@ func (k *secondChance) hearWithoutAddress() {
 	}
 }
 
+// bury has the fleet send fast for a while, so that the verdicts so far are no longer the newest.
+func (k *secondChance) bury(under time.Duration) {
+	usual := k.rate
+	k.rate = 1500
+	k.wait(under)
+	k.rate = usual
+}
+
 func TestKeysFindALoneCopyWithADamagedAddress(t *testing.T) {
-	t.Parallel()
-	behind := func(traffic time.Duration) (recovered, sent int) {
-		c := newCluster(1)
-		quietUndamagedFleet(&c.shape)
-		c.nodes, c.fleetSize = 3, 500
-		if err := c.run(func() {
-			k, usual := c.newSecondChance(sim.AddrPrefix), c.rate
-			k.awaitReadings(0)
-			k.hearWithoutAddress()
-			k.awaitVerdicts()
-			c.rate = 1500
-			c.wait(traffic)
-			c.rate = usual
-			k.importKeys()
-			c.wait(patience / 2)
-			recovered, sent = k.rebuilt(), len(k.sent)
-		}); err != nil {
-			t.Fatal(err)
+	throughUpsets(t, sim.AddrPrefix, func(k *secondChance) {
+		k.awaitReadings(0)
+		k.hearWithoutAddress()
+		k.awaitVerdicts()
+		k.bury(5 * time.Second)
+		k.importKeys()
+		k.wait(k.spell(20 * time.Second)) // the sweep follows the keys' own pass
+	})
+}
+
+func TestKeysFindARecentCopyWithADamagedAddress(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.awaitReadings(0)
+		k.hearWithoutAddress()
+		k.awaitVerdicts()
+		k.importKeys()
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+func TestKeysFindCopiesThatHaveAllLostTheirAddress(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.keptBytes = 1000 }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.awaitReadings(0)
+		for _, tx := range k.sent {
+			early, late := k.garbled(tx, 15, 21), k.garbled(tx, 29, 35)
+			early[1], late[1] = early[1]^0xff, late[1]^0xff
+			early[0], late[2] = early[0]^1, late[2]^1
+			k.hear(0, tx, early, 0)
+			k.hear(1, tx, late, 0)
 		}
-		return recovered, sent
-	}
-	if recovered, sent := behind(0); recovered != sent {
-		t.Errorf("%d of %d recent ones were recovered", recovered, sent)
-	}
-	knownbug.Expect(t, "damaged-address-before-keys", func() error {
-		if recovered, sent := behind(5 * time.Second); recovered != sent {
-			return fmt.Errorf("%d of %d older ones were recovered", recovered, sent)
-		}
-		return nil
+		k.awaitVerdicts()
+		k.bury(3 * time.Second)
+		k.importKeys()
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+func TestKeysFindAnOldSiblingWithADamagedAddress(t *testing.T) {
+	scenario(t, 1000, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.fleetSize, s.keptBytes = 3, 1, 1500, 1000 }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.awaitReadings(0)
+		k.hearHalves(0, 0)
+		k.awaitVerdicts()
+		k.bury(45 * time.Second)
+		k.importKeys()
+		k.awaitReadings(len(k.sent))
 	})
 }
 
@@ -437,14 +462,12 @@ func TestASecondPassOutlastsANodeThatDiesInItsSearch(t *testing.T) {
 
 func TestALateCopyFindsItsSiblingBeyondTheRecentVerdicts(t *testing.T) {
 	scenario(t, 1000, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.fleetSize = 3, 1, 1500 }, func(c *cluster) {
-		k, usual := c.newSecondChance(sim.AddrPrefix), c.rate
+		k := c.newSecondChance(sim.AddrPrefix)
 		k.importKeys()
 		k.awaitReadings(0)
 		k.hearHalves(0, time.Minute)
 		k.awaitVerdicts()
-		c.rate = 1500
-		c.wait(45 * time.Second)
-		c.rate = usual
+		k.bury(45 * time.Second)
 		k.awaitReadings(len(k.sent))
 	})
 }

@@ -126,7 +126,7 @@ func (c *cluster) hold(s *subscriber, shard uint32) (children []uint32) {
 // replay fetches a span that is in doubt, and then settles it. What fails is listed again later.
 func (c *cluster) replay(span *api.Span, node uint32) {
 	var batches []*api.ReadingBatch
-	err := c.stream(node, api.Feed_Replay_FullMethodName, &api.ReplayRequest{Span: span}, timing.ClientSilence, func(stream *call) (bool, error) {
+	err := c.stream(node, api.Feed_Replay_FullMethodName, &api.ReplayRequest{Span: span, PassesErased: true}, timing.ClientSilence, func(stream *call) (bool, error) {
 		batch := new(api.ReadingBatch)
 		err := stream.RecvMsg(batch)
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica/consensus"
@@ -122,18 +123,19 @@ func TestANodeThatMissedASplitStandsInAfterAnAcceptedLoss(t *testing.T) {
 	})
 }
 
-func TestEveryShardServesWhileFourOfSixNodesAreUp(t *testing.T) {
+func TestEveryShardServesWhileFourOfSevenNodesAreUp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(1)
-	c.nodes, c.shards = 6, 4
-	knownbug.Expect(t, "two-nodes-stop-a-shard", func() (waits error) {
+	c.nodes, c.shards, c.size = 7, 4, quorum.MaxSize
+	knownbug.Expect(t, "minority-stops-a-shard", func() (waits error) {
 		if err := c.run(func() {
 			c.withoutMajority(func() {
 				nodes := c.topology().Shards[0].Nodes
-				c.machine(nodes[0]).kill()
-				c.machine(nodes[1]).kill()
+				for _, id := range nodes[:3] {
+					c.machine(id).kill()
+				}
 				c.wait(timing.Deadline)
-				if r := c.replicaOn(c.machine(nodes[2]), 0); r.Leader == 0 {
+				if r := c.replicaOn(c.machine(nodes[3]), 0); r.Leader == 0 {
 					waits = errors.New(r.Waiting)
 				}
 			})

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -18,18 +16,17 @@ import (
 )
 
 // copyDays writes the fullest day book of the nodes that answer, and an empty day after it.
-func copyDays(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn) error {
+func copyDays(ctx context.Context, w *writer, nodes map[uint32]node) error {
 	const patience = 5 * time.Second
-	var fullest control.PeerClient
+	var fullest node
 	var days []uint32
 	var silence error
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
-		node := control.NewPeerClient(nodes[id])
 		asking, cancel := context.WithTimeout(ctx, patience)
-		list, err := node.ListDays(asking, &control.ListDaysRequest{})
+		list, err := nodes[id].ListDays(asking, &control.ListDaysRequest{})
 		cancel()
 		if silence = errors.Join(silence, err); err == nil && (fullest == nil || len(list.AsOfUnixMs) > len(days)) {
-			fullest, days = node, slices.Sorted(maps.Keys(list.AsOfUnixMs))
+			fullest, days = nodes[id], slices.Sorted(maps.Keys(list.AsOfUnixMs))
 		}
 	}
 	if fullest == nil {

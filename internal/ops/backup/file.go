@@ -1,13 +1,16 @@
-// Package backup copies a running cluster to one encrypted file, and makes a new
-// cluster's directories from that file. Either holds at most two copies of one shard in memory.
+// Package backup copies a running cluster to one encrypted file, by hand or on a schedule, and makes
+// a new cluster's directories from that file. A restore holds one shard at a time in memory.
 //
-// The file is in the age format (age-encryption.org/v1), under a passphrase. Inside it is
+// The file is in the age format (age-encryption.org/v1). Inside it is
 //
 //	| "reweave-backup" | version (1) | a zstd stream |
 //
 // The stream is protobuf messages, each after its length as a varint: a control.BackupHead,
 // and then for each live or sealed shard in turn the control.Chunks of its snapshot, and an empty one.
 // If the head says so, the control.Days of a day book follow, and an empty one.
+//
+// Version 1 is under a passphrase. Version 2 is a scheduled backup, under a public key. In that, a
+// control.KnownErasures comes before each shard's chunks, and those together are an envelope of the snapshot.
 package backup
 
 import (
@@ -27,13 +30,18 @@ import (
 )
 
 const (
-	magic   = "reweave-backup"
-	version = 1
+	magic = "reweave-backup"
 	// maxMessage holds the largest topology, and a roster of 100,000 stations in a rotation.
 	maxMessage = 64 << 20
 )
 
+// version is that of a file.
+type version byte
+
+const manual, scheduled version = 1, 2
+
 var (
+	errKey        = errors.New("it is encrypted to another key")
 	errPassphrase = errors.New("the passphrase is wrong")
 	errNotBackup  = errors.New("it is not a Reweave backup, or its start is damaged")
 	errDamaged    = errors.New("it is cut short or damaged")
@@ -44,12 +52,12 @@ type writer struct {
 	packed    *zstd.Encoder
 }
 
-func newWriter(file io.Writer, key age.Recipient) (*writer, error) {
+func newWriter(file io.Writer, key age.Recipient, v version) (*writer, error) {
 	encrypted, err := age.Encrypt(file, key)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := encrypted.Write(append([]byte(magic), version)); err != nil {
+	if _, err := encrypted.Write(append([]byte(magic), byte(v))); err != nil {
 		return nil, err
 	}
 	packed, err := zstd.NewWriter(encrypted, zstd.WithEncoderLevel(zstd.SpeedFastest))
@@ -66,12 +74,18 @@ func (w *writer) write(m proto.Message) error {
 
 func (w *writer) close() error { return errors.Join(w.packed.Close(), w.encrypted.Close()) }
 
-type reader struct{ messages *bufio.Reader }
+type reader struct {
+	messages *bufio.Reader
+	version  version
+}
 
-func newReader(file io.Reader, key age.Identity) (*reader, error) {
-	plain, err := age.Decrypt(file, key)
+func newReader(file io.Reader, keys ...age.Identity) (*reader, error) {
+	plain, err := age.Decrypt(file, keys...)
 	if errors.As(err, new(*age.NoIdentityMatchError)) {
-		return nil, errPassphrase
+		if _, isPassphrase := keys[0].(*age.ScryptIdentity); isPassphrase {
+			return nil, errPassphrase
+		}
+		return nil, errKey
 	} else if err != nil {
 		return nil, errNotBackup // the cause would quote the file, which may be a key
 	}
@@ -81,11 +95,11 @@ func newReader(file io.Reader, key age.Identity) (*reader, error) {
 		return nil, fmt.Errorf("%w (%v)", errDamaged, err) //nolint:errorlint // as in read
 	case string(start[:len(magic)]) != magic:
 		return nil, errNotBackup
-	case start[len(magic)] != version:
-		return nil, fmt.Errorf("it has format version %d, and this release reads %d", start[len(magic)], version)
+	case version(start[len(magic)]) != manual && version(start[len(magic)]) != scheduled:
+		return nil, fmt.Errorf("it has format version %d, and this release reads up to %d", start[len(magic)], scheduled)
 	}
 	unpacked, err := zstd.NewReader(plain, zstd.WithDecoderConcurrency(1)) // which needs no closing
-	return &reader{bufio.NewReader(unpacked)}, err
+	return &reader{bufio.NewReader(unpacked), version(start[len(magic)])}, err
 }
 
 func (r *reader) read(m proto.Message) error {

@@ -36,7 +36,7 @@ func TestEveryCutOrChangeIsRefused(t *testing.T) {
 	source, content := rand.NewChaCha8([32]byte{1}), make([]byte, 200_000)
 	_, _ = source.Read(content)
 	var file bytes.Buffer
-	w := must(newWriter(&file, key.Recipient()))
+	w := must(newWriter(&file, key.Recipient(), manual))
 	if err := errors.Join(w.write(&control.Chunk{Data: content[:9]}), w.write(&control.Chunk{Data: content[9:]}), w.write(&control.Chunk{}), w.close()); err != nil {
 		t.Fatal(err)
 	}
@@ -65,9 +65,9 @@ func TestEveryCutOrChangeIsRefused(t *testing.T) {
 func TestALaterVersionIsNamed(t *testing.T) {
 	var file bytes.Buffer
 	w := must(age.Encrypt(&file, key.Recipient()))
-	must(w.Write([]byte("reweave-backup\x02")))
+	must(w.Write([]byte("reweave-backup\x03")))
 	must(0, w.Close())
-	if _, err := readOne(file.Bytes()); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := readOne(file.Bytes()); err == nil || !strings.Contains(err.Error(), "format version 3") {
 		t.Error(err)
 	}
 }
@@ -77,7 +77,7 @@ func FuzzContent(f *testing.F) {
 	f.Add([]byte("\x00\x03\x0a\x01x\x00"))
 	f.Fuzz(func(t *testing.T, messages []byte) {
 		var file bytes.Buffer
-		w := must(newWriter(&file, key.Recipient()))
+		w := must(newWriter(&file, key.Recipient(), manual))
 		must(w.packed.Write(messages))
 		must(0, w.close())
 		if _, err := Open(bytes.NewReader(file.Bytes()), key); err == nil {

@@ -11,11 +11,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"filippo.io/age"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -27,6 +29,7 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/roster"
+	"fernmoor.example/reweave/internal/store/envelope"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -38,23 +41,54 @@ type Backup struct {
 	rest      *reader
 	hasDays   bool
 	roster    *api.NodeStatus
+	// These two are only for a scheduled one.
+	keys     []age.Identity
+	erasures *erasureRecords
 }
 
-// Open begins to read a backup.
+// Open begins to read a backup that was taken by hand.
 func Open(file io.Reader, key age.Identity) (*Backup, error) {
-	r, err := newReader(file, key)
+	b, head, err := openHead(file, key)
 	if err != nil {
 		return nil, err
 	}
-	var head control.BackupHead
-	if err := r.read(&head); err != nil {
-		return nil, err
+	b.Authority, err = pki.ParseAuthority(head.Authority)
+	return b, err
+}
+
+func openHead(file io.Reader, keys ...age.Identity) (*Backup, *control.BackupHead, error) {
+	r, err := newReader(file, keys...)
+	if err != nil {
+		return nil, nil, err
+	}
+	head := new(control.BackupHead)
+	if err := r.read(head); err != nil {
+		return nil, nil, err
 	}
 	if level := head.Topology.GetLevel(); level > levels.Newest {
-		return nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, levels.Newest)
+		return nil, nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, levels.Newest)
 	}
-	authority, err := pki.ParseAuthority(head.Authority)
-	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r, head.HasDays, head.Roster}, err
+	return &Backup{Taken: time.Unix(head.TakenUnix, 0), Topology: cmp.Or(head.Topology, &api.Topology{}), rest: r, hasDays: head.HasDays, roster: head.Roster, keys: keys}, head, nil
+}
+
+// nextShard returns a snapshot, and the erasures that it may lack.
+func (b *Backup) nextShard(ctx context.Context) (io.Reader, []*control.ErasureRecord, error) {
+	if b.rest.version == manual {
+		return &snapshot{reader: b.rest}, nil, nil
+	}
+	var known control.KnownErasures
+	if err := b.rest.read(&known); err != nil {
+		return nil, nil, err
+	}
+	lacked, err := b.erasures.other(ctx, known.Names)
+	if err != nil {
+		return nil, nil, err
+	}
+	content, err := envelope.Read(&snapshot{reader: b.rest}, b.keys...)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w (%v)", errDamaged, err) //nolint:errorlint // as in read
+	}
+	return content, lacked, nil
 }
 
 // Restored describes a new cluster.
@@ -69,6 +103,8 @@ type Restored struct {
 	Torn []uint64
 	// Rekeyed has the meters that a witness has readings of under another AppSKey than the backup's.
 	Rekeyed map[uint64]bool
+	// Erased has the meters whose erasures, from after the backup began, have been repeated.
+	Erased map[uint64]bool
 	// Consumers has the names that the backup knows.
 	Consumers map[string]bool
 }
@@ -80,7 +116,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}, listings: listings{maphash.MakeSeed(), map[uint32][]uint64{}}}
-	r.Rekeyed, r.Consumers = map[uint64]bool{}, map[string]bool{}
+	r.Rekeyed, r.Erased, r.Consumers = map[uint64]bool{}, map[uint64]bool{}, map[string]bool{}
 	now := time.Now().Truncate(time.Second)
 	// This second names the restore, so no other may begin in it.
 	defer func() { time.Sleep(min(time.Until(now.Add(time.Second)), time.Second)) }()
@@ -89,6 +125,14 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		return Restored{}, err
 	}
 	r.Topology.RestoreSalt = rand.Uint64()
+	if plan := b.Topology.Backups; plan != nil {
+		if r.Topology.Backups, err = withAuthority(plan, b.Authority); errors.Is(err, ErrForeignKey) {
+			r.Topology.Backups = proto.CloneOf(plan) // a later authority stays from a key that it has replaced
+		} else if err != nil {
+			return Restored{}, err
+		}
+		r.Topology.Backups.SinceUnix, r.Topology.Backups.LastUnix = now.Unix(), 0
+	}
 	witnesses.name(r.Topology)
 	// This is at any level. No log depends on it, and an earlier release passes over it.
 	r.recovery = &api.Recovery{Name: r.Topology.RestoreSalt, BeganUnix: topology.RestoreOf(r.Topology), BackupUnix: max(b.Taken.Unix(), 1)}
@@ -162,9 +206,10 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 		return err
 	}
 	for _, number := range r.shards.All() {
-		if err := r.restoreShard(ctx, number, &snapshot{reader: from.rest}); err != nil {
+		if err := r.restoreShard(ctx, number, from); err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
+		runtime.GC() // or the next would be read in beside it
 	}
 	if from.hasDays {
 		if err := r.restoreDays(dir, from.rest); err != nil {
@@ -177,16 +222,25 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 	if err := dir.WriteCredentials(from.Authority, r.Topology); err != nil {
 		return err
 	}
-	return r.storeRecovery(dir)
-}
-
-// storeRecovery gives the nodes what is known only at the end: the witnesses' counts, and the one credential that is admitted.
-func (r *restorer) storeRecovery(dir provision.Dir) error {
-	admin, err := pki.LoadCredential(dir.Admin())
-	if err != nil {
+	if r.Topology.Backups == nil {
+		return r.storeRecovery(dir.Admin())
+	}
+	if err := IssueCredential(from.Authority, r.Topology, CredentialIn(dir)); err != nil {
 		return err
 	}
-	r.recovery.Admitted = []string{pki.Serial(admin.Certificate())}
+	return r.storeRecovery(dir.Admin(), CredentialIn(dir))
+}
+
+// storeRecovery gives the nodes what is known only at the end: the witnesses' counts, and the new credentials, which are admitted.
+func (r *restorer) storeRecovery(credentials ...string) (err error) {
+	for _, path := range credentials {
+		credential, err := pki.LoadCredential(path)
+		if err != nil {
+			return err
+		}
+		r.recovery.Admitted = append(r.recovery.Admitted, pki.Serial(credential.Certificate()))
+	}
+	slices.Sort(r.recovery.Admitted)
 	for _, n := range r.nodes {
 		err = errors.Join(err, n.StoreTopology(r.Topology))
 	}
@@ -201,9 +255,13 @@ func (r *restorer) close() (err error) {
 }
 
 // restoreShard brings the first replica up to date, and copies the others from it.
-func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader) error {
+func (r *restorer) restoreShard(ctx context.Context, number int, from *Backup) error {
+	content, erasures, err := from.nextShard(ctx)
+	if err != nil {
+		return err
+	}
 	members := r.Topology.Shards[number].Nodes
-	first, err := r.receive(members[0], number, from)
+	first, err := r.receive(members[0], number, content)
 	if err != nil {
 		return err
 	}
@@ -212,12 +270,16 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader)
 	if err != nil {
 		return err
 	}
+	// This comes second, to cover the rows that the witnesses' readings have added.
+	if err := r.repeatErasures(first, number, erasures); err != nil {
+		return err
+	}
 	salt := rand.Uint64()
 	for _, id := range members[1:] {
 		in, out := io.Pipe()
 		var sending sync.WaitGroup
-		sending.Go(func() { out.CloseWithError(first.Send(out)) })
-		other, err := r.receive(id, number, in)
+		sending.Go(func() { out.CloseWithError(first.SendFiles(out)) })
+		other, err := r.nodes[id].Copy(first, in)
 		in.Close()
 		sending.Wait()
 		if err == nil {

@@ -79,7 +79,7 @@ func (r *restorer) passOn(s stretch, reader uint32, owners map[uint32]bool) (err
 var errNotClosed = errors.New("the counters of some readings cannot be closed")
 
 // closeStrays asks once for each number, parents first, so that each meter's readings are in order.
-func (r *restorer) closeStrays(ctx context.Context, state shard.Restoring, number uint32, end uint64) error {
+func (r *restorer) closeStrays(ctx context.Context, state *shard.Witnessing, number uint32, end uint64) error {
 	var wanted []stretch
 	for _, s := range r.strays[number] {
 		// A descendant begins in its parent's era, or later. One of an earlier era was undone by a restore before the backup.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
@@ -26,7 +26,9 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/store/envelope"
 )
 
 const (
@@ -42,78 +44,176 @@ var ErrSplit = errors.New("a shard was split meanwhile")
 // ErrRaised ends a backup whose shards may be of a later level of formats than its topology says.
 var ErrRaised = errors.New("the upgrade was made final meanwhile")
 
+// node is what a backup asks of one. Both kinds of credential have a way to ask it.
+type node interface {
+	Export(context.Context, *control.ExportRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[control.Chunk], error)
+	GetTopology(context.Context, *api.GetTopologyRequest, ...grpc.CallOption) (*api.Topology, error)
+	GetStatus(context.Context, *api.StatusRequest, ...grpc.CallOption) (*api.NodeStatus, error)
+	ListDays(context.Context, *control.ListDaysRequest, ...grpc.CallOption) (*control.DayList, error)
+	GetDay(context.Context, *control.DayRequest, ...grpc.CallOption) (*control.Day, error)
+}
+
 // Take writes a backup of a running cluster. Each shard is copied from its leader, at a moment of its own.
 // It tells holed of each shard that lacks some records, because they are damaged on every replica.
 func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki.Authority, top *api.Topology, holed func(shard uint32)) error {
-	nodes, err := connect(authority, top)
-	defer func() {
-		for _, conn := range nodes {
-			_ = conn.Close()
+	conns, err := connectAsNode(authority, top)
+	defer conns.close()
+	if err != nil {
+		return err
+	}
+	c := copier{nodes: map[uint32]node{}, holed: holed}
+	for id, conn := range conns {
+		c.nodes[id] = struct {
+			control.BackupClient
+			control.PeerClient
+		}{control.NewBackupClient(conn), control.NewPeerClient(conn)}
+	}
+	head := &control.BackupHead{Topology: top}
+	if head.Authority, err = authority.MarshalText(); err != nil {
+		return err
+	}
+	if c.out, err = newWriter(file, key, manual); err != nil {
+		return err
+	}
+	return c.copyAll(ctx, head)
+}
+
+// takeScheduled is Take for the holder of a backup credential.
+func takeScheduled(ctx context.Context, file io.Writer, conns connections, top *api.Topology, erasures *recorded, holed func(shard uint32)) error {
+	c := copier{nodes: map[uint32]node{}, holed: holed, recipient: top.Backups.Recipient, erasures: erasures}
+	for id, conn := range conns {
+		c.nodes[id] = control.NewSchedulerClient(conn)
+	}
+	for _, theirs := range topologies(ctx, c.nodes) { // a node that is cut off would give one that lacks revocations
+		if topology.Compare(theirs, top) > 0 && theirs.Backups.GetRecipient() == c.recipient {
+			top = theirs
 		}
-	}()
+	}
+	key, err := envelope.Recipient(c.recipient)
 	if err != nil {
 		return err
 	}
-	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top, HasDays: topology.Has(top, levels.BackedUpDays)}
-	head.Authority, err = authority.MarshalText()
+	if c.out, err = newWriter(file, key, scheduled); err != nil {
+		return err
+	}
+	return c.copyAll(ctx, &control.BackupHead{Topology: top})
+}
+
+// copier writes one backup.
+type copier struct {
+	nodes map[uint32]node
+	out   *writer
+	holed func(shard uint32)
+	// These two are only for a scheduled one.
+	recipient string
+	erasures  *recorded
+}
+
+func (c copier) copyAll(ctx context.Context, head *control.BackupHead) error {
+	top, began := head.Topology, time.Now()
+	statuses, err := statusesOf(ctx, c.nodes)
 	if err != nil {
 		return err
 	}
-	if head.Roster, err = rosterOf(ctx, nodes); err != nil {
-		return err
-	}
-	w, err := newWriter(file, key)
-	if err != nil {
-		return err
-	}
-	if err := w.write(head); err != nil {
+	head.TakenUnix, head.Roster, head.HasDays = earliestTime(began, statuses).Unix(), rosterOf(statuses), topology.Has(top, levels.BackedUpDays)
+	if err := c.out.write(head); err != nil {
 		return err
 	}
 	shards := shardmap.Of(top)
 	for _, number := range shards.All() {
 		// During a move, or if its usual leader is down, any node may lead it.
-		order := append([]uint32{top.Shards[number].Nodes[0]}, slices.Sorted(maps.Keys(nodes))...)
-		if err := copyShard(ctx, w, nodes, order, &control.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number)}, holed); status.Code(err) == codes.Aborted {
+		order := append([]uint32{top.Shards[number].Nodes[0]}, slices.Sorted(maps.Keys(c.nodes))...)
+		if err := c.copyShard(ctx, order, &control.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number), Recipient: c.recipient}); status.Code(err) == codes.Aborted {
 			return ErrSplit
 		} else if err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 	}
 	if head.HasDays {
-		if err := copyDays(ctx, w, nodes); err != nil {
+		if err := copyDays(ctx, c.out, c.nodes); err != nil {
 			return err
 		}
 	}
-	if raisedAbove(ctx, nodes, top.Level) {
+	// A shard takes up a level only after its leader's node has.
+	if slices.ContainsFunc(topologies(ctx, c.nodes), func(now *api.Topology) bool { return now.Level > top.Level }) {
 		return ErrRaised
 	}
-	return w.close()
+	return c.out.close()
 }
 
-// raisedAbove asks every node, since a shard takes up a level only after its leader's node has.
-func raisedAbove(ctx context.Context, nodes map[uint32]*grpc.ClientConn, level uint32) bool {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+// earliestTime dates a backup. A restored cluster asks for what was acknowledged since by the nodes' clocks, so this machine's must not put it later.
+func earliestTime(own time.Time, nodes []*api.NodeStatus) time.Time {
+	for _, n := range nodes {
+		if theirs := time.UnixMilli(n.NowUnixMs); n.NowUnixMs != 0 && theirs.Before(own) {
+			own = theirs
+		}
+	}
+	return own
+}
+
+// askAll returns the answers that come in time, and the others' errors.
+func askAll[Answer any](ctx context.Context, nodes map[uint32]node, patience time.Duration, ask func(context.Context, node) (Answer, error)) (answers []Answer, silence error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var raised atomic.Bool
+	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, conn := range nodes {
+	for _, n := range nodes {
 		asking.Go(func() {
-			if now, _ := control.NewPeerClient(conn).GetTopology(ctx, &api.GetTopologyRequest{}); now.GetLevel() > level {
-				raised.Store(true)
+			answer, err := ask(ctx, n)
+			mu.Lock()
+			defer mu.Unlock()
+			if silence = errors.Join(silence, err); err == nil {
+				answers = append(answers, answer)
 			}
 		})
 	}
 	asking.Wait()
-	return raised.Load()
+	return answers, silence
 }
 
-// connect makes a credential that lasts a day, and never leaves this process.
-func connect(authority *pki.Authority, top *api.Topology) (map[uint32]*grpc.ClientConn, error) {
+func topologies(ctx context.Context, nodes map[uint32]node) []*api.Topology {
+	all, _ := askAll(ctx, nodes, 3*time.Second, func(ctx context.Context, n node) (*api.Topology, error) {
+		return n.GetTopology(ctx, &api.GetTopologyRequest{})
+	})
+	return all
+}
+
+// connections are by node.
+type connections map[uint32]*grpc.ClientConn
+
+func (all connections) close() {
+	for _, conn := range all {
+		_ = conn.Close()
+	}
+}
+
+// connect's result must be closed, also after an error.
+// connectAsNode is how the nodes know that a caller has the authority. The credential never leaves the process.
+func connectAsNode(authority *pki.Authority, top *api.Topology) (connections, error) {
 	credential, err := authority.ForRestore(topology.RestoreOf(top)).Issue(pki.NodeIdentity(callerID), nil, 24*time.Hour)
 	if err != nil {
 		return nil, err
 	}
-	nodes := map[uint32]*grpc.ClientConn{}
+	return connect(credential, top)
+}
+
+// askAny tries the nodes in turn until one does what is asked. It outlasts a failover.
+func (all connections) askAny(ctx context.Context, ask func(context.Context, *grpc.ClientConn) error) (err error) {
+	for giveUp := time.Now().Add(leaderPatience); time.Now().Before(giveUp) && ctx.Err() == nil; loop.Sleep(ctx, loop.System, time.Second) {
+		for _, conn := range all {
+			asking, cancel := context.WithTimeout(ctx, 5*time.Second)
+			err = ask(asking, conn)
+			if cancel(); err == nil {
+				return nil
+			}
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func connect(credential *pki.Credential, top *api.Topology) (connections, error) {
+	nodes, retry := connections{}, backoff.DefaultConfig
+	retry.MaxDelay = 2 * time.Second // an erasure waits for a node that has returned
 	for _, n := range top.Nodes {
 		if n.State == api.NodeState_NODE_STATE_REMOVED {
 			continue
@@ -126,7 +226,7 @@ func connect(authority *pki.Authority, top *api.Topology) (map[uint32]*grpc.Clie
 			return nil
 		}
 		conn, err := grpc.NewClient("passthrough:///"+n.Address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithNoProxy(),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 3 * time.Second}),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 3 * time.Second}),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{})))
 		if err != nil {
 			return nodes, err
@@ -136,13 +236,12 @@ func connect(authority *pki.Authority, top *api.Topology) (map[uint32]*grpc.Clie
 	return nodes, nil
 }
 
-func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn, order []uint32, request *control.ExportRequest, holed func(uint32)) error {
+func (c copier) copyShard(ctx context.Context, order []uint32, request *control.ExportRequest) error {
 	for giveUp := time.Now().Add(leaderPatience); ; time.Sleep(200 * time.Millisecond) {
 		var refusals error
 		for _, id := range order {
-			began, err := export(ctx, w, control.NewBackupClient(nodes[id]), request, holed)
-			switch code := status.Code(err); {
-			case began || code != codes.Unavailable:
+			began, err := c.export(ctx, c.nodes[id], request)
+			if began || status.Code(err) != codes.Unavailable {
 				return err
 			}
 			refusals = errors.Join(refusals, errors.New(status.Convert(err).Message()))
@@ -154,22 +253,30 @@ func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn
 }
 
 // export reports whether it wrote anything.
-func export(ctx context.Context, w *writer, node control.BackupClient, request *control.ExportRequest, holed func(uint32)) (began bool, err error) {
-	stream, err := node.Export(ctx, request)
+func (c copier) export(ctx context.Context, from node, request *control.ExportRequest) (began bool, err error) {
+	known, captured := &control.KnownErasures{}, func() {}
+	if c.erasures != nil {
+		known.Names, captured = c.erasures.hold()
+		defer captured()
+	}
+	stream, err := from.Export(ctx, request)
 	if err != nil {
 		return false, err
 	}
 	for ; ; began = true {
 		chunk, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
+		if captured(); errors.Is(err, io.EOF) {
 			if stream.Trailer().Get(control.ExportHasHoles) != nil {
-				holed(request.Shard)
+				c.holed(request.Shard)
 			}
-			return true, w.write(&control.Chunk{})
+			return true, c.out.write(&control.Chunk{})
 		} else if err != nil {
 			return began, err
 		}
-		if err := w.write(chunk); err != nil {
+		if !began && c.erasures != nil {
+			err = c.out.write(known)
+		}
+		if err := errors.Join(err, c.out.write(chunk)); err != nil {
 			return true, err
 		}
 	}

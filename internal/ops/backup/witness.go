@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -45,9 +46,13 @@ type Witnesses struct {
 func (ws Witnesses) name(t *api.Topology) {
 	history, needed := topology.NextHistory(t, rand.Uint64()), topology.Has(t, levels.NamedHistories)
 	for _, w := range ws.All {
-		place, names := w.Place(), map[uint64]bool{}
+		place, names := w.Place().Clone(), map[uint64]bool{}
 		for shard := range place.Eras {
-			names[place.History(shard)], needed = true, needed || place.History(shard) != 0
+			needed = needed || place.History(shard) != 0
+		}
+		place.Adopt(&api.Topology{Histories: append(slices.Clip(t.Histories), history)}) // as its forwarder will
+		for shard := range place.Eras {
+			names[place.History(shard)] = true
 		}
 		if w.Consumer() != "" && len(names) > 0 {
 			history.Witnesses = append(history.Witnesses, &api.Witness{Consumer: w.Consumer(), Histories: slices.Sorted(maps.Keys(names))})
@@ -58,13 +63,22 @@ func (ws Witnesses) name(t *api.Topology) {
 	}
 }
 
-// closeCounters closes those of a stretch's readings that belong to a shard, and returns the witness's cursor.
+// stores returns the witnesses', by their consumers' names.
+func (r *restorer) stores() map[string]record.Stores {
+	stores := map[string]record.Stores{}
+	for _, w := range r.witnesses.All {
+		stores[w.Consumer()] = record.Stores(topology.WitnessBit(r.Topology, w.Consumer()))
+	}
+	return stores
+}
+
+// closeCounters tells a shard of those of a stretch's readings that are its own, and returns the witness's cursor.
 // The witness may lack some if the operator allows it.
-func (r *restorer) closeCounters(ctx context.Context, state shard.Restoring, number uint32, s stretch, seen func(offset uint64)) (cursor uint64, err error) {
-	others := map[uint32]bool{}
+func (r *restorer) closeCounters(ctx context.Context, state *shard.Witnessing, number uint32, s stretch, seen func(offset uint64)) (cursor uint64, err error) {
+	others, store := map[uint32]bool{}, r.stores()[r.witnesses.All[s.witness].Consumer()]
 	cursor, err = r.witnesses.All[s.witness].Delivered(ctx, s.number, s.from, func(offset uint64, d shard.Delivery) {
 		if owner := r.shardOf(d.Addr); owner == number {
-			if state.Close(d) {
+			if state.Add(d, store) {
 				r.Rekeyed[d.EUI] = true
 			}
 			r.Witnessed++
@@ -89,6 +103,13 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 	state := shard.Restoring{State: replica.State()}
 	end, resume := state.Reopen(), replica.End()
 	r.endUnlisted(state, number)
+	witnessing := state.Witness(topology.HeardUntilMs(r.recovery), r.stores())
+	if witnessing.Recalls() {
+		for len(r.recovery.BackupEnds) <= int(number) {
+			r.recovery.BackupEnds = append(r.recovery.BackupEnds, 0)
+		}
+		r.recovery.Recalls, r.recovery.BackupEnds[number] = true, end
+	}
 	for _, lag := range state.Lags() {
 		r.Consumers[lag.Name] = true
 	}
@@ -106,7 +127,7 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 				from = min(from, beforeEraOf(sample.Offset))
 			}
 		}
-		cursor, err := r.closeCounters(ctx, state, number, stretch{i, number, from}, func(offset uint64) {
+		cursor, err := r.closeCounters(ctx, witnessing, number, stretch{i, number, from}, func(offset uint64) {
 			reach(offset + 1)
 			passedEnd = passedEnd || numbering.Continues(end, offset)
 		})
@@ -122,11 +143,19 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 			resume = min(resume, owed)
 		}
 	}
-	if err := r.closeStrays(ctx, state, number, end); err != nil {
+	if err := r.closeStrays(ctx, witnessing, number, end); err != nil {
 		return 0, err
 	}
-	taken := max(topology.OwnHistory(r.Topology).GetEra(), 1) - 1
-	return max(state.Rejoin(slices.Sorted(maps.Values(reached)), resume, taken), r.laterEra) + 1, nil
+	witnessing.Finish()
+	history, cursors := topology.OwnHistory(r.Topology), slices.Sorted(maps.Values(reached))
+	for _, cursor := range cursors {
+		if history != nil && !forks.Shares(cursor, replica.End()) {
+			from, to := forks.Around(cursor, replica.End())
+			history.Foreign = append(history.Foreign, &api.ForeignOffsets{Shard: number, From: from, To: to})
+		}
+	}
+	taken := max(history.GetEra(), 1) - 1
+	return max(state.Rejoin(cursors, resume, taken), r.laterEra) + 1, nil
 }
 
 func beforeEraOf(offset uint64) uint64 { return max(offset>>api.EraShift<<api.EraShift, 1) - 1 }

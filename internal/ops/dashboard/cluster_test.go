@@ -167,7 +167,7 @@ func (c *fakeCluster) GetAccounts(_ context.Context, r *api.AccountsRequest) (*a
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tally, today := &api.Tally{Delivered: 9000 + c.late, Rescued: 700, Lost: 80, AirtimeUs: 95, AirtimeWithoutUs: 100}, uint32(time.Now().Unix()/86400)
-	all := &api.Accounts{UntilDay: r.UntilDay, Types: []*api.TypeAccount{{Type: formula, Tally: tally}}}
+	all := &api.Accounts{UntilDay: r.UntilDay, SilentMeters: new(uint64(fakeShards)), Types: []*api.TypeAccount{{Type: formula, Tally: tally}}}
 	for _, day := range []uint32{today - 3, today - 1} {
 		if day >= r.SinceDay && (r.UntilDay == 0 || day <= r.UntilDay) {
 			all.Days = append(all.Days, &api.DayAccount{Day: day, Tally: tally})
@@ -201,4 +201,8 @@ func serve(t *testing.T, source Source) *Viewer {
 		}
 	})
 	return v
+}
+
+func (c *fakeCluster) FindMeters(context.Context, ...string) ([]*api.MeterInfo, error) {
+	return nil, nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
@@ -104,7 +104,7 @@ func worstMeters(cluster *api.ClusterStatus) []report.WorstMeter {
 	var worst []report.WorstMeter
 	for _, t := range all {
 		eui := frame.EUI64(t.DevEui)
-		if len(worst) < leader.WorstListed && !slices.ContainsFunc(worst, func(m report.WorstMeter) bool { return m.DevEUI == eui }) {
+		if len(worst) < stats.WorstListed && !slices.ContainsFunc(worst, func(m report.WorstMeter) bool { return m.DevEUI == eui }) {
 			worst = append(worst, report.WorstMeter{DevEUI: eui, Profile: explain.ProfileName(t.Profile), Lost: t.Lost, Rescued: t.Recovered})
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 
@@ -33,10 +34,12 @@ func (v *Viewer) view(context.Context, url.Values) (any, error) {
 func (v *Viewer) explain(ctx context.Context, form url.Values) (any, error) {
 	var fcnt explain.Counter
 	var session explain.SessionID
-	eui, err := frame.ParseEUI64(field(form, "eui"))
-	err = errors.Join(err, fcnt.UnmarshalText([]byte(field(form, "fcnt"))), session.UnmarshalText([]byte(field(form, "session"))))
-	if err != nil {
+	if err := errors.Join(fcnt.UnmarshalText([]byte(field(form, "fcnt"))), session.UnmarshalText([]byte(field(form, "session")))); err != nil {
 		return nil, badInput(err)
+	}
+	eui, err := v.meter(ctx, field(form, "eui"))
+	if err != nil {
+		return nil, err
 	}
 	request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(fcnt), Session: uint64(session)}
 	explanation, err := v.source.Explain(ctx, request)
@@ -51,9 +54,9 @@ func (v *Viewer) explain(ctx context.Context, form url.Values) (any, error) {
 }
 
 func (v *Viewer) history(ctx context.Context, form url.Values) (any, error) {
-	eui, err := frame.ParseEUI64(field(form, "meter"))
+	eui, err := v.meter(ctx, field(form, "meter"))
 	if err != nil {
-		return nil, badInput(err)
+		return nil, err
 	}
 	period, err := periodFields(form, "since", "until")
 	if err != nil {
@@ -75,7 +78,21 @@ func (v *Viewer) report(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return report.Ask(ctx, v.source, period, time.Now())
+	var batteries []report.Battery
+	if text := field(form, "battery"); text != "" {
+		batteries = make([]report.Battery, 1)
+		if err := batteries[0].UnmarshalText([]byte(text)); err != nil {
+			return nil, badInput(err)
+		}
+	}
+	r, err := report.Ask(ctx, v.source, period, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	if err := r.AddBatteries(batteries); err != nil {
+		return nil, badInput(err)
+	}
+	return r, nil
 }
 
 func (v *Viewer) worst(ctx context.Context, _ url.Values) (any, error) {
@@ -91,7 +108,7 @@ func (v *Viewer) silent(ctx context.Context, _ url.Values) (any, error) {
 	return silentMeters(func(w io.Writer) error {
 		// A browser is handed the file whole, from this process's memory.
 		const mostBytes = 64 << 20
-		_, err := report.Export(ctx, v.source, report.Silent(time.Now()), &limited{w, mostBytes})
+		_, err := report.Export(ctx, v.source, report.Silent(time.Now()), report.NewRows(&limited{w, mostBytes}, false, report.Exported))
 		return err
 	}), nil
 }
@@ -118,6 +135,18 @@ func (v *Viewer) stations(ctx context.Context, _ url.Values) (any, error) {
 		return nil, err
 	}
 	return report.NewStations(cluster, accounts), nil
+}
+
+func (v *Viewer) meter(ctx context.Context, text string) (frame.EUI64, error) {
+	var name lookup.Name
+	if err := name.UnmarshalText([]byte(text)); err != nil {
+		return 0, badInput(err)
+	}
+	eui, err := lookup.Meter(ctx, v.source, name)
+	if unknown, is := errors.AsType[lookup.Unknown](err); is {
+		return 0, badInput(unknown)
+	}
+	return eui, err
 }
 
 func field(form url.Values, name string) string { return strings.TrimSpace(form.Get(name)) }

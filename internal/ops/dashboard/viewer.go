@@ -1,7 +1,7 @@
 // Package dashboard serves a live view of a cluster to a browser on the same
-// machine.
+// machine, or to a login proxy there.
 //
-// The viewer runs where the admin credential is, and asks the cluster over the
+// The viewer runs where its credential is, and asks the cluster over the
 // Admin API. Nodes serve no pages, so no secret crosses a network without TLS,
 // and the view outlives any node.
 package dashboard
@@ -16,12 +16,14 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 
@@ -29,6 +31,7 @@ import (
 type Source interface {
 	health.Source
 	report.Registry
+	lookup.Finder
 	GetAccounts(context.Context, *api.AccountsRequest) (*api.Accounts, error)
 	GetMeterHistory(context.Context, *api.MeterHistoryRequest) (*api.MeterHistory, error)
 	Explain(context.Context, *api.ExplainRequest) (*api.Explanation, error)
@@ -50,6 +53,8 @@ type Viewer struct {
 	// token keeps out the machine's other users and the browser's other pages.
 	// It is no cookie, because a browser sends those to every port of a host.
 	token string
+	// proxied says that a proxy adds the token, and that no browser has it.
+	proxied bool
 }
 
 // Listen opens a port, which must be on loopback: the viewer speaks plain HTTP.
@@ -60,7 +65,7 @@ func Listen(address string, source Source) (*Viewer, error) {
 	}
 	if !at.IP.IsLoopback() {
 		return nil, fmt.Errorf("dashboard: %s is not a loopback address, and readings must not cross a network without TLS; "+
-			"run the dashboard where the browser is, or forward its port with ssh -L", address)
+			"run the dashboard where the browser is, forward its port with ssh -L, or put a proxy with TLS on this machine", address)
 	}
 	listener, err := net.ListenTCP("tcp", at)
 	if err != nil {
@@ -71,7 +76,24 @@ func Listen(address string, source Source) (*Viewer, error) {
 
 // Link opens the dashboard for as long as this viewer runs. The token is in
 // the fragment, which a browser puts in no request and no Referer.
-func (v *Viewer) Link() string { return "http://" + v.listener.Addr().String() + "/#" + v.token }
+func (v *Viewer) Link() string {
+	address := "http://" + v.listener.Addr().String() + "/"
+	if v.proxied { // its token lasts, and so must stay out of logs
+		return address
+	}
+	return address + "#" + v.token
+}
+
+var proxyToken = regexp.MustCompile(`^[!-~]{16,}$`)
+
+// TrustProxy must come before Serve. It takes the token that a login proxy adds to the requests of those whom it has let in.
+func (v *Viewer) TrustProxy(token string) error {
+	if !proxyToken.MatchString(token) {
+		return errors.New("a token needs at least 16 characters of ASCII, and no space")
+	}
+	v.token, v.proxied = token, true
+	return nil
+}
 
 // Serve watches the cluster and serves the page until ctx ends.
 func (v *Viewer) Serve(ctx context.Context) error {
@@ -108,6 +130,11 @@ func (v *Viewer) Serve(ctx context.Context) error {
 func (v *Viewer) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+v.token)) != 1 {
+			if v.proxied { // a 401 would have the browser forget the user's login
+				(&failure{Message: "Open the dashboard through its proxy. If you have, the proxy does not add the header " +
+					"`Authorization: Bearer` with the token of REWEAVE_DASHBOARD_TOKEN.", code: http.StatusForbidden}).write(w)
+				return
+			}
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			(&failure{Message: "Open the whole link that `reweave dashboard` printed. Each run prints a new one. " +
 				"It then leads to what this address names.", code: http.StatusUnauthorized}).write(w)

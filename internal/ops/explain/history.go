@@ -15,13 +15,15 @@ func creditHistory(origins string, r *api.Reading) string {
 	if format == nil || len(r.ExpectedPayload) != len(r.Payload) || !profile.Valid() {
 		return origins
 	}
-	layout := format.Sized(profile, len(r.RebuiltFrame))
-	if layout == nil {
+	byteOf := func(bit int) int { return frame.PlainHeaderLen(r.RebuiltFrame) + bit/8 }
+	if layout := format.Sized(profile, len(r.RebuiltFrame)); layout != nil {
+		byteOf = func(bit int) int { return layout.ReadingBit(bit) / 8 }
+	} else if !profile.IsStandard() || !format.Layout(profile).Intact(r.RebuiltFrame) || byteOf(8*len(r.Payload)) > len(r.RebuiltFrame) {
 		return origins
 	}
 	var carries, missed [frame.MaxSize]bool
 	for bit := range 8 * len(r.Payload) {
-		at := layout.ReadingBit(bit) / 8
+		at := byteOf(bit)
 		carries[at] = true
 		missed[at] = missed[at] || (r.Payload[bit/8]^r.ExpectedPayload[bit/8])>>(bit%8)&1 == 1
 	}

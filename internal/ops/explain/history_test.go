@@ -32,3 +32,26 @@ func TestHistoryIsCreditedOnlyWithWhatItHadRight(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestARepairedPlainFrameNamesItsHistoryAndItsMIC(t *testing.T) {
+	session, payload := frame.Session{Addr: 0x26000001}, bytes.Repeat([]byte{7}, 6)
+	sent, err := frame.AppendPHYPayload(nil, &session, frame.Uplink{Header: frame.Header{Port: 1}, FOpts: []byte{3, 7}, Payload: payload})
+	if err != nil {
+		t.Fatal(err)
+	}
+	heard, expected := slices.Clone(sent), slices.Clone(payload)
+	for _, i := range []int{6, 11, 12} {
+		heard[i] ^= 0xff
+	}
+	expected[1] ^= 1
+	p := Delivered(frame.Lengths{40}, &api.Reading{
+		Profile: api.Profile_PROFILE_PLAIN, Recovered: true, Payload: payload, ExpectedPayload: expected, RebuiltFrame: sent,
+		Receptions: []*api.Reception{{Report: &api.Report{Frame: heard, Crc: api.RadioCRC_RADIO_CRC_BAD}}},
+	}, nil)
+	if want := "AAAAAA*AAAA~*AAAAAAAA"; p.Origins != want {
+		t.Errorf("the origins are %s, want %s", p.Origins, want)
+	}
+	if text := p.String(); !strings.Contains(text, "The 32-bit MIC verified") || strings.Contains(text, "chunk") || strings.Contains(text, "checks") {
+		t.Error(text)
+	}
+}

@@ -31,6 +31,9 @@ type Packet struct {
 	Payload       Hex  `json:"payload,omitempty"`
 	// Fingerprint names the AppSKey that decrypted the payload.
 	Fingerprint Hex `json:"app_s_key_fingerprint,omitempty"`
+	// NoAppSKey says that the cluster does not hold that key, so there is only Ciphertext.
+	NoAppSKey  bool `json:"no_app_s_key,omitempty"`
+	Ciphertext Hex  `json:"ciphertext,omitempty"`
 	// Relayed says that the frame carries another device's uplink, and so has no payload.
 	Relayed bool `json:"relayed,omitempty"`
 	// Expected is the payload that the meter's history predicted, if that helped to rebuild it.
@@ -77,6 +80,9 @@ func Delivered(lengths frame.Lengths, r *api.Reading, verdicts []*api.Verdict) P
 	p := Packet{DevEUI: frame.EUI64(r.DevEui), FCnt: r.Fcnt, Outcome: "clean", Profile: ProfileName(r.Profile),
 		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Expected: r.ExpectedPayload, Sent: r.RebuiltFrame,
 		Fingerprint: r.AppSKeyFingerprint, Relayed: r.Relayed, TimeUncertain: r.TimeUncertain}
+	if p.NoAppSKey = r.NoAppSKey; p.NoAppSKey {
+		p.Ciphertext = r.Ciphertext()
+	}
 	for _, reception := range r.Receptions {
 		if c := p.add(lengths, reception.Station, reception.Report); c != nil {
 			c.Used = true

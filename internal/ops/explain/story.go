@@ -34,6 +34,8 @@ type Story struct {
 	Complete bool `json:"complete"`
 	// ExpiredBefore is set if no reading was found, and the transmission may be from before this time, whose records have expired.
 	ExpiredBefore time.Time `json:"expired_before,omitzero"`
+	// Verified is set if a stored reading's tag was checked again.
+	Verified *bool `json:"verified,omitempty"`
 }
 
 const (
@@ -65,8 +67,8 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_UNKNOWN_METER: "No live session had the address when the frame came. Register the meter's current session.",
 	api.Reason_REASON_BAD_TAG: "The frame was intact, but no session at its address verifies it. " +
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
-	api.Reason_REASON_UNCONFIRMED: "The frame's MIC matched, but a MIC alone is too little for a counter that was not expected. " +
-		"It is kept until a second frame bears it out.",
+	api.Reason_REASON_UNCONFIRMED: "The frame has only a MIC, which is too little for a counter that was not expected. " +
+		"It is kept until a second frame bears it out. If none does, check the registered keys.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is closed. This may be a late frame, or a new one of a meter that has restarted.",
 	api.Reason_REASON_ONLY_IF_KEPT:    "A handover has closed the counter. The reading is delivered only if a copy was already waiting for the keys.",
 	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading or a new one.",
@@ -225,8 +227,17 @@ func (p Packet) delivery() string {
 	if len(p.Expected) > 0 {
 		history = fmt.Sprintf(" %d given by the meter's history,", predicted)
 	}
-	return fmt.Sprintf("Recovered from %s: %s right in a copy,%s and %d solved from the checks. The tag verified the result.",
-		english.Plural(used, "damaged copy", "damaged copies"), english.Plural(len(p.Origins)-solved-predicted, "byte", ""), history, solved)
+	solvedFrom, tag := p.proofs()
+	return fmt.Sprintf("Recovered from %s: %s right in a copy,%s and %d solved from %s. The %s verified the result.",
+		english.Plural(used, "damaged copy", "damaged copies"), english.Plural(len(p.Origins)-solved-predicted, "byte", ""), history, solved, solvedFrom, tag)
+}
+
+// proofs names what gave the bytes that no copy had right, and what verified the frame.
+func (p Packet) proofs() (solvedFrom, tag string) {
+	if p.Profile == ProfileName(api.Profile_PROFILE_PLAIN) {
+		return "the header, the CRC or likely damage", "32-bit MIC"
+	}
+	return "the checks", "tag"
 }
 
 // whyNone says what the registry adds about a counter that was not delivered.

@@ -53,6 +53,8 @@ func (p Packet) writeFacts(b *strings.Builder) {
 	switch {
 	case p.Relayed:
 		fmt.Fprintln(b, "The meter is a relay, and this frame passes on another device's uplink")
+	case p.NoAppSKey:
+		fmt.Fprintf(b, "Ciphertext %x\nNot decrypted, since the meter is registered with no AppSKey\n", []byte(p.Ciphertext))
 	case len(p.Fingerprint) > 0:
 		fmt.Fprintf(b, "Payload %x\nDecrypted with the AppSKey whose fingerprint is %x\n", []byte(p.Payload), []byte(p.Fingerprint))
 	case p.Session != "":
@@ -60,6 +62,9 @@ func (p Packet) writeFacts(b *strings.Builder) {
 	}
 	if len(p.Expected) > 0 {
 		fmt.Fprintf(b, "History expected %x\n", []byte(p.Expected))
+	}
+	if len(p.Copies) == 0 {
+		return
 	}
 	w := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nCOPY\tSTATION\tSF\tRSSI\tSNR\tUSED\tVERDICT")
@@ -132,15 +137,20 @@ func (p Packet) writeFrames(b *strings.Builder) {
 		line("from", 0, len(p.Origins), func(i int) string { return p.Origins[i:i+1] + " " })
 		first = last
 	}
-	b.WriteString("\n[ ] a chunk marked suspect")
+	var legend []string
+	if chunked {
+		legend = append(legend, "[ ] a chunk marked suspect")
+	}
 	if len(p.Sent) > 0 {
-		b.WriteString("    .. as sent")
+		legend = append(legend, ".. as sent")
 	}
 	if len(p.Expected) > 0 {
-		b.WriteString("    ~ from history")
+		legend = append(legend, "~ from history")
 	}
-	if p.Origins != "" {
-		b.WriteString("    * solved from the checks")
+	if solvedFrom, _ := p.proofs(); p.Origins != "" {
+		legend = append(legend, "* solved from "+solvedFrom)
 	}
-	b.WriteString("\n")
+	if len(legend) > 0 {
+		fmt.Fprintf(b, "\n%s\n", strings.Join(legend, "    "))
+	}
 }

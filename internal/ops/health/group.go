@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -22,7 +23,7 @@ type Group struct {
 	// follower's word is not taken: it names a dead leader until the next election.
 	Leader uint32 `json:"leader"`
 	// Full means that the shard refuses reports, since its leader's disk is full
-	// or no follower's has room.
+	// or too few followers' have room.
 	Full bool `json:"full,omitempty"`
 	// Stalled means that the shard refuses reports, since what its leader writes does not commit, whatever the cause.
 	Stalled bool `json:"stalled,omitempty"`
@@ -41,6 +42,8 @@ type Group struct {
 	splitting   bool     // the topology has yet to say that its children serve
 	awaitsLevel bool     // its leader takes no reports at the cluster's
 	elected     bool     // some node is the leader, though it may not be able to serve yet
+	spare       int      // how many of its voters it could lose
+	majority    int      // of its voters, if a replica that could be vouched for has said
 	vouchable   []uint32 // the nodes whose replicas would go on at an operator's word
 	voters      []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
 }
@@ -95,7 +98,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			}
 			g.voters = append(g.voters, r.Voters...)
 			if r.Vouchable {
-				g.vouchable = append(g.vouchable, node.Id)
+				g.vouchable, g.majority = append(g.vouchable, node.Id), max(g.majority, quorum.Majority(max(len(r.Voters), quorum.MinSize)))
 			}
 			if r.Waiting != "" {
 				g.Waiting = append(g.Waiting, Wait{node.Id, r.Waiting})
@@ -111,10 +114,11 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.Leader = g.Furthest.GetLeader() // it changed hands between two nodes' answers
 		}
 		g.Leader = cmp.Or(g.Leader, leaderSinceItAnswered(views[i]))
+		g.spare = spareVoters(g.Leader, views[i], status.Nodes)
 		if g.Leader != 0 && g.takesReports() {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
-			roomyFollower := slices.ContainsFunc(g.Placed, func(node uint32) bool { return node != g.Leader && roomy[node] })
-			g.Full = !roomy[g.Leader] || fullFollower && !roomyFollower
+			roomyFollowers := slices.DeleteFunc(slices.Clone(g.Placed), func(node uint32) bool { return node == g.Leader || !roomy[node] })
+			g.Full = !roomy[g.Leader] || fullFollower && 1+len(roomyFollowers) < quorum.Majority(len(g.Placed))
 			g.awaitsLevel = awaitsLevel[g.Leader]
 		}
 		g.Shut = g.takesReports() && topology.Shut(status.Topology, i)

@@ -35,6 +35,7 @@ type Report struct {
 	Shards    Shards     `json:"shards"`
 	Consumers []Consumer `json:"consumers"`
 	Totals    Totals     `json:"totals"`
+	Margin
 	// Level is that of the formats which the cluster has taken up.
 	Level uint32 `json:"level"`
 	// CrowdedZones are those whose loss would stop some groups.
@@ -43,8 +44,12 @@ type Report struct {
 	TroubledMeters []TroubledMeter `json:"troubled_meters,omitempty"`
 	// SecondPass is zero until the cluster has one.
 	SecondPass SecondPass `json:"second_pass,omitzero"`
+	// Spools are those of the stations whose agents have told of them in the last day.
+	Spools Spools `json:"spools,omitempty"`
 	// Unadmitted are the credentials that have connected lately, and are refused since a restore or an accepted loss.
 	Unadmitted []Unadmitted `json:"unadmitted,omitempty"`
+	// Resending is nil unless the cluster has been restored in the last week.
+	Resending *Resending `json:"resending,omitempty"`
 	// Rotation is nil unless one is under way.
 	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
@@ -86,6 +91,8 @@ type Consumer struct {
 	Kept uint64 `json:"kept_readings"`
 	// Missed says which readings a restore or an accepted loss may have taken before it had read them.
 	Missed []string `json:"missed,omitempty"`
+	// Forwarders are those that run under its name.
+	Forwarders []Forwarder `json:"forwarders,omitempty"`
 }
 
 const secondsAYear = 365.25 * 24 * 3600
@@ -102,19 +109,20 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 
-	r.Shards = shardsOf(r.Groups, status)
+	r.Shards, r.Margin = shardsOf(r.Groups, status), marginOf(r.Groups, status.Topology)
 
 	r.Totals, r.Consumers = totalsOf(status), consumersOf(r.Groups)
 	for i, c := range r.Consumers {
+		r.Consumers[i].Forwarders = forwardersOf(status, c.Name)
 		for _, period := range topology.ForgotFor(status.Topology, c.Name) {
 			r.Consumers[i].Missed = append(r.Consumers[i].Missed, Missed(period))
 		}
 	}
-	r.Unadmitted = unadmittedOf(status)
+	r.Unadmitted, r.Spools = unadmittedOf(status), spoolsOf(status, now)
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
-	r.TroubledMeters = troubledMeters(status)
+	r.TroubledMeters, r.Resending = troubledMeters(status), resendingOf(status, now)
 	traffic := trafficProblems(status, r.Totals, r.TroubledMeters, now)
-	r.Problems = slices.Concat(levelProblems(r, status), problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic)
+	r.Problems = slices.Concat(levelProblems(r, status), problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic, r.Spools.problems())
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}

@@ -99,7 +99,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 	if len(stalled) > 0 {
 		problems = append(problems, Problem{Kind: "not_committing", State: Unavailable, Details: waits(stalled), Risk: AtRisk, Data: spooled,
 			What: "Writes do not commit in " + nameGroups(stalled) + ", so reports are refused.",
-			Do:   "A write must reach the disks of two nodes. Start any node that is down, and check the others' disks, links and load. Service then resumes by itself."})
+			Do:   "A write must reach the disks of most of its group's nodes. Start any node that is down, and check the others' disks, links and load. Service then resumes by itself."})
 	}
 	problems = append(problems, recoveryProblems(r, status.Topology, now)...)
 	for _, n := range r.Nodes {
@@ -110,14 +110,21 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			Risk: AtRisk, Data: "Its disk may hold data that the others need."}
 		if len(leaderless)+len(stalled) == 0 { // otherwise its disk may be needed
 			p.Risk, p.Data = Safe, "No data is lost: the other nodes hold it. Another failure may stop service."
+			if r.Failures > 0 {
+				p.Data = "No data is lost: the other nodes hold it, and " + r.outlook() + "."
+			}
 			p.Do = fmt.Sprintf("Start it, and it catches up by itself. If its machine is gone for good, run `reweave cluster replace %d`.", n.ID)
 		}
 		if survivors := topology.OwnHistory(status.Topology).GetSurvivors(); survivors != nil && !slices.Contains(survivors, n.ID) {
 			p.Details = append(p.Details, "If its data is from before the last accepted loss, it can start only with an empty data directory.")
 		}
+		if hint := NodeNeedsAdmitting(status.Topology, n.ID); hint != "" {
+			p.Details = append(p.Details, hint)
+		}
 		problems = append(problems, p)
 	}
 	problems = append(problems, linksCut(status)...)
+	problems = append(problems, staleBackup(status.Topology.GetBackups(), now)...)
 	if len(behind) > 0 {
 		problems = append(problems, Problem{Kind: "catching_up", State: Degraded, Details: waits(behind), Risk: Safe, Data: allStored,
 			What: "A replica is still catching up in " + nameGroups(behind) + ".",

@@ -12,7 +12,7 @@ import (
 )
 
 // SpoolsFill says why a recovery is urgent.
-const SpoolsFill = "Stations keep the refused reports until their spools are full, which takes a busy one under three hours. After that, readings are lost."
+const SpoolsFill = "Stations keep the refused reports until their spools are full, which takes a busy one about a day, or under three hours if it has little disk. After that, readings are lost."
 
 // RecoverySteps lists what a cluster waits for after a restore or an accepted loss.
 func RecoverySteps(top *api.Topology) (steps []string) {
@@ -20,10 +20,14 @@ func RecoverySteps(top *api.Topology) (steps []string) {
 		return nil
 	}
 	if r := topology.SetBack(top); r != nil && !r.Finished {
-		steps = append(steps, "Repeat the revocations and removals of nodes that it may have lost. Then let in the older consumers and admins, with `reweave credential admit`.")
+		steps = append(steps, "Repeat the revocations and removals of nodes that it may have lost. Then let in the older stations, consumers and admins, with `reweave credential admit`.")
+	}
+	dated := ""
+	if _, restore := topology.Recall(top); restore != nil && !restore.Finished {
+		dated = ", each with its time in --at"
 	}
 	steps = append(steps,
-		"Repeat the removals and erasures of meters that the admin log lists. Then import your whole list of meters, or restart sync and let it finish a round.",
+		"Repeat the removals and erasures of meters that the admin log lists"+dated+". Then import your whole list of meters, or restart sync and let it finish a round.",
 		"Start every consumer, or run `reweave consumers register` for it.",
 		"Run `reweave cluster recovered`. If the spools would fill before the meters are in, add --force.")
 	for i, step := range steps {
@@ -59,11 +63,36 @@ func unadmittedOf(status *api.ClusterStatus) (all []Unadmitted) {
 	return slices.CompactFunc(all, func(a, b Unadmitted) bool { return a.Serial == b.Serial })
 }
 
+// UnadmittedStations are the stations' among Unadmitted.
+func (r Report) UnadmittedStations() []Unadmitted {
+	return slices.DeleteFunc(slices.Clone(r.Unadmitted), func(u Unadmitted) bool { return !pki.RoleIn(u.Identity).OffersReports() })
+}
+
+// NodeNeedsAdmitting says what to do for a node whose older credentials are refused, and is empty for any other.
+func NodeNeedsAdmitting(top *api.Topology, id uint32) string {
+	if !topology.Doubts(top, pki.NodeIdentity(id), "") {
+		return ""
+	}
+	return fmt.Sprintf("Node %d's credential from before the accepted loss is refused. Unless you had removed or revoked it, run `reweave credential admit node %[1]d`.", id)
+}
+
+// refusedStations tells of those that still try to reach a cluster which has been opened without them.
+func refusedStations(r Report, now time.Time) []Problem {
+	const lately = 5 * time.Minute
+	trying := slices.DeleteFunc(r.UnadmittedStations(), func(u Unadmitted) bool { return now.Sub(u.LastSeen) > lately })
+	if len(trying) == 0 {
+		return nil
+	}
+	return []Problem{{Kind: "recovering", State: Degraded, Traffic: true, Details: firstFew(trying), Risk: AtRisk, Data: SpoolsFill,
+		What: "Some stations are refused, since the cluster may have lost their revocation.",
+		Do:   "Run `reweave credential admit station`, or `admit agent`, for those that you trust, and revoke the others."}}
+}
+
 // recoveryProblems count as the traffic's, since they are no reason to leave a node running.
 func recoveryProblems(r Report, top *api.Topology, now time.Time) []Problem {
 	recovery := topology.Recovering(top)
 	if recovery == nil {
-		return nil
+		return refusedStations(r, now)
 	}
 	waited := max(now.Sub(time.Unix(recovery.BeganUnix, 0)), 0).Truncate(time.Second)
 	p := Problem{Kind: "recovering", State: Degraded, Traffic: true, Details: RecoverySteps(top), Risk: Safe, Data: allStored,
@@ -83,6 +112,9 @@ func recoveryProblems(r Report, top *api.Topology, now time.Time) []Problem {
 func Missed(period *api.Forgotten) string {
 	stamp := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
 	between := fmt.Sprintf("from between the backup of %s and the restore of %s", stamp(period.FromUnixMs), stamp(period.UntilUnixMs))
+	if period.Recalled {
+		between += ", unless it gets them once stations have sent them again"
+	}
 	switch {
 	case !period.ByRestore:
 		return "has missed any readings that the accepted loss of " + stamp(period.UntilUnixMs) + " took before it had read them"

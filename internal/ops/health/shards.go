@@ -53,7 +53,7 @@ func shardsOf(groups []Group, status *api.ClusterStatus) (s Shards) {
 	case s.Splitting != nil || 2*s.Live > topology.MaxShards:
 	case large != nil:
 		s.Advice = fmt.Sprintf("there are over %s sessions in %s, and so large a shard is slow to rebuild", count(mostSessionsPerShard), nameNumbers("shard", large))
-	case nodes > topology.Replicas && s.Live < leastShardsPerNode*nodes:
+	case nodes > topology.NodesNeeded(status.Topology) && s.Live < leastShardsPerNode*nodes:
 		s.Advice = fmt.Sprintf("%d nodes cannot share %d shards evenly through a failure", nodes, s.Live)
 	}
 	return s

@@ -41,7 +41,7 @@ func (r Report) String() string {
 			fmt.Fprintf(&b, "\nNote: %s. %s\n", c, topology.CrowdingRemedy)
 		}
 	}
-	b.WriteString(r.Shards.notes())
+	b.WriteString(r.note() + r.Shards.notes() + r.Spools.warning() + r.Resending.note())
 	if r.Rotation != nil {
 		fmt.Fprintf(&b, "\n%s", r.Rotation)
 	}
@@ -84,9 +84,11 @@ func (r Report) String() string {
 	if p := r.SecondPass; p.ReachS > 0 {
 		fmt.Fprintf(w, "Second pass\treaches back %s, %d owed\n", inSeconds(p.ReachS), p.Owed)
 	}
+	fmt.Fprint(w, r.Spools.row())
 	if r.Shards.Sealed > 0 {
 		fmt.Fprintf(w, "Shards\t%d live, and %d that have been split\n", r.Shards.Live, r.Shards.Sealed)
 	}
+	fmt.Fprint(w, r.row())
 	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
 	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year, and %.2g of plain frames\n", r.WrongPerYear, r.PlainWrongPerYear)
 	for _, c := range r.Consumers {
@@ -95,6 +97,9 @@ func (r Report) String() string {
 			fmt.Fprintf(w, ", of which %s in doubt. Until those are settled, no later reading is deleted", count(c.InDoubt))
 		}
 		fmt.Fprintln(w)
+		for _, f := range c.Forwarders {
+			fmt.Fprintf(w, "\t%s\n", f)
+		}
 		for _, missed := range c.Missed {
 			fmt.Fprintf(w, "\tIt %s\n", missed)
 		}

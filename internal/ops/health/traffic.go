@@ -31,7 +31,7 @@ var remedies = map[api.Reason]string{
 	api.Reason_REASON_KEY_IN_DOUBT:    "Import those meters with the keys that they use.",
 	api.Reason_REASON_COUNTER_RESET:   "Make those meters join again.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "Check whether those meters have restarted or were handed over with too high a counter, and how old the stations' backlogs are.",
-	api.Reason_REASON_UNCONFIRMED:     "Import those meters with their counters, or wait for their next frames.",
+	api.Reason_REASON_UNCONFIRMED:     "Check those meters' keys and counters. If only a counter has jumped, the meter's next frame settles it.",
 }
 
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.

@@ -15,7 +15,7 @@ type Vouch struct {
 	Serving int
 }
 
-// VouchFor reads a status. Two replicas of a group must say that they would go on, since one is no majority.
+// VouchFor reads a status. Most of a group's voters must say that they would go on.
 func VouchFor(status *api.ClusterStatus) Vouch { return remedyOf(groupsOf(status)) }
 
 func remedyOf(groups []Group) (v Vouch) {
@@ -23,7 +23,7 @@ func remedyOf(groups []Group) (v Vouch) {
 		switch {
 		case g.elected:
 			v.Serving++
-		case len(g.vouchable) >= 2:
+		case len(g.vouchable) > 0 && len(g.vouchable) >= g.majority:
 			v.Serving++
 			v.Nodes = append(v.Nodes, g.vouchable...)
 		}

@@ -25,11 +25,17 @@ const maxTitleLines = 100
 
 var errNoHeader = errors.New("no header found")
 
+var errWorkbook = errors.New("this is a workbook or an archive: save the sheet as CSV")
+
+func isWorkbook(start []byte) bool {
+	return bytes.HasPrefix(start, []byte("PK\x03\x04")) || bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0"))
+}
+
 // findHeader reads up to the first line that has the key column among others.
 // Whatever is above it is a title. That line also shows the separator.
 func findHeader(r *bufio.Reader, key column) (*table, error) {
-	if start, _ := r.Peek(4); bytes.Equal(start, []byte("PK\x03\x04")) || bytes.Equal(start, []byte("\xd0\xcf\x11\xe0")) {
-		return nil, errors.New("this is a workbook or an archive: save the sheet as CSV")
+	if start, _ := r.Peek(4); isWorkbook(start) {
+		return nil, errWorkbook
 	}
 	for line := 1; line <= maxTitleLines; line++ {
 		text, err := r.ReadSlice('\n')
@@ -98,13 +104,13 @@ func (t *table) isHeader(cells []string) bool {
 	if decodeHex(eui[:], t.cell(cells, devEUI)) == nil { // nearly every row, for which looking names up would be dear
 		return false
 	}
-	return slices.ContainsFunc(cells, t.key.isNamed) && (slices.ContainsFunc(cells, devAddr.isNamed) || slices.ContainsFunc(cells, profile.isNamed))
+	return slices.ContainsFunc(cells, t.key.isNamed) && (slices.ContainsFunc(cells, devAddr.isNamed) || slices.ContainsFunc(cells, profile.isNamed) || !t.has(devAddr) && t.has(devEUI))
 }
 
 // repeatedBy reports whether a later header gives every column the meaning that it has.
 func (t *table) repeatedBy(names []string) bool {
 	later, err := newHeader(slices.Clone(names))
-	return err == nil && later.at == t.at && later.kerlink == t.kerlink
+	return err == nil && later.readIDsFrom(t.idColumn) == nil && later.at == t.at && later.kerlink == t.kerlink
 }
 
 var keyOnALaterLine = regexp.MustCompile(`(?s)\n.*([[:xdigit:]]{2}[:\- ]?){16}`)

@@ -14,6 +14,7 @@ type Device struct {
 	Disabled, RestartsCounter bool
 	// Type outranks the type that Brand and Model make.
 	Type, Brand, Model string
+	ExternalID         string
 }
 
 // Session is an address and its keys, in hexadecimal.
@@ -31,7 +32,7 @@ func (d Device) Sessions(defaults Defaults) ([]*api.Meter, error) {
 	err := fields.parse([]string{
 		devEUI: d.EUI, devAddr: d.Current.Addr, nwkSKey: d.Current.NwkSKey, appSKey: d.Current.AppSKey, lastFCnt: d.LastFCnt, nextFCnt: d.NextFCnt,
 		pendingAddr: d.Pending.Addr, pendingNwkSKey: d.Pending.NwkSKey, pendingAppSKey: d.Pending.AppSKey,
-		macVersion: d.Version, deviceType: d.Type, brand: d.Brand, model: d.Model,
+		macVersion: d.Version, deviceType: d.Type, brand: d.Brand, model: d.Model, externalID: d.ExternalID,
 	}, &defaults, dev)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ const (
 	restartsCounter
 	brand
 	model
+	externalID
 	deviceType
 	// The settings, which a rule can give.
 	profile
@@ -59,7 +60,7 @@ var meanings = map[string]column{
 	"isdisabled": disabled, "resetsfcnt": restartsCounter, "skipfcntcheck": restartsCounter,
 	"brandid": brand, "modelid": model, "deviceprofilename": model, "type": deviceType, "reweavetype": deviceType,
 	"profile": profile, "fport": fPort, "confirmed": confirmed, "adr": adr,
-	"readingbytes": readingBytes, "otherformats": otherFormats, "interval": interval, "frameversion": frameVersion,
+	"externalid": externalID, "readingbytes": readingBytes, "otherformats": otherFormats, "interval": interval, "frameversion": frameVersion,
 }
 
 func (c column) isNamed(name string) bool {
@@ -84,6 +85,8 @@ type header struct {
 	// kerlink marks the export of Kerlink's Wanesy. Its fcntUp is the last counter, its
 	// profile says whether the device moves, and its addresses lack their leading zero.
 	kerlink bool
+	// idColumn is what readIDsFrom was given.
+	idColumn string
 }
 
 var errWhichCounter = errors.New("could be the last counter used or the next: name it last_fcnt or next_fcnt")
@@ -126,7 +129,7 @@ var fields = func() *header {
 		fNwkSIntKey: "f_nwk_s_int_key", nwkSEncKey: "nwk_s_enc_key", sNwkSIntKey: "s_nwk_s_int_key", lastFCnt: "last_f_cnt_up", nextFCnt: "f_cnt_up",
 		pendingAddr: "the pending dev_addr", pendingAppSKey: "the pending app_s_key", pendingNwkSKey: "the pending network key",
 		macVersion: "lorawan_version", longCounter: "supports_32_bit_f_cnt", multicast: "multicast", brand: "brand_id", model: "the model", deviceType: "type",
-		disabled: "is_disabled", restartsCounter: "resets_f_cnt or skip_fcnt_check",
+		externalID: "the external id", disabled: "is_disabled", restartsCounter: "resets_f_cnt or skip_fcnt_check",
 		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats", interval: "interval", frameVersion: "frame_version",
 	}}
 	for c := range h.at {
@@ -138,15 +141,15 @@ var fields = func() *header {
 func (h *header) has(c column) bool { return h.at[c] >= 0 }
 
 // needSession says which of a session's columns is missing.
-func (h *header) needSession() error {
+func (h *header) needSession(d *Defaults) error {
 	var missing string
 	switch {
 	case !h.has(devAddr):
 		missing = "dev_addr"
 	case !h.has(nwkSKey) && !h.has(fNwkSIntKey) && !h.has(nwkSEncKey):
 		missing = "nwk_s_key (or f_nwk_s_int_key)"
-	case !h.has(appSKey):
-		missing = "app_s_key"
+	case !h.has(appSKey) && !d.NoAppSKey:
+		missing = "app_s_key (if you do not hold those keys, add --no-app-s-key)"
 	default:
 		return nil
 	}

@@ -48,6 +48,9 @@ type field struct {
 
 // in returns the column that a field fills in a part.
 func (f field) in(p part) (column, bool) {
+	if f.isColumn && f.column == externalID {
+		return externalID, p != offered
+	}
 	switch p {
 	case identifiers:
 		return devEUI, f.isColumn && f.column == devEUI
@@ -68,6 +71,8 @@ type jsonList struct {
 	visit func(number int, cells []string, fault error) bool
 	names map[string]field // by their spelling, since bare is slow
 
+	idField string // the bare name of the external id, if it is not the usual one
+
 	devices int
 	cells   [columns]string
 	fault   error // the device's first
@@ -76,10 +81,10 @@ type jsonList struct {
 var errStopped = errors.New("the visitor wants no more")
 
 // scanJSON calls visit for each device, with its cells as fields has them, until it returns false.
-func scanJSON(r io.Reader, visit func(number int, cells []string, fault error) bool) error {
+func scanJSON(r io.Reader, idField string, visit func(number int, cells []string, fault error) bool) error {
 	limit := &rowLimit{Reader: r}
 	j := &jsonList{Decoder: jsontext.NewDecoder(limit, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)),
-		limit: limit, visit: visit, names: map[string]field{}}
+		limit: limit, visit: visit, names: map[string]field{}, idField: bare(idField)}
 	var err error
 	for err == nil {
 		err = j.item()
@@ -158,6 +163,9 @@ func (j *jsonList) fieldOf(quoted []byte) field {
 		name, _ := jsontext.AppendUnquote(nil, quoted)
 		f.bare = bare(string(name))
 		f.column, f.isColumn = meanings[f.bare]
+		if j.idField != "" && (f.bare == j.idField || f.column == externalID) {
+			f.column, f.isColumn = externalID, f.bare == j.idField
+		}
 		f.part = parts[f.bare]
 		if len(j.names) < 4096 && len(quoted) < 64 {
 			j.names[string(quoted)] = f

@@ -3,7 +3,7 @@
 //
 // A list is read twice: Check looks at all of it, and only then does Meters
 // yield any, so a bad file changes nothing. Between the two it keeps 24 bytes a
-// row, and no key.
+// row, or 40 with an external id, and no key.
 package meterlist
 
 import (
@@ -39,14 +39,16 @@ func (p Problem) Error() string { return fmt.Sprintf("%s %d: %v", p.unit, p.row,
 type List struct {
 	// Good counts the meters that Meters will yield.
 	Good int
-	// Pending counts those with a pending session, and NoCounter those whose counter is unknown.
-	Pending, NoCounter int
+	// Pending counts those with a pending session, NoCounter those whose counter is unknown, and NoAppSKey those that lack that key.
+	Pending, NoCounter, NoAppSKey int
 	// ByProfile counts them by api.Profile.
 	ByProfile [api.Profile_PROFILE_FULL + 1]int
 	// Lengths are the reading lengths that the rows name, in order.
 	Lengths []uint32
 	// Kerlink says that the list was read as an export of Kerlink's Wanesy.
 	Kerlink bool
+	// HasIDs says that some row gives an external id. With SettingsOnly, HasSettings says that some row gives anything.
+	HasIDs, HasSettings bool
 	// Repeats are rows that say the same as an earlier one.
 	Repeats int
 	// NoSession counts devices with no address and no keys, which have not joined.
@@ -86,7 +88,7 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	text, dev := decoded(r), newDevice()
 	if isJSON(text) {
 		l.unit = "device"
-		return scanJSON(text, func(number int, cells []string, err error) bool {
+		return scanJSON(text, l.defaults.IDColumn, func(number int, cells []string, err error) bool {
 			if err == nil {
 				err = fields.parse(cells, &l.defaults, dev)
 			}
@@ -96,11 +98,15 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	l.unit = "line"
 	t, err := findHeader(text, devEUI)
 	if errors.Is(err, errNoHeader) {
-		return fmt.Errorf("%w: a line near the top must name the columns dev_eui, dev_addr, nwk_s_key and app_s_key, between commas, semicolons or tabs; JSON must have nothing before it", err)
+		columns := map[bool]string{false: "columns dev_eui, dev_addr, nwk_s_key and app_s_key", true: "column dev_eui and some settings"}[l.defaults.SettingsOnly]
+		return fmt.Errorf("%w: a line near the top must name the %s, between commas, semicolons or tabs; JSON must have nothing before it", err, columns)
 	} else if err != nil {
 		return err
 	}
-	if err := t.needSession(); err != nil {
+	if err = t.readIDsFrom(l.defaults.IDColumn); err == nil && !l.defaults.SettingsOnly {
+		err = t.needSession(&l.defaults)
+	}
+	if err != nil {
 		return fmt.Errorf("line %d: %w", t.line, err)
 	}
 	l.Kerlink = t.kerlink
@@ -115,10 +121,10 @@ type sighting struct {
 	eui     uint64
 	sender  uint64 // a hash of the address and network key
 	line    uint32
-	content uint32 // a hash, under the profile and the three flags
+	content uint32 // a hash, under the profile and the four flags
 }
 
-const profileShift, hasPending, lacksCounter, mayRestart = 29, 1 << 28, 1 << 27, 1 << 26
+const profileShift, hasPending, lacksCounter, mayRestart, lacksAppSKey = 29, 1 << 28, 1 << 27, 1 << 26, 1 << 25
 
 // sightingOf also returns the whole hash of a row's content.
 func sightingOf(r row) (_ sighting, sum uint64) {
@@ -136,7 +142,10 @@ func sightingOf(r row) (_ sighting, sum uint64) {
 	if r.restartsCounter {
 		content |= mayRestart
 	}
-	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%mayRestart}, sum
+	if m.NoAppSKey {
+		content |= lacksAppSKey
+	}
+	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%lacksAppSKey}, sum
 }
 
 // count adds a meter to the good ones.
@@ -148,6 +157,9 @@ func (l *List) count(s sighting) {
 	}
 	if s.content&lacksCounter != 0 {
 		l.NoCounter++
+	}
+	if s.content&lacksAppSKey != 0 {
+		l.NoAppSKey++
 	}
 	if s.content&mayRestart != 0 {
 		l.Unsupported[RestartsCounter]++
@@ -166,28 +178,40 @@ func fingerprint(m *api.Meter) uint64 {
 	type content struct {
 		eui        uint64
 		nwk, app   [16]byte
+		appPrint   [16]byte
 		addr, next uint32
 		profile    api.Profile
 		deviceType string
+		externalID string
 		intervalS  uint32
 		version    uint32
 		formats    [1 + maxOtherFormats]format
-		kept       [4]bool
+		kept       [6]bool
 	}
-	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetIntervalS(), m.FrameVersion,
+	c := content{m.DevEui, keyOf(m.NwkSKey), keyOf(m.AppSKey), keyOf(m.AppSKeyFingerprint), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetExternalId(), m.GetIntervalS(), m.FrameVersion,
 		[1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}},
-		[4]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats}}
+		[6]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats, m.KeepProfile, m.ExternalId == nil}}
 	for i, f := range m.OtherFormats {
 		c.formats[1+i] = format{f.ReadingBytes, f.Fport, f.Confirmed, f.Adr}
 	}
 	return maphash.Comparable(seed, c)
 }
 
+// keyOf gives zeros for a key that is left out.
+func keyOf(given []byte) (key [16]byte) {
+	copy(key[:], given)
+	return key
+}
+
 // Check reads a whole list. It returns an error only if the file as a whole
 // cannot be read; the List tells of bad rows.
 func Check(r io.Reader, d Defaults) (*List, error) {
+	if err := mayGiveIDs(d.IDColumn); err != nil {
+		return nil, err
+	}
 	l := &List{defaults: d, skip: map[int]bool{}}
 	var (
+		ids bearers
 		// Many short lists grow with less slack than one, and sort in the cache.
 		seen    [1 << 10][]sighting
 		sheet   = newSheetCheck()
@@ -201,6 +225,8 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		}
 		s, sum := sightingOf(r)
 		l.digest += sum
+		ids.note(r)
+		l.HasIDs, l.HasSettings = l.HasIDs || r.sessions[0].ExternalId != nil, l.HasSettings || r.hasSettings
 		if len(r.sessions) > 1 {
 			pending[s.line] = senderOf(r.sessions[1])
 		}
@@ -212,6 +238,9 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
+	if d.IDColumn != "" && !l.HasIDs && l.Bad == 0 {
+		return nil, fmt.Errorf("no %s has a value for %q, which --id-column names", l.unit, d.IDColumn)
+	}
 	slices.Sort(l.Lengths)
 	doubtful := sheet.doubtful()
 	var good bySender
@@ -219,6 +248,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		l.tally(seen[i], doubtful, &good)
 		seen[i] = nil
 	}
+	l.rejectSharedIDs(&ids)
 	l.countAllButTwins(&good, pending)
 	return l, nil
 }

@@ -30,6 +30,12 @@ type Defaults struct {
 	NewMeters bool
 	// Handover is as in api.Meter.
 	Handover bool
+	// NoAppSKey takes an AppSKey that is missing, wrapped or a placeholder for one that the operator does not hold.
+	NoAppSKey bool
+	// IDColumn names the one with the external ids, in place of external_id.
+	IDColumn string
+	// SettingsOnly ignores sessions, and gives meters for api.AdminServer.ConfigureMeters.
+	SettingsOnly bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
 	Rules Rules
 }
@@ -45,6 +51,7 @@ type device struct {
 	current, pending *api.Meter
 	sessions         []*api.Meter // those of the two that it has
 	restartsCounter  bool
+	hasSettings      bool // or an external id, in its own row
 }
 
 func newDevice() *device {
@@ -71,14 +78,16 @@ func (h *header) parse(row []string, d *Defaults, dev *device) (err error) {
 		return err
 	}
 	dev.sessions = dev.sessions[:0]
-	if h.anyOf(row, devAddr, sNwkSIntKey) {
+	if d.SettingsOnly {
+		dev.current.NwkSKey, dev.current.AppSKey, dev.sessions = nil, nil, append(dev.sessions, dev.current)
+	} else if h.anyOf(row, devAddr, sNwkSIntKey) {
 		if err := h.parseCurrent(row, d, dev.current); err != nil {
 			return err
 		}
 		dev.sessions = append(dev.sessions, dev.current)
 	}
-	if h.anyOf(row, pendingAddr, pendingNwkSKey) {
-		if err := h.parseSession(row, pendingAddr, pendingNwkSKey, pendingAppSKey, dev.pending); err != nil {
+	if !d.SettingsOnly && h.anyOf(row, pendingAddr, pendingNwkSKey) {
+		if err := h.parseSession(row, d, pendingAddr, pendingNwkSKey, pendingAppSKey, dev.pending); err != nil {
 			return err
 		}
 		dev.sessions = append(dev.sessions, dev.pending)
@@ -89,10 +98,18 @@ func (h *header) parse(row []string, d *Defaults, dev *device) (err error) {
 	if isPlaceholder(eui[:]) {
 		return h.blame(devEUI, errPlaceholder)
 	}
+	dev.hasSettings = d.SettingsOnly && h.anyOf(row, externalID, otherFormats)
+	id, err := ParseExternalID(h.cell(row, externalID))
+	if err != nil {
+		return h.blame(externalID, err)
+	}
 	for _, m := range dev.sessions {
-		m.DevEui = binary.BigEndian.Uint64(eui[:])
+		m.DevEui, m.ExternalId = binary.BigEndian.Uint64(eui[:]), id
 		if err := h.parseSettings(row, d, m); err != nil {
 			return err
+		}
+		if m.NoAppSKey && m.AppSKeyFingerprint == nil && m.FrameVersion > 1 {
+			return errNeedsFingerprint
 		}
 	}
 	return nil
@@ -110,7 +127,7 @@ func (h *header) anyOf(row []string, first, last column) bool {
 
 func (h *header) parseCurrent(row []string, d *Defaults, m *api.Meter) (err error) {
 	key := h.networkKey(row)
-	if err := cmp.Or(h.parseSession(row, devAddr, key, appSKey, m), h.oneNetworkKey(row, key, m.NwkSKey)); err != nil {
+	if err := cmp.Or(h.parseSession(row, d, devAddr, key, appSKey, m), h.oneNetworkKey(row, key, m.NwkSKey)); err != nil {
 		return err
 	}
 	m.NextFcnt, m.CounterUnknown, m.Handover = 0, false, d.Handover
@@ -168,8 +185,8 @@ func (h *header) oneNetworkKey(row []string, first column, key []byte) error {
 	return nil
 }
 
-func (h *header) parseSession(row []string, addr, nwkKey, appKey column, m *api.Meter) error {
-	if !h.has(addr) || !h.has(nwkKey) || !h.has(appKey) {
+func (h *header) parseSession(row []string, d *Defaults, addr, nwkKey, appKey column, m *api.Meter) error {
+	if !h.has(addr) || !h.has(nwkKey) || !h.has(appKey) && !d.NoAppSKey {
 		return errors.New("a pending session needs pending_dev_addr, pending_nwk_s_key and pending_app_s_key")
 	}
 	var address [4]byte
@@ -179,7 +196,7 @@ func (h *header) parseSession(row []string, addr, nwkKey, appKey column, m *api.
 	}
 	err := h.blame(addr, decodeHex(address[:], text))
 	m.DevAddr = binary.BigEndian.Uint32(address[:])
-	return cmp.Or(err, h.blame(nwkKey, decodeKey(m.NwkSKey, h.cell(row, nwkKey))), h.blame(appKey, decodeKey(m.AppSKey, h.cell(row, appKey))))
+	return cmp.Or(err, h.blame(nwkKey, decodeKey(m.NwkSKey, h.cell(row, nwkKey))), h.blame(appKey, parseAppSKey(h.cell(row, appKey), d.NoAppSKey, m)))
 }
 
 // parseSettings reads all but the session.
@@ -193,11 +210,14 @@ func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err err
 	if err != nil {
 		return h.blame(deviceType, err)
 	}
-	formatsFrom := "--other-formats"
+	formatsFrom, settingsOnly := "--other-formats", d.SettingsOnly
 	if rule := d.Rules.of(m.GetType()); rule != nil {
 		d, formatsFrom = rule, "its rule's other_formats"
 	}
 	m.Profile, m.Fport, m.Confirmed, m.Adr = d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
+	if m.KeepProfile = settingsOnly && d.Profile == api.Profile_PROFILE_UNSPECIFIED; m.KeepProfile {
+		m.Profile = api.Profile_PROFILE_PLAIN // without any, the header would be ignored
+	}
 	m.KeepFport, m.KeepConfirmed, m.KeepAdr = d.KeepFPort, d.KeepConfirmed, d.KeepADR
 	m.KeepOtherFormats = d.OtherFormats == "" && h.cell(row, otherFormats) == ""
 	m.ReadingBytes, m.OtherFormats, m.IntervalS, m.FrameVersion = d.ReadingBytes, nil, d.IntervalS, d.FrameVersion
@@ -222,7 +242,7 @@ func (h *header) parseSetting(c column, text string, m *api.Meter) (err error) {
 	case profile:
 		named, err := ParseProfile(text)
 		if err == nil {
-			m.Profile = named
+			m.Profile, m.KeepProfile = named, false
 		} else if !h.kerlink {
 			return err
 		}

@@ -46,7 +46,7 @@ func (c *sheetCheck) note(r row) {
 	c.pendingAddr.note(r.line, r.typed.pendingAddr)
 	c.mangled = c.mangled || errors.Is(r.err, errNumber)
 	var id [8]byte
-	if r.typed.session != "" && r.err == nil && len(r.sessions) == 1 &&
+	if r.typed.session != "" && r.err == nil && len(r.sessions) == 1 && len(r.sessions[0].NwkSKey) > 0 &&
 		decodeHex(id[:], r.typed.session) == nil && binary.BigEndian.Uint64(id[:]) == record.SessionID(r.sessions[0]) {
 		c.proved = append(c.proved, r.line)
 	}

@@ -14,6 +14,9 @@ func senderOf(m *api.Meter) uint64 {
 		addr uint32
 		key  [16]byte
 	}
+	if len(m.NwkSKey) == 0 { // a row of settings has no twin
+		return maphash.Comparable(seed, m.DevEui)
+	}
 	return maphash.Comparable(seed, sender{m.DevAddr, [16]byte(m.NwkSKey)})
 }
 
@@ -37,8 +40,7 @@ func (l *List) countAllButTwins(meters *bySender, pending map[uint32]uint64) {
 		slices.SortFunc(bucket, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.sender, b.sender), cmp.Compare(a.line, b.line)) })
 		for i := 1; i < len(bucket); i++ {
 			if a, b := bucket[i-1], bucket[i]; a.sender == b.sender && a.line != b.line {
-				l.rejectTwin(a.line, b.line)
-				l.rejectTwin(b.line, a.line)
+				l.rejectPair(a.line, b.line, "address and network key")
 			}
 		}
 	}
@@ -51,9 +53,11 @@ func (l *List) countAllButTwins(meters *bySender, pending map[uint32]uint64) {
 	}
 }
 
-func (l *List) rejectTwin(line, twin uint32) {
-	if !l.skip[int(line)] {
-		l.reject(int(line), fmt.Errorf("another meter, on %s %d, has the same address and network key", l.unit, twin))
-		l.skip[int(line)] = true
+func (l *List) rejectPair(a, b uint32, shared string) {
+	for _, pair := range [...][2]uint32{{a, b}, {b, a}} {
+		if line := int(pair[0]); !l.skip[line] {
+			l.reject(line, fmt.Errorf("another meter, on %s %d, has the same %s", l.unit, pair[1], shared))
+			l.skip[line] = true
+		}
 	}
 }

@@ -71,29 +71,21 @@ func TestNoChangeOfKeysGarblesAFrameOfVersion2(t *testing.T) {
 				s.collectReadings()
 				eui := s.change(0, func(m *meter) { m.personalized = true }).eui()
 				var used frame.Session
-				fcnt := uint32(5000)
-				sendNext := func() {
-					onAir, _, err := frame.Default().Encode(nil, &used, frame.Uplink{FCnt: fcnt, Header: used.Usual, Payload: payload})
-					check(err)
-					check(s.station.Offer(&api.Report{Id: uint64(fcnt), Frame: onAir, FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
-					fcnt++
-				}
 				story(s, func(m meter) {
 					used = m.session(1)
 					used.Profile, used.Usual, used.Version = frame.Lean, frame.Header{Port: 2, Confirmed: true}, version
-					sendNext()
-					sendNext()
+					for fcnt := uint32(5000); fcnt < 5002; fcnt++ {
+						onAir, _, err := frame.Default().Encode(nil, &used, frame.Uplink{FCnt: fcnt, Header: used.Usual, Payload: payload})
+						check(err)
+						check(s.station.Offer(&api.Report{Id: uint64(fcnt), Frame: onAir, FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
+					}
 					check(s.station.Flush(t.Context()))
 				})
 				delivered := func() any {
 					got, _ := s.readings.Load(fmt.Sprint(eui, uint32(used.Addr), uint32(5000)))
 					return got
 				}
-				thirdAt := time.Now().Add(10 * time.Second)
 				await.Until(t, "a reading, or the meter's name in the status", func() bool {
-					if version == 2 && fcnt == 5002 && time.Now().After(thirdAt) {
-						sendNext() // see journal/bugs/troubled-meter-loses-its-name.md
-					}
 					named := health.Assess(must(s.admin.GetStatus(t.Context(), &api.StatusRequest{})), time.Now()).TroubledMeters
 					return delivered() != nil || version == 2 && slices.ContainsFunc(named, func(m health.TroubledMeter) bool { return m.DevEUI == frame.EUI64(eui).String() })
 				})

@@ -33,6 +33,14 @@ var (
 	seed   = flag.Uint64("seed", 1, "for TestAccuracy")
 )
 
+// fleetRate is that of a million meters that send every 15 minutes.
+const fleetRate = 1100
+
+// savings returns as many as there are truths.
+func savings(r *pilot.Report, truths []score.Result) []pilot.Saving {
+	return slices.Concat(r.Fleet.Savings, r.Fleet.Unmodified)[:len(truths)]
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -44,8 +52,10 @@ func must[T any](v T, err error) T {
 type trial struct {
 	model, weather string
 	payloads       []string
-	options        []string // retries, noise, weak, windows
+	options        []string // retries, noise, weak, windows, fopts
 	readings       int
+	// onlyProfiles leaves out the rows for unmodified meters, which take longest.
+	onlyProfiles bool
 }
 
 func (tr trial) log(profile frame.Profile) (sim.Fleet, []sim.Transmission) {
@@ -59,6 +69,9 @@ func (tr trial) log(profile frame.Profile) (sim.Fleet, []sim.Transmission) {
 	}
 	if slices.Contains(tr.options, "retries") {
 		s.Retransmit = 0.2
+	}
+	if slices.Contains(tr.options, "fopts") {
+		s.FOpts = 0.43
 	}
 	if slices.Contains(tr.options, "noise") {
 		s.Noise = 0.2
@@ -95,18 +108,34 @@ func (tr trial) play(t *testing.T) (*client.Client, pilot.Options) {
 			return nil
 		},
 	}))
-	o.To = time.Now()
+	o.To, o.FleetRate = time.Now(), fleetRate
 	return admin, o
 }
 
-// replay returns a sample's report, and meanwhile scores the fleet itself in each profile.
+// replay returns a sample's report, and meanwhile scores the fleet itself for each of its savings.
 func (tr trial) replay(t *testing.T, sample *pilot.Sample) (*pilot.Report, []score.Result) {
-	truths := make([]score.Result, len(pilot.Profiles))
+	truths := make([]score.Result, len(pilot.Profiles)+2)
 	var scoring sync.WaitGroup
 	defer scoring.Wait()
-	for i, profile := range pilot.Profiles {
-		scoring.Go(func() { truths[i] = score.Log(tr.log(profile)) })
+	start := func(i int, profile frame.Profile, crc bool) {
+		scoring.Go(func() {
+			fleet, log := tr.log(profile)
+			fleet.ReceivedCRC = crc
+			if score.HasPlain(fleet, log) {
+				truths[i] = score.InSteadyState(fleet, log, score.RepairIncome(fleetRate)/fleetRate)
+			} else {
+				truths[i] = score.Log(fleet, log)
+			}
+		})
 	}
+	for i, profile := range pilot.Profiles {
+		start(i, profile, false)
+	}
+	if tr.onlyProfiles {
+		return must(sample.WithSeed(0).Report(t.Context())), truths[:len(pilot.Profiles)]
+	}
+	start(len(pilot.Profiles), frame.Plain, false)
+	start(len(pilot.Profiles)+1, frame.Plain, true)
 	return must(sample.Report(t.Context())), truths
 }
 
@@ -119,18 +148,18 @@ func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64)
 			t.Errorf("%s: the pilot says %.1f%%, and it is %.1f%%", what, 100*got, 100*want)
 		}
 	}
-	for i, profile := range pilot.Profiles {
-		truth := truths[i]
+	for i, saving := range savings(r, truths) {
+		truth, profile := truths[i], saving.Profile
 		if i == 0 {
 			compare("lost", r.Fleet.LostShare.Value, float64(truth.NoCleanCopy)/float64(truth.Readings))
 			line += fmt.Sprintf(" (%.1f-%.1f)", 100*r.Fleet.LostShare.Low, 100*r.Fleet.LostShare.High)
 		}
-		compare(profile.String(), r.Fleet.Savings[i].Recovered.Value, truth.RecoveredShare())
-		line += fmt.Sprintf(" (%.1f-%.1f)", 100*r.Fleet.Savings[i].Recovered.Low, 100*r.Fleet.Savings[i].Recovered.High)
-		if got := r.Fleet.Savings[i].Recovered; truth.RecoveredShare() < got.Low || truth.RecoveredShare() > got.High {
+		compare(profile.String(), saving.Recovered.Value, truth.RecoveredShare())
+		line += fmt.Sprintf(" (%.1f-%.1f)", 100*saving.Recovered.Low, 100*saving.Recovered.High)
+		if got := saving.Recovered; truth.RecoveredShare() < got.Low || truth.RecoveredShare() > got.High {
 			t.Errorf("%s recovers %.3f, and the pilot's range is %+v", profile, truth.RecoveredShare(), got)
 		}
-		compare("airtime", r.Fleet.Savings[i].Airtime.Value, truth.AirtimePerReading)
+		compare("airtime", saving.Airtime.Value, truth.AirtimePerReading)
 	}
 	t.Log(t.Name(), "pilot / truth"+line)
 }
@@ -223,7 +252,7 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 
 func TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal(t *testing.T) {
 	t.Parallel()
-	tr := trial{model: "weak-bursts", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 12_000}
+	tr := trial{model: "weak-bursts", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 12_000, onlyProfiles: true}
 	admin, o := tr.play(t)
 	sample := must(pilot.Take(t.Context(), admin, o))
 	report, truths := tr.replayThrice(t, sample, sample)
@@ -270,19 +299,20 @@ func TestAccuracy(t *testing.T) {
 
 func TestThePilotIsNotTooHopefulWhereAStormDestroysFramesWhole(t *testing.T) {
 	t.Parallel()
-	tr := trial{model: "weak-bursts", weather: "storm", payloads: []string{"gas"}, readings: 12_000}
+	tr := trial{model: "weak-bursts", weather: "storm", payloads: []string{"gas"}, readings: 12_000, onlyProfiles: true}
 	admin, o := tr.play(t)
 	report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
 	var text strings.Builder
 	if err := report.WriteText(&text); err != nil {
 		t.Fatal(err)
 	}
-	for i, profile := range pilot.Profiles {
+	for i, saving := range savings(report, truths) {
+		profile := saving.Profile
 		var shown struct {
 			Value     *float64
 			Low, High float64
 		}
-		if err := json.Unmarshal(must(json.Marshal(report.Fleet.Savings[i].Recovered)), &shown); err != nil {
+		if err := json.Unmarshal(must(json.Marshal(saving.Recovered)), &shown); err != nil {
 			t.Fatal(err)
 		}
 		switch truth := truths[i].RecoveredShare(); {

@@ -41,11 +41,12 @@ func (s *Sample) biases(parts []*part) []Bias {
 		{"unheard", "either", "No profile saves a transmission that nobody heard. Those are in the missing share only, as is one whose length the radio misread."},
 		{"attribution", "either", fmt.Sprintf("%.0f%% of the lost readings are inferred, since a copy with a damaged address looks foreign. "+
 			"Frames of unregistered meters under the fleet's prefix may be counted as lost.", percent(lost-seen, lost))},
-		{"frame_length", "overstates", "Gateways do not give the 2 CRC bytes, and strong is 9 bytes longer still. " +
+		{"frame_length", "overstates", "The 2 CRC bytes are not seen, and strong is 9 bytes longer still. " +
 			"Damage there is extrapolated, and a longer frame is taken to be hit no more often."},
 		{"correlation", "either", fmt.Sprintf("%.0f%% of the lost readings have several copies. Those borrow from one transmission where possible, "+
 			"but an interferer that spoils every copy is never seen beside a clean one.", percent(several, lost))},
 		{"history", "understates", "The readings that are replayed have today's gaps, many of which recovery would close."},
+		{"risk_budget", "either", "The figures for plain assume the sample's weather all year, that every meter is plain, and that clean frames leave as little of the risk budget as they may."},
 		{"acknowledgements", "overstates", "Airtime assumes that a confirmed reading's acknowledgement would have reached its meter."},
 	}
 	if noHistory > replayed/20 {
@@ -54,7 +55,7 @@ func (s *Sample) biases(parts []*part) []Bias {
 	}
 	if stayPlain > lost/20 {
 		biases = append(biases, Bias{"other_lengths", "understates", fmt.Sprintf("%.0f%% of the lost frames have a length that no sampled reading has, "+
-			"as with MAC commands. They count as staying plain, and lost.", percent(stayPlain, lost))})
+			"as with MAC commands alone. They count as staying plain, and lost.", percent(stayPlain, lost))})
 	}
 	if s.library.lacksHeads() {
 		biases = append(biases, Bias{"headers", "overstates", "Few copies have a damaged first byte, so agents seem to drop those. " +

@@ -7,9 +7,9 @@ func (s *Sample) TellingAtOnce(logf func(format string, args ...any)) *Sample {
 	return &telling
 }
 
-// WithSeed returns a copy that draws other damage.
+// WithSeed returns a copy that draws other damage, for the profiles alone.
 func (s *Sample) WithSeed(seed uint64) *Sample {
 	other := *s
-	other.seed = seed
+	other.seed, other.onlyProfiles = seed, true
 	return &other
 }

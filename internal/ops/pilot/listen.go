@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -28,7 +29,8 @@ type reception struct {
 	offered  int // to the sample
 	reports  int // read
 	windows  int
-	whole    bool // nothing of the time was left out
+	seconds  float64 // in which the offered readings came
+	whole    bool    // nothing of the time was left out
 	prefixes prefixes
 	// strays counts the damaged copies that seem to be of no meter, in all that was read.
 	strays map[stray]int
@@ -82,11 +84,14 @@ func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, e
 			o.Logf("the window is left out: it has %d reports, which is too many to hold", read)
 			continue
 		}
+		var first, last time.Time
 		for _, r := range m.finish(&rec.prefixes) {
 			if at := r.copies[0].time(); !at.Before(w.from) && at.Before(w.to) {
 				rec.offer(dice, r)
+				first, last = cmp.Or(first, at), at
 			}
 		}
+		rec.seconds += last.Sub(first).Seconds()
 		for _, h := range m.strays {
 			if !h.time().Before(w.from) && h.time().Before(w.to) {
 				rec.strays[stray{len(h.damaged), int(math.Ceil(h.margin()))}]++

@@ -47,6 +47,8 @@ func (h heard) onAirWith(other heard) bool {
 type reading struct {
 	sent   []byte  // nil if no copy was clean
 	copies []heard // oldest first
+	// repaired says that no copy was clean, but the cluster has rebuilt it. It counts as lost, since it is to an ordinary network.
+	repaired bool
 }
 
 func (r *reading) delivered() bool { return r.sent != nil }
@@ -116,6 +118,7 @@ func (m *matcher) add(v *api.Verdict) {
 	switch {
 	case v.Session != 0 && len(sent) == size:
 		key := counter{v.Session, v.Fcnt}
+		h.known = plain.NwkAddr(report.Frame) == plain.NwkAddr(sent) // its verdict has no reason to show that
 		if m.verified[key] == nil {
 			m.verified[key] = &reading{sent: slices.Clone(sent)}
 		}
@@ -123,7 +126,7 @@ func (m *matcher) add(v *api.Verdict) {
 			r.copies = append(r.copies, h)
 		}
 	case h.clean():
-		m.unverified = append(m.unverified, reading{slices.Clone(sent), []heard{h}})
+		m.unverified = append(m.unverified, reading{sent: slices.Clone(sent), copies: []heard{h}})
 	default:
 		m.loose = append(m.loose, h)
 	}
@@ -153,6 +156,9 @@ func (m *matcher) finish(inUse *prefixes) (all []*reading) {
 	for _, r := range m.verified {
 		inUse[plain.Addr(r.sent).Prefix()] = true
 		takeSiblings(r)
+		if !slices.ContainsFunc(r.copies, heard.clean) { // as a donor it would lend only damage that can be repaired
+			r.sent, r.repaired = nil, true
+		}
 		all = append(all, r)
 	}
 	for i := range m.unverified {

@@ -96,7 +96,7 @@ func (s *meters) add(r *api.Reading) {
 		m = &meter{eui: r.DevEui, addr: frame.DevAddr(r.DevAddr)}
 		s.bySession[r.Session] = m
 	}
-	if !timeOf(r).Before(s.from) {
+	if !timeOf(r).Before(s.from) && !r.Recovered {
 		m.counters = append(m.counters, r.Fcnt)
 	}
 	m.remember(r)
@@ -118,8 +118,7 @@ func (m *meter) countGaps() {
 }
 
 func (m *meter) remember(r *api.Reading) {
-	// Only a reading with no MAC commands beside it can be sent in another profile.
-	if n := len(r.Payload); r.GetFport() != 0 && n > 0 && n <= frame.MaxReadingLen && len(r.PhyPayload) == n+plainOverhead {
+	if n := len(r.Payload); r.GetFport() != 0 && n > 0 && n <= frame.MaxReadingLen {
 		at, _ := slices.BinarySearchFunc(m.recent, r.Fcnt, func(u uplink, fcnt uint32) int { return cmp.Compare(u.FCnt, fcnt) })
 		m.recent = slices.Insert(m.recent, at, uplink{sim.Sent{FCnt: r.Fcnt, Payload: slices.Clone(r.Payload)}, r.GetFport()})
 		m.recent = m.recent[max(len(m.recent)-mostKept, 0):]

@@ -24,10 +24,21 @@ type kind struct {
 type payloads struct {
 	byLength map[int][]*kind
 	typeAt   map[frame.DevAddr]string
+	// fopts has those of delivered frames, by their length.
+	fopts [mostFOpts + 1][][]byte
 }
 
-func newPayloads(sample []*meter) *payloads {
+const foptsAt, mostFOpts = 8, 15
+
+func foptsLen(data []byte) int { return frame.PlainHeaderLen(data) - foptsAt - 1 }
+
+func newPayloads(sample []*meter, readings []*reading) *payloads {
 	p := &payloads{byLength: map[int][]*kind{}, typeAt: map[frame.DevAddr]string{}}
+	for _, r := range readings {
+		if n := foptsLen(r.sent); n > 0 {
+			p.fopts[n] = append(p.fopts[n], r.sent[foptsAt:foptsAt+n])
+		}
+	}
 	for _, m := range sample {
 		p.typeAt[m.addr] = m.deviceType
 		formats := map[int][]sim.Sent{}
@@ -67,18 +78,35 @@ func (p *payloads) kind(deviceType string, length int) *kind {
 	return k
 }
 
-// kindOf gives a reading's kind, or nil if only plain could carry it. If its meter
-// is not in the sample, it is drawn among the kinds of its length, by how many
-// readings each delivers or misses.
-func (p *payloads) kindOf(dice *rand.Rand, r *reading) *kind {
+// contentOf gives a reading's kind and FOpts. The kind is nil if no sampled reading fits the frame.
+// A lost one borrows its FOpts. Their length is the one that it shows, or else the commonest that fits.
+func (p *payloads) contentOf(dice *rand.Rand, r *reading) (_ *kind, fopts []byte) {
 	data := r.shown()
-	if r.delivered() && frame.PlainHeaderLen(data) > plainOverhead-4 {
-		return nil
+	n, room := foptsLen(data), len(data)-plainOverhead
+	if r.delivered() {
+		return p.kindOf(dice, r, room-n), data[foptsAt : foptsAt+n]
 	}
-	deviceType, sampled := p.typeAt[plain.Addr(data)]
+	fits := func(n int) bool { return len(p.byLength[room-n]) > 0 && (n == 0 || len(p.fopts[n]) > 0) }
+	if !fits(n) {
+		n = 0
+		for other := 1; other <= mostFOpts && !fits(0); other++ {
+			if fits(other) && len(p.fopts[other]) > len(p.fopts[n]) {
+				n = other
+			}
+		}
+	}
+	if n > 0 {
+		fopts = pick(dice, p.fopts[n])
+	}
+	return p.kindOf(dice, r, room-n), fopts
+}
+
+// kindOf draws among the kinds of a length, by how many readings each delivers or misses, unless the meter is in the sample.
+func (p *payloads) kindOf(dice *rand.Rand, r *reading, length int) *kind {
+	deviceType, sampled := p.typeAt[plain.Addr(r.shown())]
 	var chosen *kind
 	total := 0.0
-	for _, k := range p.byLength[len(data)-plainOverhead] {
+	for _, k := range p.byLength[length] {
 		if sampled && k.deviceType == deviceType {
 			return k
 		}

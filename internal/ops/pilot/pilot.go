@@ -3,7 +3,7 @@
 // It only reads a cluster's feeds. A damaged plain copy beside a clean one shows its
 // damage bit for bit. A reading with no clean copy shows how many stations heard it,
 // and borrows its damage from those of a like signal. The whole sample then goes through package
-// score, once for each profile, with the fleet's own readings as payloads.
+// score, once for each profile and twice as it is, with the fleet's own readings as payloads.
 package pilot
 
 import (
@@ -24,7 +24,9 @@ type Options struct {
 	From, To time.Time
 	// Reports is about how many to read at most. By default it is DefaultReports.
 	Reports int
-	Seed    uint64
+	// FleetRate is the readings a second that would share the risk budget. By default it is as in the sample.
+	FleetRate float64
+	Seed      uint64
 	// Logf, if set, is told of each step.
 	Logf func(format string, args ...any)
 }
@@ -47,11 +49,14 @@ var ErrTooLittle = errors.New("too little data for an estimate")
 // Sample is what a pilot has taken from a cluster.
 type Sample struct {
 	seed      uint64
+	fleetRate float64
 	logf      func(format string, args ...any)
-	tellEvery time.Duration // how far a replay has come
-	reception *reception
-	meters    *meters
-	library   *library
+	// onlyProfiles leaves out the replays of unmodified meters, which take longest.
+	onlyProfiles bool
+	tellEvery    time.Duration // how far a replay has come
+	reception    *reception
+	meters       *meters
+	library      *library
 }
 
 // Take reads a sample. It needs an admin's credential, to ask for meters' types.
@@ -69,7 +74,7 @@ func Take(ctx context.Context, cluster *client.Client, o Options) (*Sample, erro
 	if err != nil {
 		return nil, fmt.Errorf("audit feed: %w", err)
 	}
-	s.library = newLibrary(s.reception.readings)
+	s.library, s.fleetRate = newLibrary(s.reception.readings), cmp.Or(o.FleetRate, float64(s.reception.offered)/max(s.reception.seconds, 1))
 	if err := s.enough(); err != nil {
 		return nil, err
 	}

@@ -122,7 +122,7 @@ func TestOnlyAConfirmedReadingSavesItsRetry(t *testing.T) {
 		s := &Sample{reception: &reception{readings: []*reading{r}}}
 		p := &part{reading: r, kind: new(kind), sent: r.transmissions(), weight: 1, replayed: true}
 		atOnce, byTheRetry := map[uint32]time.Duration{0: 0}, map[uint32]time.Duration{0: 6 * time.Second}
-		savings := s.tallyOf(p, []map[uint32]time.Duration{atOnce, byTheRetry, atOnce, atOnce}).figures(1, 0).Savings
+		savings := s.tallyOf(p, []map[uint32]time.Duration{atOnce, byTheRetry, atOnce, atOnce, atOnce, atOnce}).figures(1, 0).Savings
 		if savings[0].Airtime.Value != want || savings[1].Airtime.Value != 1 {
 			t.Errorf("header %#x: %+v", header, savings)
 		}

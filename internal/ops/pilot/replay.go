@@ -24,8 +24,9 @@ const (
 // A part is a reading of the sample, ready to be replayed.
 type part struct {
 	*reading
-	kind *kind // nil if it would stay plain
-	sent [][]heard
+	kind  *kind // nil if no sampled reading has its length, and it is not replayed
+	fopts []byte
+	sent  [][]heard
 	// scars has one for each copy in sent, and is its own damage or borrowed.
 	scars [][]scar
 	// weight is how many readings it stands for. Some lost ones cannot be told from foreign frames.
@@ -42,21 +43,30 @@ type part struct {
 // atRisk says that the first transmission had no clean copy.
 func (p *part) atRisk() bool { return !slices.ContainsFunc(p.sent[0], heard.clean) }
 
-func (p *part) readingBytes() int { return len(p.shown()) - plainOverhead }
+func (p *part) readingBytes() int { return len(p.shown()) - plainOverhead - len(p.fopts) }
+
+// goesPlain reports whether a profile would send it as it is sent today.
+func (p *part) goesPlain(profile frame.Profile) bool {
+	return profile.IsStandard() || p.kind == nil || len(p.fopts) > 0 && profile != frame.Full
+}
 
 // onAirSize is the length that its frame would have in a profile.
 func (p *part) onAirSize(profile frame.Profile, sf int) int {
-	return sim.Fleet{Format: frame.FormatOf(p.readingBytes()), Profile: profile}.OnAirSize(&sim.Transmission{SF: sf})
+	if p.goesPlain(profile) {
+		return len(p.shown()) + radioCRC/2
+	}
+	return sim.Fleet{Format: frame.FormatOf(p.readingBytes()), Profile: profile}.OnAirSize(&sim.Transmission{SF: sf, FOpts: p.fopts})
 }
 
 // cast prepares every reading, and chooses an even share of them to replay. Clean
 // ones are among those, since repair learns from them and earns its risk budget by them.
 func (s *Sample) cast() []*part {
-	dice, payloads := streamReplay.rand(s.seed), newPayloads(s.meters.list)
+	dice, payloads := streamReplay.rand(s.seed), newPayloads(s.meters.list, s.reception.readings)
 	weights := map[int]float64{}
 	parts, atRisk := make([]*part, len(s.reception.readings)), 0
 	for i, r := range s.reception.readings {
-		p := &part{reading: r, kind: payloads.kindOf(dice, r), sent: r.transmissions(), weight: 1}
+		p := &part{reading: r, sent: r.transmissions(), weight: 1}
+		p.kind, p.fopts = payloads.contentOf(dice, r)
 		copies := 0
 		for _, t := range p.sent {
 			p.scars, copies = append(p.scars, s.scars(dice, r, t)), copies+len(t)
@@ -114,6 +124,9 @@ func (s *Sample) log(parts []*part, profile frame.Profile, chosen func(*part) bo
 			line := sim.Transmission{
 				At: s.since(t[0]), Meter: p.meter, FCnt: standInCounter, RandomBytes: p.readingBytes(), FreqHz: t[0].freqHz, SF: int(t[0].sf),
 			}
+			if len(p.fopts) > 0 {
+				line.FOpts = p.fopts
+			}
 			size, place := p.onAirSize(profile, line.SF), dice.Float64()
 			for j, h := range t {
 				if _, known := stations[h.station]; !known {
@@ -136,9 +149,11 @@ func (s *Sample) since(h heard) time.Duration {
 	return h.time().Sub(s.reception.readings[0].copies[0].time())
 }
 
-// replay returns when each meter's reading would have been delivered in a profile. It leaves the parts as they are.
-func (s *Sample) replay(parts []*part, profile frame.Profile, proceed func(done float64) bool) map[uint32]time.Duration {
-	log, byMeter := s.log(parts, profile, func(p *part) bool { return p.replayed }), map[uint32]*part{}
+// replay returns when each meter's reading would have been delivered under an option. It leaves the parts as they are.
+// A profile's replay has none of the frames that it would send as plain.
+func (s *Sample) replay(parts []*part, under option, proceed func(done float64) bool) map[uint32]time.Duration {
+	chosen := func(p *part) bool { return p.replayed && p.goesPlain(under.profile) == under.profile.IsStandard() }
+	log, byMeter := s.log(parts, under.profile, chosen), map[uint32]*part{}
 	for _, p := range parts {
 		if p.run != nil {
 			byMeter[p.meter] = p
@@ -157,13 +172,15 @@ func (s *Sample) replay(parts []*part, profile frame.Profile, proceed func(done 
 		}
 	}
 	delivered := map[uint32]time.Duration{}
-	for id, at := range score.Deliveries(sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: profile}, log, proceed) {
+	fleet, rate := sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: under.profile, ReceivedCRC: under.receivedCRC}, max(s.fleetRate, 1)
+	for id, at := range score.Deliveries(fleet, log, score.RepairIncome(rate)/rate, proceed) {
 		delivered[id.Meter] = at
 	}
+	proceed(1)
 	return delivered
 }
 
-// replayAll replays in every profile at once, and tells how far it is if that takes a while.
+// replayAll replays every option at once, and tells how far it is if that takes a while.
 func (s *Sample) replayAll(ctx context.Context, parts []*part) ([]map[uint32]time.Duration, error) {
 	var (
 		replays sync.WaitGroup
@@ -171,10 +188,13 @@ func (s *Sample) replayAll(ctx context.Context, parts []*part) ([]map[uint32]tim
 		told    = time.Now()
 	)
 	s.logf("replaying")
-	deliveries, shares := make([]map[uint32]time.Duration, len(Profiles)), make([]float64, len(Profiles))
-	for i, profile := range Profiles {
+	deliveries, shares := make([]map[uint32]time.Duration, len(options)), make([]float64, len(options))
+	for i, under := range options {
+		if s.onlyProfiles && i >= stockOption {
+			break
+		}
 		replays.Go(func() {
-			deliveries[i] = s.replay(parts, profile, func(done float64) bool {
+			deliveries[i] = s.replay(parts, under, func(done float64) bool {
 				mu.Lock()
 				defer mu.Unlock()
 				shares[i] = done
@@ -191,12 +211,15 @@ func (s *Sample) replayAll(ctx context.Context, parts []*part) ([]map[uint32]tim
 }
 
 // WriteLog writes the sample as a reception log, with masks of a profile's length.
-// It has no keys, readings, addresses, counters or EUIs. A line of an unusual
+// It has no keys, readings, MAC commands, addresses, counters or EUIs. A line of an unusual
 // length has random bytes for a payload, since that is how a log gives a length.
 func (s *Sample) WriteLog(w io.Writer, profile frame.Profile) error {
 	log, dice := s.log(s.cast(), profile, func(*part) bool { return true }), streamLog.rand(s.seed)
 	fleet := sim.Fleet{Seed: dice.Uint64(), Format: frame.Default()}
 	for i := range log {
+		if t := &log[i]; t.FOpts != nil {
+			t.FOpts = make([]byte, len(t.FOpts))
+		}
 		if t := &log[i]; t.RandomBytes != frame.DefaultReadingLen {
 			t.Payload = fleet.AppendPayload(nil, t)
 		}

@@ -15,6 +15,23 @@ import (
 // Profiles are those that a report covers.
 var Profiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong, frame.Full}
 
+// An option is a way in which the fleet might be run.
+type option struct {
+	profile     frame.Profile
+	receivedCRC bool
+}
+
+// options has each of Profiles, and then today's firmware with stock gateways and with those that pass on the CRC.
+var (
+	options = func() (all []option) {
+		for _, p := range Profiles {
+			all = append(all, option{profile: p})
+		}
+		return append(all, option{frame.Plain, false}, option{frame.Plain, true})
+	}()
+	stockOption = len(Profiles)
+)
+
 // Report is a pilot's result. Counts are of the sample, and shares are from 0 to 1.
 type Report struct {
 	Version int       `json:"version"`
@@ -35,6 +52,8 @@ type Basis struct {
 	Whole         bool `json:"whole"` // every report of the time was read
 	DamagedCopies int  `json:"damaged_copies"`
 	Meters        int  `json:"meters"`
+	// FleetRate is the readings a second that are taken to share the risk budget.
+	FleetRate float64 `json:"fleet_rate"`
 	// FollowsSignal says that weaker copies have worse damage, so that lost ones borrowed from others as weak.
 	FollowsSignal bool `json:"damage_follows_signal"`
 	// TooWeakShare is the lost readings that are weaker than any known damage.
@@ -70,6 +89,8 @@ type Figures struct {
 	Delivered int `json:"delivered"`
 	// Lost counts the readings that were heard, but never cleanly.
 	Lost int `json:"lost"`
+	// Repaired is about how many of those the cluster has repaired already.
+	Repaired int `json:"repaired"`
 	// LostShare is of the readings heard.
 	LostShare Estimate `json:"lost_share"`
 	// MissingShare is of the readings sent, by the gaps in counters, so it includes those
@@ -77,11 +98,14 @@ type Figures struct {
 	MissingShare *Estimate `json:"missing_share,omitempty"`
 	// Savings has one for each of Profiles.
 	Savings []Saving `json:"savings"`
+	// Unmodified is what repair gives with no change of firmware: with stock gateways, and with those that pass on the received CRC.
+	Unmodified []Saving `json:"unmodified"`
 }
 
 // Saving is what one profile would do.
 type Saving struct {
-	Profile frame.Profile `json:"profile"`
+	Profile     frame.Profile `json:"profile"`
+	ReceivedCRC bool          `json:"received_crc,omitempty"`
 	// Recovered is the share of Lost, and Readings their number, unless only a range is known.
 	Recovered Estimate `json:"recovered_share"`
 	Readings  *int     `json:"readings"`
@@ -131,7 +155,7 @@ func (s *Sample) Report(ctx context.Context) (*Report, error) {
 	rec, donors, hidden := s.reception, float64(s.library.copies), s.hiddenShare(parts)
 	r := &Report{
 		Version: 1, From: parts[0].copies[0].time().UTC(), To: parts[len(parts)-1].copies[0].time().UTC(),
-		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list),
+		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list), FleetRate: s.fleetRate,
 			FollowsSignal: s.library.signal.perDB > 0, TooWeakShare: fleet.unknown / max(fleet.triedLost, 1), HiddenShare: hidden},
 		Fleet: fleet.figures(donors, hidden), Biases: s.biases(parts),
 	}

@@ -11,6 +11,7 @@ import (
 type tally struct {
 	delivered, lost float64
 	seenLost        float64 // unweighted
+	repaired        float64
 
 	// The rest is of replayed readings only.
 	trials, triedLost float64
@@ -23,12 +24,13 @@ type tally struct {
 
 type profileTally struct{ recovered, recoveredUnknown, airtime float64 }
 
-func newTally() *tally { return &tally{profiles: make([]profileTally, len(Profiles))} }
+func newTally() *tally { return &tally{profiles: make([]profileTally, len(options))} }
 
 func (t *tally) add(u *tally) {
 	t.delivered += u.delivered
 	t.lost += u.lost
 	t.seenLost += u.seenLost
+	t.repaired += u.repaired
 	t.trials += u.trials
 	t.triedLost += u.triedLost
 	t.unknown += u.unknown
@@ -49,6 +51,9 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 	} else {
 		t.lost, t.seenLost = p.weight, 1
 	}
+	if p.repaired {
+		t.repaired = p.weight
+	}
 	if !p.replayed {
 		return t
 	}
@@ -56,19 +61,18 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 	if p.unknown {
 		t.unknown = t.lost
 	}
-	const radioCRC = 2
 	cleanYet := false
 	for _, copies := range p.sent {
 		sf := int(copies[0].sf)
-		today := p.weight * frame.Airtime(len(p.shown())+radioCRC, sf).Seconds()
+		today := p.weight * frame.Airtime(p.onAirSize(frame.Plain, sf), sf).Seconds()
 		t.airtime += today
-		for i, profile := range Profiles {
+		for i, o := range options {
 			at, delivered := deliveries[i][p.meter]
-			switch {
-			case p.kind == nil:
-				t.profiles[i].airtime += today
-			case !delivered || !p.confirmed() || cleanYet || at >= s.since(copies[0]):
-				t.profiles[i].airtime += p.weight * frame.Airtime(p.onAirSize(profile, sf), sf).Seconds()
+			if !o.profile.IsStandard() && p.goesPlain(o.profile) {
+				at, delivered = deliveries[stockOption][p.meter]
+			}
+			if !delivered || !p.confirmed() || cleanYet || at >= s.since(copies[0]) {
+				t.profiles[i].airtime += p.weight * frame.Airtime(p.onAirSize(o.profile, sf), sf).Seconds()
 			}
 			if delivered {
 				t.profiles[i].recovered, t.profiles[i].recoveredUnknown = t.lost, t.unknown
@@ -85,6 +89,9 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 // large the sample. journal/shadow-pilot.md has the runs.
 const mostOver, mostUnder = 0.015, 0.03
 
+// Plain frames are lost to damage at their very end, which is partly extrapolated.
+const mostOverIfPlain = 0.04
+
 // Likewise, it has counted up to this share too few of the lost readings.
 const mostUncounted = 0.06
 
@@ -92,7 +99,7 @@ const mostUncounted = 0.06
 func (t *tally) figures(donors, hidden float64) Figures {
 	heard := t.delivered + t.lost
 	f := Figures{
-		Delivered: int(t.delivered), Lost: int(math.Round(t.lost)), MissingShare: t.gaps.share(),
+		Delivered: int(t.delivered), Lost: int(math.Round(t.lost)), Repaired: int(math.Round(t.repaired)), MissingShare: t.gaps.share(),
 		LostShare: proportion(t.lost, heard, heard*t.seenLost/max(t.lost, 1)),
 	}
 	f.LostShare.High = min(f.LostShare.High*(1+mostUncounted+hidden), 1)
@@ -106,20 +113,28 @@ func (t *tally) figures(donors, hidden float64) Figures {
 			return proportion(recovered, t.triedLost, t.trials*donors/(t.trials+donors))
 		}
 		recovered, certain := share(p.recovered), p.recovered-p.recoveredUnknown
-		recovered.Low, recovered.High = max(share(certain).Low/(1+hidden)-mostOver, 0), min(share(certain+t.unknown).High+mostUnder, 1)
+		over := mostOver
+		if options[i].profile.IsStandard() {
+			over = mostOverIfPlain
+		}
+		recovered.Low, recovered.High = max(share(certain).Low/(1+hidden)-over, 0), min(share(certain+t.unknown).High+mostUnder, 1)
 		airtime := func(lost, recovered float64) float64 {
 			if t.airtime == 0 || lost == 1 && recovered == 0 {
 				return 1
 			}
 			return p.airtime / t.airtime * (1 - lost) / (1 - lost*(1-recovered))
 		}
-		saving := Saving{Profile: Profiles[i], Recovered: recovered, Airtime: Estimate{
+		saving := Saving{Profile: options[i].profile, ReceivedCRC: options[i].receivedCRC, Recovered: recovered, Airtime: Estimate{
 			airtime(f.LostShare.Value, recovered.Value), airtime(f.LostShare.High, recovered.High), airtime(f.LostShare.Low, recovered.Low), f.LostShare.RangeOnly,
 		}}
 		if saving.Recovered.RangeOnly = f.LostShare.RangeOnly; !saving.Recovered.RangeOnly {
 			saving.Readings = new(int(math.Round(recovered.Value * t.lost)))
 		}
-		f.Savings = append(f.Savings, saving)
+		if saving.Profile.IsStandard() {
+			f.Unmodified = append(f.Unmodified, saving)
+		} else {
+			f.Savings = append(f.Savings, saving)
+		}
 	}
 	return f
 }

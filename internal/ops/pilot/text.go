@@ -3,6 +3,7 @@ package pilot
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -18,18 +19,20 @@ func (r *Report) WriteText(out io.Writer) error {
 	f := r.Fleet
 	fmt.Fprintf(w, "%s to %s: %d readings heard, %d copies with known damage, and the payloads of %d meters.\n\n",
 		r.From.Format(time.RFC3339), r.To.Format(time.RFC3339), f.Delivered+f.Lost, r.Basis.DamagedCopies, r.Basis.Meters)
-	fmt.Fprintf(w, "Heard, but lost today:\t%s of readings heard, or %d\n", f.LostShare.percent(), f.Lost)
+	fmt.Fprintf(w, "Heard, but never cleanly:\t%s of readings heard, or %d, of which this cluster has repaired %d\n", f.LostShare.percent(), f.Lost, f.Repaired)
 	if f.MissingShare != nil {
-		fmt.Fprintf(w, "Missing today, heard or not:\t%s of readings sent\n", f.MissingShare.percent())
+		fmt.Fprintf(w, "Missing without repair, heard or not:\t%s of readings sent\n", f.MissingShare.percent())
 	}
 	fmt.Fprint(w, "\nPROFILE\tRECOVERS, OF THE LOST\tREADINGS SAVED\tAIRTIME FOR A DELIVERED READING\n")
-	for _, s := range f.Savings {
+	for _, s := range slices.Concat(f.Unmodified, f.Savings) {
 		saved := fmt.Sprintf("%.0f-%.0f", s.Recovered.Low*float64(f.Lost), s.Recovered.High*float64(f.Lost))
 		if s.Readings != nil {
 			saved = strconv.Itoa(*s.Readings)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s of today's\n", s.Profile, s.Recovered.percent(), saved, s.Airtime.percent())
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s of today's\n", s.name(), s.Recovered.percent(), saved, s.Airtime.percent())
 	}
+	fmt.Fprintf(w, "\nThe rows for plain need no change of firmware, and the second needs gateways that pass on the received CRC.\n"+
+		"Both are for a fleet that sends %.0f readings a second. A larger one recovers less: see --fleet-rate.\n", r.Basis.FleetRate)
 	if r.Basis.FollowsSignal {
 		fmt.Fprint(w, "\nWeaker copies have worse damage here, so each lost copy has borrowed from one of a like signal.\n")
 	}
@@ -54,18 +57,25 @@ func (r *Report) WriteText(out io.Writer) error {
 	return w.Flush()
 }
 
+func (s Saving) name() string {
+	if s.ReceivedCRC {
+		return s.Profile.String() + " with CRC"
+	}
+	return s.Profile.String()
+}
+
 var effects = map[string]string{"overstates": "overstates the saving", "understates": "understates the saving", "either": "either way"}
 
 func writeTable[Row any](w io.Writer, heading string, rows []Row, describe func(Row) (string, Figures)) {
-	fmt.Fprintf(w, "\n%s\tHEARD\tLOST TODAY", heading)
-	for _, p := range Profiles {
-		fmt.Fprintf(w, "\t%s RECOVERS", strings.ToUpper(p.String()))
+	fmt.Fprintf(w, "\n%s\tHEARD\tLOST", heading)
+	for _, o := range slices.Concat(options[stockOption:], options[:stockOption]) {
+		fmt.Fprintf(w, "\t%s RECOVERS", strings.ToUpper(Saving{Profile: o.profile, ReceivedCRC: o.receivedCRC}.name()))
 	}
 	fmt.Fprintln(w)
 	for _, row := range rows[:min(len(rows), shownRows)] {
 		name, f := describe(row)
 		fmt.Fprintf(w, "%s\t%d\t%s", name, f.Delivered+f.Lost, f.LostShare.percent())
-		for _, s := range f.Savings {
+		for _, s := range slices.Concat(f.Unmodified, f.Savings) {
 			fmt.Fprintf(w, "\t%s", s.Recovered.percent())
 		}
 		fmt.Fprintln(w)

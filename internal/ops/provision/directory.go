@@ -3,6 +3,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,7 @@ func (d Dir) NodeData(id uint32) string { return filepath.Join(d.Node(id), "data
 type Plan struct {
 	Nodes        []*api.Node
 	Shards       int // 0 for the default
+	Replicas     int // likewise
 	ReadingBytes int
 	// Bootstrap writes one node's first state. It is node.Bootstrap, or wraps it.
 	Bootstrap func(dataDir string, id uint32, genesis *api.Topology) error
@@ -52,7 +54,7 @@ func (d Dir) Init(plan Plan) (*api.Topology, error) {
 	if _, err := frame.NewFormat(plan.ReadingBytes); err != nil {
 		return nil, err
 	}
-	genesis, err := topology.Genesis(plan.Nodes, plan.Shards, plan.ReadingBytes)
+	genesis, err := topology.GenesisOfSize(cmp.Or(plan.Replicas, topology.Replicas), plan.Nodes, plan.Shards, plan.ReadingBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -25,15 +26,20 @@ func issuerFor(authority *pki.Authority, top *api.Topology) Issuer {
 }
 
 // Issue writes a new credential, and the directories above it.
-func (i Issuer) Issue(id pki.Identity, path string) error { return i.issue(id, "", path) }
+func (i Issuer) Issue(id pki.Identity, path string) error { return i.issue(id, nil, "", path) }
+
+// IssueFor is Issue with the gateways of a shared agent.
+func (i Issuer) IssueFor(id pki.Identity, gateways []uint64, path string) error {
+	return i.issue(id, gateways, "", path)
+}
 
 // IssueNode is Issue for a node whose address is known. On an empty disk, nothing else tells it its port.
 func (i Issuer) IssueNode(n *api.Node, path string) error {
-	return i.issue(pki.NodeIdentity(n.Id), n.Address, path)
+	return i.issue(pki.NodeIdentity(n.Id), nil, n.Address, path)
 }
 
-func (i Issuer) issue(id pki.Identity, address, path string) error {
-	credential, err := i.Authority.Issue(id, i.Servers, i.ValidFor)
+func (i Issuer) issue(id pki.Identity, gateways []uint64, address, path string) error {
+	credential, err := i.Authority.IssueFor(id, gateways, i.Servers, i.ValidFor)
 	if err != nil {
 		return err
 	}
@@ -46,7 +52,10 @@ func (i Issuer) issue(id pki.Identity, address, path string) error {
 
 // Renew gives the credential in a file a new key and term. It refuses one that the topology,
 // which may be nil, bars: a renewal of a whole directory would otherwise seem to bring it back to life.
-func (i Issuer) Renew(path string, top *api.Topology) error {
+func (i Issuer) Renew(path string, top *api.Topology) error { return i.RenewFor(path, nil, top) }
+
+// RenewFor also gives a shared agent other gateways, unless there are none. It then keeps those that are not revoked.
+func (i Issuer) RenewFor(path string, gateways []uint64, top *api.Topology) error {
 	old, err := pki.LoadCredential(path)
 	switch {
 	case err != nil:
@@ -63,7 +72,11 @@ func (i Issuer) Renew(path string, top *api.Topology) error {
 		return fmt.Errorf("%s is revoked: issue a new credential if %s is to be trusted again", path, old.Identity())
 	}
 	restore := max(topology.RestoreOf(top), pki.RestoreOf(old.Certificate()))
-	renewed, err := i.Authority.ForRestore(restore).Issue(old.Identity(), i.Servers, i.ValidFor)
+	if len(gateways) == 0 {
+		revoked := pki.RevokedGateways(top.GetRevoked(), old.Certificate())
+		gateways = slices.DeleteFunc(pki.GatewaysOf(old.Certificate()), func(eui uint64) bool { return slices.Contains(revoked, eui) })
+	}
+	renewed, err := i.Authority.ForRestore(restore).IssueFor(old.Identity(), gateways, i.Servers, i.ValidFor)
 	if err != nil {
 		return err
 	}

@@ -23,15 +23,17 @@ type Moves struct {
 	Cut [2]uint32
 	// Lost counts the groups of which no node has any data, and their unsettled children. They wait for an operator.
 	Lost int
-	// awaited says that the newcomer has yet to run.
-	awaited bool
+	// awaited says that the newcomer has yet to be marked active, and heldBack that it answers all the same.
+	awaited, heldBack bool
 }
 
 func (m Moves) done() bool { return m.Settled+m.Lost == m.Groups && !m.awaited }
 
 func (m Moves) String() string {
 	text := fmt.Sprintf("%d of %d groups are in place", m.Settled, m.Groups)
-	if m.Absent != 0 {
+	if m.heldBack {
+		text += fmt.Sprintf("; node %d answers, and `reweave status` says why if it goes on getting no replicas", m.Absent)
+	} else if m.Absent != 0 {
 		text += fmt.Sprintf("; waiting for node %d to answer", m.Absent)
 	}
 	if m.Cut[0] != 0 && !m.done() {
@@ -41,7 +43,7 @@ func (m Moves) String() string {
 		text += fmt.Sprintf("; waiting for damaged replicas to be mended, since node %d may have the last good copy", m.Lender)
 	}
 	if m.Lost != 0 {
-		text += fmt.Sprintf("; %d have no data in reach, or their parents have none: start the nodes that had them, or run `reweave cluster accept-loss` once three nodes run", m.Lost)
+		text += fmt.Sprintf("; %d have no data in reach, or their parents have none: start the nodes that had them, or run `reweave cluster accept-loss` once as many nodes run as a group has replicas", m.Lost)
 	}
 	return text
 }
@@ -97,6 +99,7 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus, newcomer uint32) Moves {
 	}
 	if topology.Find(t, newcomer).GetState() == api.NodeState_NODE_STATE_DEAD {
 		m.Absent, m.awaited = newcomer, true
+		m.heldBack = topology.Answers(&api.ClusterStatus{Nodes: nodes}, newcomer)
 	}
 	for g, placement := range groups {
 		unplaced := func(id uint32) bool { return !slices.Contains(placement.Nodes, id) }

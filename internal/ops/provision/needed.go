@@ -15,7 +15,7 @@ import (
 const electionPatience = 10 * time.Second
 
 // upOrSpare reports whether a node answers, and fails if it is silent and some group cannot go on without it. Barring that node
-// would give up what only its disk holds, which is for accept-loss alone to do. A node of the last release does not check that itself.
+// would give up what only its disk holds, which is for accept-loss alone to do. The cluster checks that too, but does not wait for elections.
 func (o Operator) upOrSpare(ctx context.Context, status *api.ClusterStatus, id uint32) (up bool, err error) {
 	for giveUp := time.Now().Add(electionPatience); ; {
 		if topology.Answers(status, id) {
@@ -55,7 +55,7 @@ func (l Loss) RestartOnceReplaced(ctx context.Context, admin *client.Client, for
 		left = slices.DeleteFunc(left, func(group uint32) bool { return hasLeader(status, group) })
 		answering := len(status.Nodes) - len(topology.Silent(status))
 		voters := slices.DeleteFunc(slices.Clone(status.Topology.Metadata.Nodes), func(id uint32) bool { return !topology.Answers(status, id) })
-		if answering < topology.Replicas || len(voters) < 2 || time.Now().After(giveUp) {
+		if answering < topology.NodesNeeded(status.Topology) || len(voters) < 2 || time.Now().After(giveUp) {
 			return left, nil
 		}
 		if forced, err = admin.GiveUp(ctx, l.Nodes, left...); err != nil {

@@ -67,6 +67,11 @@ func (o Operator) Drain(ctx context.Context, id uint32) error {
 	return o.change(ctx, &api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: id}})
 }
 
+// Resize starts to give every group so many replicas.
+func (o Operator) Resize(ctx context.Context, replicas uint32) error {
+	return o.change(ctx, &api.TopologyChange{Change: &api.TopologyChange_Replicas{Replicas: replicas}})
+}
+
 func (o Operator) change(ctx context.Context, change *api.TopologyChange) error {
 	before, err := o.Admin.Topology(ctx)
 	if err != nil {
@@ -184,6 +189,13 @@ func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, 
 		if err := issuerFor(o.Authority, after).IssueNode(n, path); err != nil {
 			return err
 		}
+	}
+	issued, err := pki.LoadCredential(path)
+	if err == nil && topology.Doubts(before, issued.Identity(), pki.Serial(issued.Certificate())) { // by this machine's clock, the loss is not yet past
+		err = Admit(ctx, o.Admin, before, pki.Serial(issued.Certificate()))
+	}
+	if err != nil {
+		return err
 	}
 	return o.change(ctx, change)
 }

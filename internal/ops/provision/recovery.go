@@ -16,6 +16,15 @@ func TakeStep(ctx context.Context, admin *client.Client, step *api.RecoveryStep)
 	return err
 }
 
+// Admit lets in credentials whose revocation the cluster may have lost. Each name is as in api.Recovery.Admitted.
+func Admit(ctx context.Context, admin *client.Client, top *api.Topology, names ...string) error {
+	step := &api.RecoveryStep{Admit: names}
+	for newest := range topology.Recoveries(top) {
+		step.Name = newest.Name
+	}
+	return TakeStep(ctx, admin, step)
+}
+
 // BeginImport comes before a source's whole list of meters is put. If the cluster is recovering, done tells it how many sessions that had.
 // An import that began earlier does not count, since its first part may have been lost.
 func BeginImport(ctx context.Context, admin *client.Client, source string) (done func(sessions int) error, _ error) {

@@ -14,14 +14,21 @@ import (
 func (r Report) WriteCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{"by", "name", "since", "delivered", "rescued", "lost", "airtime_saved_s", "airtime_saved_share", "until",
-		"missing", "collected_share", "collected_share_without_recovery"}) // Error gives any
+		"missing", "collected_share", "collected_share_without_recovery", "retries_heard", "retries_saved", "late_answers", "battery_days_gained"}) // Error gives any
 	share := func(s float64) string { return strconv.FormatFloat(s, 'f', 5, 64) }
+	ifAny := func(s *float64) string {
+		if s == nil {
+			return ""
+		}
+		return share(*s)
+	}
 	write := func(by, since, until string, rows ...Row) {
 		for _, row := range rows {
 			_ = out.Write([]string{
 				by, inert(row.Name), since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
-				"", "", until, // no saving of airtime is measured, but scripts may count columns
+				ifAny(row.AirtimeSavedS), ifAny(row.AirtimeSavedShare), until,
 				fmt.Sprint(row.Missing), share(row.CollectedShare), share(row.CollectedWithoutRecovery),
+				fmt.Sprint(row.RetriesHeard), fmt.Sprint(row.RetriesSaved), fmt.Sprint(row.LateAnswers), row.gain(),
 			})
 		}
 	}

@@ -16,10 +16,11 @@ import (
 
 // History is what became of one meter's transmissions in some period.
 type History struct {
-	DevEUI   frame.EUI64 `json:"dev_eui"`
-	Since    time.Time   `json:"since,omitzero"`
-	Until    time.Time   `json:"until,omitzero"`
-	Sessions []Session   `json:"sessions"`
+	DevEUI     frame.EUI64 `json:"dev_eui"`
+	ExternalID string      `json:"external_id,omitempty"`
+	Since      time.Time   `json:"since,omitzero"`
+	Until      time.Time   `json:"until,omitzero"`
+	Sessions   []Session   `json:"sessions"`
 	// The counts are those of Events, which are oldest first.
 	Delivered    int     `json:"delivered"`
 	Lost         uint64  `json:"lost"`
@@ -82,6 +83,8 @@ type Event struct {
 	Outcome string      `json:"outcome,omitempty"`
 	Payload explain.Hex `json:"payload,omitempty"`
 	Heard   []Heard     `json:"heard,omitempty"`
+	// NoAppSKey says that a reading was not decrypted, and so has no payload.
+	NoAppSKey bool `json:"no_app_s_key,omitempty"`
 }
 
 // Heard is one station's reception.
@@ -126,7 +129,7 @@ func HistoryRequest(eui frame.EUI64, p Period) (*api.MeterHistoryRequest, error)
 
 // NewHistory tells the answer to a request.
 func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History {
-	h := History{DevEUI: frame.EUI64(asked.DevEui), Since: timeOf(asked.SinceUnixMs), Until: timeOf(asked.UntilUnixMs),
+	h := History{DevEUI: frame.EUI64(asked.DevEui), ExternalID: found.Meter.GetExternalId(), Since: timeOf(asked.SinceUnixMs), Until: timeOf(asked.UntilUnixMs),
 		Events: []Event{}, Sessions: []Session{}, Notes: notes(asked, found)}
 	h.fromMs, h.untilMs = asked.SinceUnixMs, cmp.Or(asked.UntilUnixMs, math.MaxInt64/2)
 	if cut := cutAt(found); !found.Complete && cut >= max(h.fromMs, 1) {
@@ -164,8 +167,8 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 			continue
 		}
 		h.addReading(r)
-		// A network server may have told of later counters. But a node that gives no Later may well have their readings.
-		if last := i == len(readings)-1 || readings[i+1].Session != r.Session; last && (h.Until.IsZero() || found.AsOfUnixMs > 0) {
+		// A network server may have told of later counters.
+		if i == len(readings)-1 || readings[i+1].Session != r.Session {
 			h.addGap(sessions[r.Session], r, sessions[r.Session].GetNextFcnt(), r.TimeUnixMs, found.AsOfUnixMs)
 			// A session that has been replaced leaves its silence to the next.
 			if s, next := sessions[r.Session], firstAfter(readings, r); next != nil && s.GetSilence() == nil {
@@ -242,7 +245,7 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 }
 
 func (h *History) addReading(r *api.Reading) {
-	e := Event{Time: timeOf(r.TimeUnixMs), TimeUncertain: r.TimeUncertain, Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload}
+	e := Event{Time: timeOf(r.TimeUnixMs), TimeUncertain: r.TimeUncertain, Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload, NoAppSKey: r.NoAppSKey}
 	if e.Time.After(h.LastReading) {
 		h.LastReading = e.Time
 	}
@@ -301,7 +304,11 @@ func (h History) String() string {
 	if h.Overdue > 0 {
 		overdue = fmt.Sprintf(" %d overdue,", h.Overdue)
 	}
-	fmt.Fprintf(&b, "Meter %s, %s: %s%d delivered, %d lost,%s %d failed copies.\n", h.DevEUI, period, atLeast, h.Delivered, h.Lost, h.forgottenCount()+overdue, h.FailedCopies)
+	meter := h.DevEUI.String()
+	if h.ExternalID != "" {
+		meter += " (" + h.ExternalID + ")"
+	}
+	fmt.Fprintf(&b, "Meter %s, %s: %s%d delivered, %d lost,%s %d failed copies.\n", meter, period, atLeast, h.Delivered, h.Lost, h.forgottenCount()+overdue, h.FailedCopies)
 	if h.Overdue > 0 {
 		fmt.Fprintf(&b, "The lost and the overdue make %s%d missing.\n", atLeast, h.Missing)
 	}

@@ -3,7 +3,6 @@ package report
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"iter"
@@ -29,16 +28,27 @@ type Registry interface {
 
 // eachPage visits every shard's pages, one at a time but in no order. visit may narrow the request for the later ones.
 func eachPage(ctx context.Context, registry Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
-	const shardsAtOnce = 6
 	var mu sync.Mutex
+	return eachPageAtOnce(ctx, registry, top, func() *api.ListMetersRequest {
+		mu.Lock()
+		defer mu.Unlock()
+		return proto.CloneOf(request)
+	}, func(page *api.MeterPage) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return visit(page)
+	})
+}
+
+// eachPageAtOnce calls its functions for several shards at a time.
+func eachPageAtOnce(ctx context.Context, registry Registry, top *api.Topology, newRequest func() *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
+	const shardsAtOnce = 6
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	var list func(shard, from uint32) error
 	list = func(shard, from uint32) error {
 		for more := true; more; more = from != 0 {
-			mu.Lock()
-			asked := proto.CloneOf(request)
-			mu.Unlock()
+			asked := newRequest()
 			asked.Shard, asked.From = shard, from
 			page, err := registry.ListMeters(ctx, asked)
 			if err != nil {
@@ -49,12 +59,10 @@ func eachPage(ctx context.Context, registry Registry, top *api.Topology, request
 					return err
 				}
 			}
-			mu.Lock()
-			from, err = page.Next, visit(page)
-			mu.Unlock()
-			if err != nil {
+			if err := visit(page); err != nil {
 				return err
 			}
+			from = page.Next
 		}
 		return nil
 	}
@@ -66,12 +74,8 @@ func eachPage(ctx context.Context, registry Registry, top *api.Topology, request
 
 // CountCurrent counts the sessions that have not been replaced.
 func CountCurrent(ctx context.Context, from Registry, top *api.Topology) (sessions uint64, err error) {
-	err = eachPage(ctx, from, top, &api.ListMetersRequest{}, func(page *api.MeterPage) error {
-		for _, s := range page.Sessions {
-			if s.Info.GetState() != api.SessionState_SESSION_STATE_SUPERSEDED {
-				sessions++
-			}
-		}
+	err = eachPage(ctx, from, top, &api.ListMetersRequest{CountOnly: true, UnlessSuperseded: true}, func(page *api.MeterPage) error {
+		sessions += uint64(page.Count)
 		return nil
 	})
 	return sessions, err
@@ -83,20 +87,6 @@ func Silent(now time.Time) *api.ListMetersRequest {
 	return &api.ListMetersRequest{SilentSinceDay: dayOf(now) - 1, NowUnixMs: now.UnixMilli()}
 }
 
-func countSilent(ctx context.Context, from Registry, now time.Time) (meters uint64, err error) {
-	top, err := from.Topology(ctx)
-	if err != nil {
-		return 0, err
-	}
-	request := Silent(now)
-	request.CountOnly = true
-	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
-		meters += uint64(page.Count)
-		return nil
-	})
-	return meters, err
-}
-
 // Sends names the profile of a session's latest readings, or is empty if none is known.
 func Sends(info *api.SessionInfo) string {
 	if info.Sends == api.Profile_PROFILE_UNSPECIFIED {
@@ -105,47 +95,49 @@ func Sends(info *api.SessionInfo) string {
 	return explain.ProfileName(info.Sends)
 }
 
-// Export writes a CSV row for each live session that a request asks for, in no order, and returns how many.
-func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, w io.Writer) (sessions int, err error) {
+// Exported are the columns of Export.
+var Exported = []string{
+	"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
+	"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading", "sends",
+	"interval", "last_reading_time", "last_station", "overdue", "frame_version",
+}
+
+// Export writes a row for each live session that a request asks for, in no order, and returns how many.
+func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, out *Rows) (sessions int, err error) {
 	top, err := from.Topology(ctx)
 	if err != nil {
 		return 0, err
 	}
-	out := csv.NewWriter(w)
-	_ = out.Write([]string{ // Error gives any
-		"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
-		"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading", "sends",
-		"interval", "last_reading_time", "last_station", "overdue", "frame_version",
-	})
-	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
-		for _, listed := range page.Sessions {
-			info, s, lastDay := listed.Info, sessionOf(listed.Info), ""
-			if listed.LastDay > 0 {
-				lastDay = dayName(listed.LastDay)
+	var mu sync.Mutex
+	err = eachPageAtOnce(ctx, from, top, func() *api.ListMetersRequest { return proto.CloneOf(request) }, func(page *api.MeterPage) error {
+		text := out.Format(func(rows *Rows) {
+			for _, listed := range page.Sessions {
+				export(listed, top, rows)
 			}
-			_ = out.Write(slices.Concat([]string{
-				frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, fmt.Sprint(info.State == api.SessionState_SESSION_STATE_SUPERSEDED),
-				inert(s.Type), s.Profile, fmt.Sprint(info.Fport), fmt.Sprint(info.Confirmed), fmt.Sprint(info.Adr),
-				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset), lastDay, Sends(info),
-			}, scheduleCells(listed), []string{fmt.Sprint(max(1, info.FrameVersion))}))
-		}
+		})
+		mu.Lock()
+		defer mu.Unlock()
 		sessions += len(page.Sessions)
-		out.Flush()
-		return out.Error()
+		return out.AddFormatted(text)
 	})
-	return sessions, err
+	return sessions, cmp.Or(err, out.Flush())
 }
 
-// scheduleCells are empty where nothing is known.
-func scheduleCells(s *api.ListedSession) []string {
-	cells := []string{meterlist.Interval(s.Info), "", "", ""}
-	if s.LastReadingUnixMs > 0 {
-		cells[1], cells[2] = stamp(timeOf(s.LastReadingUnixMs)), frame.EUI64(s.LastStation).String()
+func export(listed *api.ListedSession, top *api.Topology, out *Rows) {
+	info, s := listed.Info, sessionOf(listed.Info)
+	var lastDay, lastTime, lastStation, overdue any // nil where nothing is known
+	if listed.LastDay > 0 {
+		lastDay = dayName(listed.LastDay)
 	}
-	if s.Info.IntervalS > 0 {
-		cells[3] = fmt.Sprint(s.Overdue)
+	if listed.LastReadingUnixMs > 0 {
+		lastTime, lastStation = stamp(timeOf(listed.LastReadingUnixMs)), frame.EUI64(listed.LastStation).String()
 	}
-	return cells
+	if info.IntervalS > 0 {
+		overdue = listed.Overdue
+	}
+	out.Add(frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, info.State == api.SessionState_SESSION_STATE_SUPERSEDED,
+		Text(s.Type), s.Profile, info.Fport, info.Confirmed, info.Adr, cmp.Or(info.ReadingBytes, top.ReadingBytes), meterlist.OtherFormats(info),
+		s.NextFCnt, s.CounterReset, lastDay, Sends(info), meterlist.Interval(info), lastTime, lastStation, overdue, max(1, info.FrameVersion))
 }
 
 // WorstMeter has a session's lost and rescued readings among its last 128 counters.

@@ -26,7 +26,11 @@ type Figures struct {
 	// CollectedShare is the delivered, of the delivered and missing. CollectedWithoutRecovery leaves out the rescued.
 	CollectedShare           float64 `json:"collected_share"`
 	CollectedWithoutRecovery float64 `json:"collected_share_without_recovery"`
-	// These are always null. A rescued reading saves airtime only if its meter then skips a retry, and nothing measures that.
+	// RetriesHeard are transmissions after the one that was delivered. RetriesSaved are rescued readings whose meters waited for an answer, and were not heard again.
+	RetriesHeard uint64 `json:"retries_heard"`
+	RetriesSaved uint64 `json:"retries_saved"`
+	LateAnswers  uint64 `json:"late_answers"`
+	// These are of the saved retries, and null if there are none. The share is of one transmission for each delivered reading, and those.
 	AirtimeSavedS     *float64 `json:"airtime_saved_s"`
 	AirtimeSavedShare *float64 `json:"airtime_saved_share"`
 }
@@ -35,6 +39,10 @@ type Figures struct {
 func FiguresOf(t *api.Tally) Figures {
 	f := Figures{
 		Delivered: t.GetDelivered(), Rescued: t.GetRescued(), Lost: t.GetLost(), Witnessed: t.GetWitnessed(), Missing: t.Missing(),
+		RetriesHeard: t.GetRetriesHeard(), RetriesSaved: t.GetRetriesSaved(), LateAnswers: t.GetLateAnswers(),
+	}
+	if saved := float64(t.GetAirtimeSavedUs()); saved > 0 {
+		f.AirtimeSavedS, f.AirtimeSavedShare = new(saved/1e6), new(saved/(saved+float64(t.AirtimeUs)))
 	}
 	f.CollectedShare, f.CollectedWithoutRecovery = f.ofExpected(f.came()), f.ofExpected(f.came()-min(f.Rescued, f.Delivered))
 	return f
@@ -70,6 +78,8 @@ type Row struct {
 	Figures
 	// Silent is of a station: the meters with an interval that are silent now, and whose last reading it brought.
 	Silent uint64 `json:"silent_meters,omitempty"`
+	// BatteryDaysGained is of a type, after AddBatteries.
+	BatteryDaysGained *float64 `json:"battery_days_gained,omitempty"`
 
 	// Only a day's row has these.
 	day   uint32
@@ -115,16 +125,15 @@ func Ask(ctx context.Context, from Source, period Period, now time.Time) (r Repo
 		return r, err
 	}
 	r = New(request, accounts, now)
-	if r.Silent = accounts.GetSilentMeters(); accounts.SilentMeters == nil { // some node runs the last release
-		r.Silent, err = countSilent(ctx, from, now)
-	}
-	return r, err
+	r.Silent = accounts.GetSilentMeters()
+	return r, nil
 }
 
+// askAccounts refuses the answer of nodes that have ignored a part of the request.
 func askAccounts(ctx context.Context, from Source, request *api.AccountsRequest) (*api.Accounts, error) {
 	accounts, err := from.GetAccounts(ctx, request)
-	if err == nil && accounts.UntilDay != request.UntilDay {
-		return nil, errors.New("a report can have a last day once every node runs this release")
+	if err == nil && (accounts.UntilDay != request.UntilDay || request.SilentSinceDay > 0 && accounts.SilentMeters == nil) {
+		return nil, errors.New("a report needs release 0.5 or later on every node")
 	}
 	return accounts, err
 }
@@ -203,6 +212,16 @@ func (r Report) Doubt() string {
 		return ""
 	}
 	return fmt.Sprintf("Some clean copies came too late to be checked, so from %s to %s readings were rescued.", count(*r.RescuedAtLeast), count(r.Rescued))
+}
+
+// Batteries has a sentence for each type with a battery.
+func (r Report) Batteries() (sentences []string) {
+	for _, row := range r.Types {
+		if row.BatteryDaysGained != nil {
+			sentences = append(sentences, fmt.Sprintf("A battery of the type %s lasts %s days longer, at this rate of saved retries.", row.label(), row.gain()))
+		}
+	}
+	return sentences
 }
 
 // division is one way of dividing the readings.

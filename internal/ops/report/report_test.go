@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -27,7 +28,7 @@ func TestNamesStayText(t *testing.T) {
 		t.Fatal(err)
 	}
 	records, err := csv.NewReader(strings.NewReader(table.String())).ReadAll()
-	if want := []string{"type", "'" + name, "", "96", "4", "4", "", "", "", "4", "0.96000", "0.92000"}; err != nil || !slices.Equal(records[3], want) {
+	if want := []string{"type", "'" + name, "", "96", "4", "4", "", "", "", "4", "0.96000", "0.92000", "0", "0", "0", ""}; err != nil || !slices.Equal(records[3], want) {
 		t.Errorf("%v in the CSV\n%s", err, &table)
 	}
 	if text := r.String(); strings.Contains(text, "\x1b") || !strings.Contains(text, "96 delivered, 4 rescued (4.00%), 4 lost (4.00%)") {
@@ -46,7 +47,7 @@ func TestAReportClaimsNoSavingAndNoShareOfAnEmptyDay(t *testing.T) {
 	if claim := regexp.MustCompile(`(?i)airtime saved|20\.0|0\.2\b`).FindString(said); claim != "" {
 		t.Errorf("it says %q", claim)
 	}
-	if !strings.Contains(said, "2024-10-05<td>0<td>0<td>0<td>0<td>-<td>-\n") || strings.Contains(said, "2024-10-05: 0.00%") {
+	if !strings.Contains(said, "2024-10-05<td>0<td>0<td>0<td>0<td>-<td>-<td>0<td>0<td>0\n") || strings.Contains(said, "2024-10-05: 0.00%") {
 		t.Errorf("the empty day has a share in\n%s", said)
 	}
 }
@@ -120,7 +121,7 @@ func TestTheWorstAreThoseOfTheWholeFleet(t *testing.T) {
 			t.Errorf("the worst %d: %v, %v", limit, worst.Meters, err)
 		}
 	}
-	if sessions, err := Export(t.Context(), shards, new(api.ListMetersRequest), new(strings.Builder)); sessions != 300 || err != nil {
+	if sessions, err := Export(t.Context(), shards, new(api.ListMetersRequest), NewRows(io.Discard, false, Exported)); sessions != 300 || err != nil {
 		t.Errorf("exported %d: %v", sessions, err)
 	}
 }

@@ -33,16 +33,20 @@ func (r Report) String() string {
 	if r.Silent > 0 {
 		fmt.Fprintf(&b, "Silent meters, which have missed two intervals, or have none and no reading yesterday or today: %s. `reweave meters export --silent` lists them.\n", count(r.Silent))
 	}
+	for _, sentence := range r.Batteries() {
+		fmt.Fprintln(&b, sentence)
+	}
 	for _, d := range r.divisions() {
 		rows := d.Rows
 		if d.By != "day" {
 			rows = rows[:min(len(rows), textRows)]
 		}
 		table := newTable(&b)
-		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tMISSING\tCOLLECTED\tWITHOUT RECOVERY\n", strings.ToUpper(d.By))
+		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tMISSING\tCOLLECTED\tWITHOUT RECOVERY\tRETRIES\tSAVED\tLATE ANSWERS\n", strings.ToUpper(d.By))
 		for _, row := range rows {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost),
-				count(row.Missing), row.percentIfAny(row.CollectedShare), row.percentIfAny(row.CollectedWithoutRecovery))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost),
+				count(row.Missing), row.percentIfAny(row.CollectedShare), row.percentIfAny(row.CollectedWithoutRecovery),
+				count(row.RetriesHeard), count(row.RetriesSaved), count(row.LateAnswers))
 		}
 		table.Flush()
 		if more := len(d.Rows) - len(rows); more > 0 {

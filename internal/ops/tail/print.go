@@ -51,10 +51,12 @@ type reading struct {
 
 	Ciphertext     hexBytes `json:"ciphertext"`
 	Fingerprint    hexBytes `json:"app_s_key_fingerprint,omitempty"`
+	NoAppSKey      bool     `json:"no_app_s_key,omitempty"`
 	Correction     bool     `json:"correction,omitempty"`
 	Relayed        bool     `json:"relayed,omitempty"`
 	RelayedPayload hexBytes `json:"relayed_payload,omitempty"`
 	TimeUncertain  bool     `json:"time_uncertain,omitempty"`
+	InDoubt        bool     `json:"in_doubt,omitempty"`
 }
 
 type verdict struct {
@@ -90,11 +92,11 @@ func (p *Printer) Readings(b *api.ReadingBatch) error {
 	readings := slices.DeleteFunc(slices.Clone(b.Readings), func(r *api.Reading) bool { return r.Erased || r.Relayed && !p.Relayed })
 	return printAll(p, readings, func(r *api.Reading) any {
 		line := &reading{
-			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), TimeUncertain: r.TimeUncertain,
+			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), TimeUncertain: r.TimeUncertain, InDoubt: r.InDoubt,
 			DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr), Session: frame.EUI64(r.Session),
 			FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Payload: r.Payload,
 			Outcome: "clean", Profile: word(r.Profile, "PROFILE_"), Replay: b.Replay,
-			Ciphertext: r.Ciphertext(), Fingerprint: r.AppSKeyFingerprint, Correction: r.Correction, Relayed: r.Relayed, RelayedPayload: r.RelayedPayload,
+			Ciphertext: r.Ciphertext(), Fingerprint: r.AppSKeyFingerprint, NoAppSKey: r.NoAppSKey, Correction: r.Correction, Relayed: r.Relayed, RelayedPayload: r.RelayedPayload,
 		}
 		if r.Recovered {
 			line.Outcome = "recovered"
@@ -140,11 +142,21 @@ func printAll[Record any](p *Printer, records []Record, line func(Record) any) e
 }
 
 // FormatSpan writes a span as SHARD:FROM-TO, where TO is not included.
-func FormatSpan(s *api.Span) string { return fmt.Sprintf("%d:%d-%d", s.Shard, s.From, s.To) }
+// A sparse one ends in sparseMark.
+func FormatSpan(s *api.Span) string {
+	text := fmt.Sprintf("%d:%d-%d", s.Shard, s.From, s.To)
+	if s.Sparse {
+		return text + sparseMark
+	}
+	return text
+}
+
+// sparseMark is for "restore", which is what leaves such spans.
+const sparseMark = "r"
 
 // ParseSpan reads what FormatSpan writes.
 func ParseSpan(text string) (*api.Span, error) {
-	s := &api.Span{}
+	s := &api.Span{Sparse: strings.HasSuffix(text, sparseMark)}
 	if _, err := fmt.Sscanf(text, "%d:%d-%d", &s.Shard, &s.From, &s.To); err != nil || FormatSpan(s) != text || s.From >= s.To {
 		return nil, fmt.Errorf("a span is SHARD:FROM-TO, with FROM below TO, not %q", text)
 	}

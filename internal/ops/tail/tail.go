@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/store/numbering"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -33,6 +35,8 @@ type Options struct {
 	Share   client.Share
 	// Stations filters as in client.ReadOptions.
 	Stations []uint64
+	// Selection, if set, is all that is printed. Its meters must be in order.
+	Selection *api.Selection
 	// Follow waits for more. Without it, each shard is printed to its end as
 	// of the start, and perhaps a little further.
 	Follow bool
@@ -45,6 +49,10 @@ type Options struct {
 	Subscription string
 	// OnDoubt is told of each span that an earlier holder left in doubt.
 	OnDoubt func(*api.Span)
+	// Replay prints only the readings that the cursors file lists as in doubt.
+	Replay bool
+	// OnLoss is told once that the reader goes past a restore or an accepted loss, and OnWithheld that it has readings in doubt for that reason.
+	OnLoss, OnWithheld func()
 	// OnWait is told that another run has the cursors file, and this one waits for its end.
 	OnWait func()
 }
@@ -54,7 +62,10 @@ type bookmark struct {
 	Version int    `json:"version"`
 	Cluster string `json:"cluster"`
 	Audit   bool   `json:"audit"`
+	// Meters are those that were selected, if any. The cursors have passed the others' records.
+	Meters []frame.EUI64 `json:"meters,omitempty"`
 	client.Place
+	doubts
 	// Unsaved is where lines beyond the cursors may be. The last is that of the run which saved the file, unless it was ending.
 	Unsaved []trail `json:"unsaved,omitempty"`
 }
@@ -77,11 +88,26 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		return err
 	}
 	p := &place{path: o.CursorsFile, output: output, mark: bookmark{Version: 1, Cluster: o.Cluster, Audit: o.Audit, Place: client.Place{Cursors: client.Cursors{}}}}
+	for _, eui := range slices.Compact(slices.Clone(o.Selection.GetDevEuis())) {
+		p.mark.Meters = append(p.mark.Meters, frame.EUI64(eui))
+	}
 	if err := p.load(); err != nil {
 		return err
 	}
-	if _, err := p.retrace(ctx, cluster); err != nil && ctx.Err() == nil {
+	if o.Replay {
+		return p.replayDoubts(ctx, cluster, o)
+	}
+	if len(p.mark.Cursors) == 0 {
+		err = p.begin(ctx, cluster)
+	} else {
+		_, err = p.retrace(ctx, cluster)
+	}
+	if err != nil && ctx.Err() == nil {
 		return err
+	}
+	onLoss, onWithheld := sync.OnceFunc(o.OnLoss), sync.OnceFunc(o.OnWithheld)
+	if len(p.mark.InDoubt) > 0 {
+		onWithheld()
 	}
 	if err := p.resume(inShare(ctx, cluster, o.Share), o.AllowRepeats); err != nil {
 		return err
@@ -102,15 +128,22 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		for _, span := range b.InDoubt {
 			o.OnDoubt(span)
 		}
-		fresh := &api.ReadingBatch{Shard: b.Shard, Replay: b.Replay, Readings: unprinted(p.unsaved[b.Shard], b.Readings)}
+		if p.crossesLoss(b) {
+			onLoss()
+		}
+		rest, withheld := p.withhold(b)
+		if withheld || o.Subscription != "" && slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt) {
+			onWithheld()
+		}
+		fresh := &api.ReadingBatch{Shard: b.Shard, Replay: b.Replay, Readings: only(o.Selection, unprinted(p.unsaved[b.Shard], rest))}
 		return passed(printer.Readings(fresh), batchEnd{b.Shard, b.NextOffset, b.History, b.EarlierCursor, b.EarlierHistory})
 	}
 	verdicts := func(b *api.VerdictBatch) error {
-		fresh := &api.VerdictBatch{Shard: b.Shard, Verdicts: unprinted(p.unsaved[b.Shard], b.Verdicts)}
+		fresh := &api.VerdictBatch{Shard: b.Shard, Verdicts: only(o.Selection, unprinted(p.unsaved[b.Shard], b.Verdicts))}
 		return passed(printer.Verdicts(fresh), batchEnd{b.Shard, b.NextOffset, b.History, b.EarlierCursor, b.EarlierHistory})
 	}
 	for again := true; again; {
-		options := client.ReadOptions{Cursors: p.mark.Cursors, Eras: p.mark.Eras, Start: o.Start, Share: o.Share, Stations: o.Stations, ToEnd: !o.Follow}
+		options := client.ReadOptions{Cursors: p.mark.Cursors, Eras: p.mark.Eras, Start: o.Start, Share: o.Share, Stations: o.Stations, Selection: o.Selection, ToEnd: !o.Follow, InDoubt: true}
 		switch {
 		case o.Audit:
 			err = cluster.ReadVerdicts(reading, options, verdicts)
@@ -251,6 +284,10 @@ func (p *place) load() error {
 		return fmt.Errorf("%s holds cursors of another cluster", p.path)
 	case saved.Audit != p.mark.Audit:
 		return fmt.Errorf("%s holds cursors of the other feed: readings and --audit each need their own file", p.path)
+	case !slices.Equal(saved.Meters, p.mark.Meters) && len(saved.Meters) == 0:
+		return fmt.Errorf("%s keeps the place for all meters, and --meter would move it past the others: use another file", p.path)
+	case !slices.Equal(saved.Meters, p.mark.Meters):
+		return fmt.Errorf("%s keeps the place for the meters %v, and is past the others' records: name just those with --meter, or use another file", p.path, saved.Meters)
 	}
 	p.mark = saved
 	return nil

@@ -19,7 +19,7 @@ func (c *Core) WasBlocked() { c.absence = absence{away: longAbsence} }
 func (c *Core) tickAbsence() {
 	a := &c.absence
 	switch {
-	case c.leader == 0 || c.role == raft.StateLeader && !c.members.majority(c.confirming):
+	case c.leader == 0 || c.role == raft.StateLeader && !c.members.Majority(c.confirming):
 		if a.back, a.over = 0, false; c.lastLeader != 0 { // a new process has no old messages
 			a.away++
 		}

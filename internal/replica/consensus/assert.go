@@ -1,6 +1,10 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+
+	"fernmoor.example/reweave/internal/core/quorum"
+)
 
 // assert stays on in production. A replica that has broken a rule must stop before it stores or sends
 // the result: the others go on without it, and it starts again from its disk, as a Suspect.
@@ -12,7 +16,7 @@ func (c *Core) assert(holds bool, rule string) {
 
 func (c *Core) breach(rule string) {
 	panic(fmt.Sprintf("replication: %s (node %d, %v in term %d, trust %d, applied %v, committed %d, last %v, voters %v)",
-		rule, c.opts.ID, c.role, c.Term, c.trust, c.applied, c.commit, c.log.last(), c.members.electorate()))
+		rule, c.opts.ID, c.role, c.Term, c.trust, c.applied, c.commit, c.log.last(), c.members.Electorate()))
 }
 
 // assertWritable checks a record before it is queued for the disk.
@@ -39,7 +43,7 @@ func (c *Core) assertDurable(r *reply) {
 	case r.Kind == VoteReply:
 		c.assert(c.Vote == r.to && c.mark.Term == c.Term && c.mark.Vote == r.to, "a vote is given before it is on disk")
 	case r.Kind == AppendReply && r.Log.Index > 0: // 0 only tells an earlier leader of this term
-		c.assert(c.trust != Suspect, "a replica takes entries before it is fenced")
+		c.assert(c.trust != quorum.Suspect, "a replica takes entries before it is fenced")
 		c.assert(r.Log.Index <= max(c.mark.Last.Index, c.commit), "an entry is acknowledged before it is on disk")
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 var (
 	someEntries = []*pb.Entry{newEntry(EntryID{3, 8}, pb.EntryNormal, []byte("abc")), newEntry(EntryID{4, 9}, pb.EntryConfChangeV2, nil)}
-	someMessage = Message{Append, flagShedding, Trusted, 0x11, 0x22, 4, EntryID{2, 7}, 6, 5, EntryID{1, 1}, someEntries, nil}
+	someMessage = Message{Append, flagShedding, quorum.Trusted, 0x11, 0x22, 4, EntryID{2, 7}, 6, 5, EntryID{1, 1}, someEntries, nil}
 	someRecord  = Record{Promises{4, 2, EntryID{1, 5}}, 6, false, EntryID{2, 7}, someEntries, nil}
 	somePoint   = Point{EntryID{4, 9}, newMembership(EntryID{1, 1}, &pb.ConfState{Voters: []uint64{1, 2}, Learners: []uint64{3}}), nil}
 )

@@ -2,12 +2,12 @@
 // no randomness but its seed: the same calls give the same effects. It wraps
 // etcd's Raft in the rules that make old and empty disks safe.
 //
-// The invariants, given at most one bad disk among the replicas not yet Trusted:
+// The invariants, given at most one bad disk among the replicas not yet Trusted, or two of five. Package quorum has their arithmetic.
 //
 //  1. In each half of the membership, a winner has the votes of a majority that
 //     is Trusted, or of everyone. Either set meets every majority in a replica
-//     that has forgotten nothing.
-//  2. Nobody enters a term until such a set has durably reached the one before.
+//     that has forgotten nothing. Any other vote is from a life that predates the campaign.
+//  2. Nobody enters a term until such a set has durably closed the one before.
 //     So an election that begins after a replica's start has a term at least as
 //     high as any that the replica may have forgotten voting in.
 //  3. A Suspect replica follows only the winner of such an election, whose
@@ -15,12 +15,12 @@
 //  4. Voters change one at a time through a joint membership, so an election
 //     under an outdated membership still meets someone who knows better.
 //  5. A voter is blank only if its disk was lost: none becomes one before it has
-//     stored an entry, or a Floor from its lineage's leader. So an election counts one
-//     blank vote at most. Two are from former members, which would have known better.
+//     stored an entry, or a Floor from its lineage's leader. So an election counts only as
+//     many blank votes as there may be bad disks. More are from former members, which would have known better.
 //     A vote is blank too if its replica has shelved a log that is better than the candidate's.
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
 //     nothing: by the operator's Vouch, or by its Mark and the roster of another
-//     voter of that half, who would know if it had lived elsewhere since.
+//     voter of that half, who among three would know if it had lived elsewhere since.
 //
 // A bad disk stays so until its replica is also whole: see gap.go.
 package consensus
@@ -35,15 +35,14 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // NodeID names a node. Ids start at 1; 0 means no node.
-type NodeID uint32
+type NodeID = quorum.NodeID
 
 const (
-	// MaxVoters is the most replicas of a group that vote. Further members are learners.
-	MaxVoters = 3
 	// MaxEntry is the largest proposal.
 	MaxEntry = 4 << 20
 	// TickInterval is how often Tick should be called.
@@ -153,7 +152,7 @@ type Core struct {
 	now     ticks
 
 	boot     uint64
-	trust    Trust
+	trust    quorum.Trust
 	fencedAt uint64 // the term that made this replica Fenced
 	// startedBlank says that its disk was empty.
 	startedBlank bool
@@ -175,7 +174,7 @@ type Core struct {
 	// absentee is as last kept.
 	absentee Absentee
 
-	placed    []NodeID
+	placed    quorum.Placement
 	preferred NodeID
 	heir      NodeID
 	shedding  bool
@@ -317,8 +316,11 @@ func (c *Core) send(to NodeID, m Message) {
 		if m.Kind != VoteReply && m.Kind != PreVoteReply { // those were made for the request that they answer
 			m.Echo, m.Commit = p.boot, bit(c.intactBeside(p))
 		}
-		m.Hint, m.Commit = p.earlier, m.Commit&bit(c.intact)
+		m.Commit &= bit(c.intact)
 		m.testimony = &testimony{c.testimony(), c.inherited}
+	}
+	if (m.Kind == PreVote || m.Kind == Vote) && c.convenes() {
+		m.Flags |= flagForce
 	}
 	if m.Kind == HeartbeatReply || m.Kind == AppendReply && m.has(flagReject) {
 		m.Config.Term = c.termInDoubt()
@@ -365,7 +367,8 @@ func (c *Core) Tick(heartbeat bool) {
 		c.tickLeader(heartbeat)
 	} else {
 		c.tickReplay()
-		c.tickVouch()
+		c.tickConvening()
+		c.tickWidening()
 		c.tickElection()
 		c.tickForce()
 		c.tickFormerMember()
@@ -390,10 +393,10 @@ func (c *Core) PeerGone(node NodeID) {
 	c.Flush()
 }
 
-// Place sets the members that a leader should converge on, voters first, and
+// Place sets the members that a leader should converge on, and
 // which of them should lead (0 for whichever does).
-func (c *Core) Place(members []NodeID, preferred NodeID) {
-	c.placed, c.preferred, c.review = members, preferred, true
+func (c *Core) Place(p quorum.Placement, preferred NodeID) {
+	c.placed, c.preferred, c.review = p, preferred, true
 }
 
 // Bequeath names the voter that should campaign first if the preferred leader is lost, since the group would be handed to it anyway.

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // A slow disk may keep up with the log, and not with the machine's own files too.
@@ -59,10 +61,10 @@ func (c *Core) evictable() uint64 {
 // One that is only overloaded soon applies some more, and meanwhile refuses reports.
 func (c *Core) relief() NodeID {
 	if c.gap != nil && c.now >= c.nextHandover { // any whole voter is better, even one that would rather not lead
-		return cmp.Or(first(c.members.voters, c.usable), first(c.members.electorate(), func(id NodeID) bool { return id != c.opts.ID && c.current(id, 2) }))
+		return cmp.Or(quorum.First(c.members.Voters, c.usable), quorum.First(c.members.Electorate(), func(id NodeID) bool { return id != c.opts.ID && c.current(id, 2) }))
 	}
 	if !c.deferring || c.now < c.nextHandover || !c.shedding && !c.replaying && c.now-c.appliedAt < stalledAfter {
 		return 0
 	}
-	return first(c.members.voters, c.usable)
+	return quorum.First(c.members.Voters, c.usable)
 }

@@ -2,10 +2,11 @@ package consensus
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // election is the state of this replica's search for a leader.
@@ -18,32 +19,23 @@ type election struct {
 	quietUntil  ticks  // no Hello before this, while a chosen successor is elected
 	failures    int    // campaigns since there was a leader
 	cause       Cause  // of its next campaign, if it has had a leader
-	// grants holds the votes of the present round, which Raft sees only once they suffice.
-	grants map[NodeID]grant
-	// blanks lists the blank voters of that round. Only the first is among the grants.
-	blanks []NodeID
+	// ballot holds the votes of the present round, which Raft sees only once they suffice.
+	ballot quorum.Ballot
 	// gaveWay is the last term that was left to a rival.
 	gaveWay uint64
-	// heirBehind says that the heir has asked for a pre-vote with a log that cannot win this replica's.
-	heirBehind bool
-	// outranks says the same of any voter.
-	outranks bool
+	// outranked are those that have asked for a pre-vote with a log that cannot win this replica's.
+	outranked []NodeID
 	// early is the last pre-vote that was ignored for the leader's sake.
 	early earlyRequest
 }
+
+func (e *election) outranks() bool { return len(e.outranked) > 0 }
 
 // earlyRequest comes from a voter that may only have missed the leader a moment sooner.
 type earlyRequest struct {
 	from NodeID
 	at   ticks
 	Message
-}
-
-// grant is a vote for this replica.
-type grant struct {
-	weight Trust
-	// from is that of the voter's roster, which names this replica's own lives after namesAfter.
-	from, namesAfter uint64
 }
 
 func (c *Core) tickElection() {
@@ -64,7 +56,7 @@ func (c *Core) tickElection() {
 
 // greetFollowers asks for the answers that show who is in touch.
 func (c *Core) greetFollowers() {
-	for _, id := range c.members.all {
+	for _, id := range c.members.All {
 		if id != c.opts.ID && id != c.leader {
 			c.hello(id, 0)
 		}
@@ -95,14 +87,14 @@ func (c *Core) leaderLost(cause Cause) {
 func (c *Core) maybeCampaign() {
 	// A vote may be waiting for the disk, and a new round would only undo it.
 	busy := c.receiving || c.replaysFirst() || c.promising() || c.stalled()
-	if c.leader != 0 || busy || !c.members.votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() {
+	if c.leader != 0 || busy || !c.members.Votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() {
 		return
 	}
 	c.campaignAt = c.now + c.jitter(2)
 	if c.deferring { // Raft reads all that is not applied, to look for changes of membership
 		c.campaignAt += ticks(min(c.commit-c.applied.Index, 20_000) / 1000)
 	}
-	c.grants, c.blanks = map[NodeID]grant{}, nil
+	c.newBallot()
 	_ = c.stir().Campaign() // cannot fail
 }
 
@@ -115,33 +107,45 @@ func (c *Core) rankDelay() ticks {
 	if c.shedding || c.lagging() {
 		delay = reluctance
 	}
-	rivals := slices.DeleteFunc(slices.Clone(c.members.voters), func(id NodeID) bool {
+	rivals := slices.DeleteFunc(slices.Clone(c.members.Voters), func(id NodeID) bool {
 		return id == c.lastLeader && id != c.opts.ID
 	})
 	first := slices.Index(rivals, c.preferred)
-	if first < 0 && c.heirBehind {
+	if first < 0 && c.members.Small() && slices.Contains(c.outranked, c.heir) {
 		return delay
 	} else if first < 0 {
 		first = slices.Index(rivals, c.heir)
 	}
 	if first < 0 {
-		first = int(c.opts.Spread % MaxVoters)
+		first = int(c.opts.Spread) % c.placement().Size
 	}
-	n := max(1, len(rivals))
-	return delay + turn*ticks((slices.Index(rivals, c.opts.ID)+n*MaxVoters-first)%n)
+	for i := range rivals {
+		switch id := rivals[(first+i)%len(rivals)]; {
+		case id == c.opts.ID:
+			return delay
+		case c.keepsTurn(id):
+			delay += turn
+		}
+	}
+	return delay
+}
+
+// keepsTurn says whether to wait for a rival. Among five, three turns could pass before that of the only one that can win.
+func (c *Core) keepsTurn(id NodeID) bool {
+	return c.members.Small() || !c.env.Lost(id) && !slices.Contains(c.outranked, id)
 }
 
 // stranded says whether this is the restarted sole voter of a group that should
 // have more. Its disk may be older than what it told the others, and no vote
 // would show that, so it leads only in a new lineage.
 func (c *Core) stranded() bool {
-	alone := !c.members.joint() && slices.Equal(c.members.voters, []NodeID{c.opts.ID})
-	return alone && c.trust != Trusted && !c.forced && !slices.Equal(c.placement(), c.members.voters)
+	alone := !c.members.Joint() && slices.Equal(c.members.Voters, []NodeID{c.opts.ID})
+	return alone && c.trust != quorum.Trusted && !c.forced && !slices.Equal(c.placement().Nodes, c.members.Voters)
 }
 
 // openBallot begins a real election. The boots known now predate every vote in it.
 func (c *Core) openBallot() {
-	c.grants, c.blanks = map[NodeID]grant{}, nil
+	c.newBallot()
 	c.admitLives()
 	c.campaignAt = c.now + c.jitter(electionAfter)<<min(c.failures, 2)
 	c.failures++
@@ -150,7 +154,7 @@ func (c *Core) openBallot() {
 }
 
 func (c *Core) onVoteRequest(from NodeID, m *Message) {
-	if m.Log.Before(c.Floor) || c.backlogged() {
+	if !c.attends(m) && m.Log.Before(c.Floor) || c.backlogged() {
 		return
 	}
 	c.peer(from).candidacy = m.Log
@@ -176,17 +180,12 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 			return
 		}
 		if m.Log.Before(c.log.last()) {
-			c.outranks, c.heirBehind = true, c.heirBehind || from == c.heir
+			c.outranked = quorum.Union(c.outranked, []NodeID{from})
 			defer c.maybeCampaign()
 		} else {
-			p := c.peer(from)
-			p.rivalFor, p.ahead = m.Term, c.log.last().Before(m.Log)
+			c.peer(from).rivalFor = m.Term
 		}
-		if m.Term > c.Term+1 { // invariant 2
-			c.Term, c.Vote = m.Term-1, 0
-			c.restartRaft()
-			c.write(c.log.last(), nil)
-		}
+		c.closeTerm(m.Term - 1)
 	} else if m.Term > c.Term && !m.Log.Before(c.log.last()) {
 		c.campaignAt = c.now + electionAfter
 	}
@@ -195,6 +194,15 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 	if c.drain(); led && c.role != raft.StateLeader && c.Vote == 0 {
 		// The rival had its pre-votes before this term's first entry, and is unlikely to win against that.
 		c.campaignAt = c.now
+	}
+}
+
+// closeTerm is invariant 2: the replica gives no further vote up to a term. An entry of that term already rules one out.
+func (c *Core) closeTerm(term uint64) {
+	if term > c.Term || term == c.Term && c.Vote == 0 && c.log.last().Term < term {
+		c.Term, c.Vote = term, c.opts.ID
+		c.restartRaft()
+		c.write(c.log.last(), nil)
 	}
 }
 
@@ -219,51 +227,35 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 	if !current {
 		return
 	}
-	if m.has(flagBlank) { // invariant 5
-		c.blanks = union(c.blanks, []NodeID{from})
-		if from != c.blanks[0] {
-			return
-		}
-	}
-	c.grants[from] = c.grantOf(from, m)
-	if _, own := c.grants[c.opts.ID]; !own || !c.members.elects(c.granted) || c.givesWay(m) {
+	if !c.ballot.Cast(&c.members.Members, from, c.voteOf(from, m)) || !c.won() || c.givesWay(m) {
 		return
 	}
-	voters := slices.Sorted(maps.Keys(c.grants))
-	if m.Kind == VoteReply { // between them, they know of every election that has mattered
-		r := &c.mark.roster
-		r.from, r.told = c.testimony().from, c.Term
-		for _, id := range voters {
-			r.from = max(r.from, c.grants[id].from)
-		}
+	if m.Kind == VoteReply { // between them, the voters know of every election that has mattered
+		c.mark.roster.From, c.mark.roster.Told = max(c.testimony().From, c.ballot.From()), c.Term
 		c.renewMark()
 	}
-	for _, id := range voters {
+	for _, id := range c.ballot.Voters() {
 		c.step(id, m)
 	}
 }
 
-func (c *Core) grantOf(from NodeID, m *Message) grant {
-	if from == c.opts.ID {
-		return grant{weight: m.Trust}
-	}
-	// The voter judged its mark by this replica's roster, which speaks only for this replica's halves.
-	unwitnessed := m.testimony != nil && m.testimony.byMark && !c.members.accompanies(c.opts.ID, from)
-	theirs := c.rosterOf(from, m)
-	return grant{weight(m.Trust, m.Commit == 1 && !unwitnessed), theirs.from, theirs.namesAfter(c.opts.ID)}
+func (c *Core) newBallot() {
+	c.ballot = quorum.Ballot{Candidate: c.opts.ID, OfSurvivors: c.convenes()}
 }
 
-// granted is invariant 6 for the votes of the present round.
-func (c *Core) granted(id NodeID) (Trust, bool) {
-	g, ok := c.grants[id]
-	if id != c.opts.ID {
-		return g.weight, ok
+func (c *Core) voteOf(from NodeID, m *Message) quorum.Vote {
+	v := quorum.Vote{Trust: m.Trust, Blank: m.has(flagBlank)}
+	if from != c.opts.ID {
+		theirs := c.rosterOf(from, m)
+		v.Proof = proofOf(m.Commit == 1, m.testimony != nil && m.testimony.byMark)
+		v.Newborn = m.Kind == VoteReply && c.peer(from).metIn == c.Term
+		v.From, v.NamesAfter = theirs.From, theirs.NamesAfter(c.opts.ID)
 	}
-	intact := c.intact
-	for _, other := range c.grants {
-		intact = intact && (!c.inherited || other.namesAfter <= c.mark.proven)
-	}
-	return weight(g.weight, intact), ok
+	return v
+}
+
+func (c *Core) won() bool {
+	return c.ballot.Won(&c.members.Members, proofOf(c.intact, c.inherited), c.mark.proven)
 }
 
 // givesWay keeps two replicas that have granted each other a pre-vote from splitting
@@ -274,17 +266,21 @@ func (c *Core) givesWay(m *Message) bool {
 		return false
 	}
 	comesFirst := func(id NodeID) bool {
-		// One that has just started campaigns out of turn, and may need this vote. Its answer
-		// may come after a majority's, and is no grant at all if its log is the longer.
-		p := c.peer(id)
-		_, mutual := c.grants[id]
-		restarted, mine := p.trust == Suspect, (id < c.opts.ID) == (c.opts.Spread%2 == 0)
-		return p.rivalFor == m.Term && (mine && (mutual || restarted) || restarted && p.ahead)
+		// A request that the log has since outgrown is from a round that the last leader outlasted.
+		p, last := c.peer(id), c.log.last()
+		if p.rivalFor != m.Term || p.candidacy.Before(last) || !c.keepsTurn(id) {
+			return false
+		}
+		// One that has just started campaigns out of turn, and may need this vote. Its answer, like
+		// any rival's among five, may come after a majority's, and is no grant at all if its log is the longer.
+		mutual := c.ballot.Has(id)
+		unheard, mine := p.trust == quorum.Suspect || !c.members.Small(), (id < c.opts.ID) == (c.opts.Spread%2 == 0)
+		return mine && (mutual || unheard) || unheard && last.Before(p.candidacy)
 	}
 	if !slices.ContainsFunc(c.known(), comesFirst) {
 		return false
 	}
 	c.gaveWay, c.campaignAt = m.Term, c.now+electionAfter
-	clear(c.grants) // its own too, which only a new round brings back
+	c.ballot.Withdraw() // only a new round brings its own vote back
 	return true
 }

@@ -1,7 +1,5 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
-
 // eraMark is set in the count of every lineage that this release begins. One
 // without it may have been in use for months, with its machines none the wiser.
 // To tell them now would stop the replicas that are not yet upgraded.
@@ -28,6 +26,6 @@ func firstTerm(era, salt uint64) uint64 {
 // member gets a snapshot. The group is in a new lineage, as after a Force.
 func Seed(voters []NodeID, era, salt uint64) (Point, Record) {
 	id := EntryID{firstTerm(era, salt), 1}
-	members := newMembership(id, &pb.ConfState{Voters: convert[uint64](voters)})
+	members := votersOnly(id, voters)
 	return Point{Applied: id, members: members}, Record{Promises: Promises{Term: id.Term}, Commit: id.Index, Prev: id}
 }

@@ -5,18 +5,20 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // peer is what this replica last heard of another.
 type peer struct {
-	boot    uint64
-	earlier uint64 // the boot before
-	trust   Trust
-	intact  bool
-	flags   Flags
-	heard   ticks
-	lagged  ticks // when it last said that its disk lags
-	gone    bool
+	boot   uint64
+	metIn  uint64 // this replica's term when it first heard the present one
+	trust  quorum.Trust
+	intact bool
+	flags  Flags
+	heard  ticks
+	lagged ticks // when it last said that its disk lags
+	gone   bool
 	// blank, full and bridge are as of its last reply to this replica as its leader.
 	blank, full, bridge bool
 	// gapped is too, and wholeTo is the last entry that it held in that term with no gap before it.
@@ -38,9 +40,8 @@ type peer struct {
 
 	// candidacy is the end of the log with which it last asked for a vote.
 	candidacy EntryID
-	// rivalFor is the last term for which it was granted a pre-vote, and ahead says that its log was the longer then.
+	// rivalFor is the last term for which it was granted a pre-vote.
 	rivalFor uint64
-	ahead    bool
 
 	// fence is its boot, if this replica admitted that when it last became a candidate.
 	fence uint64
@@ -68,7 +69,8 @@ func (c *Core) hear(from NodeID, m *Message) {
 	p := c.peer(from)
 	p.flags, p.heard, p.gone = m.Flags, c.now, false
 	if p.boot != m.Boot {
-		p.earlier, p.boot, p.trust, p.intact, p.answered, p.lagged = p.boot, m.Boot, Suspect, false, 0, 0
+		p.boot, p.trust, p.intact, p.answered, p.lagged = m.Boot, quorum.Suspect, false, 0, 0
+		p.metIn = c.Term
 		c.spreadForceAgain()
 	}
 	p.trust = max(p.trust, m.Trust)
@@ -82,8 +84,8 @@ func (c *Core) hear(from NodeID, m *Message) {
 
 // fence records that term's leader was elected after this replica started.
 func (c *Core) fence(term uint64) {
-	if c.trust == Suspect {
-		c.trust, c.fencedAt = Fenced, term
+	if c.trust == quorum.Suspect {
+		c.trust, c.fencedAt = quorum.Fenced, term
 	}
 }
 
@@ -92,7 +94,7 @@ func (c *Core) follows(from NodeID, m *Message) bool {
 	if m.Term < c.Term {
 		return false
 	}
-	if c.trust == Suspect && m.Echo != c.boot {
+	if c.trust == quorum.Suspect && m.Echo != c.boot {
 		if m.Kind == Heartbeat {
 			c.hello(from, flagAnswer)
 		}
@@ -117,7 +119,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
 		c.mark.backed = max(c.mark.backed, m.Log.Index)
 		c.hearOfThird(from, m)
-		if c.mark.roster.told < m.Term && c.leader == from {
+		if c.mark.roster.Told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
 		}
 		if c.receiving {
@@ -148,10 +150,10 @@ func (c *Core) hello(to NodeID, flags Flags) {
 	if c.leader != 0 {
 		flags |= flagLed
 	}
-	if c.gap != nil || c.yields || c.damaged && !c.members.has(to) {
+	if c.gap != nil || c.yields || c.damaged && !c.members.Has(to) {
 		flags |= flagLends
 	}
-	if c.role == raft.StateLeader && !c.members.has(to) {
+	if c.role == raft.StateLeader && !c.members.Has(to) {
 		flags |= flagOutsider
 	}
 	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.usefulLast(), Config: c.members.id})
@@ -168,7 +170,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	p.greeted, p.last, p.config, p.led, p.lends = c.now, m.Log, m.Config, m.has(flagLed), m.has(flagLends)
 	c.review = true
 	removed := m.has(flagOutsider) && m.Config.Index >= c.members.id.Index
-	if from == c.leader && (removed || !p.led && (m.Term >= c.Term || m.Trust == Suspect)) {
+	if from == c.leader && (removed || !p.led && (m.Term >= c.Term || m.Trust == quorum.Suspect)) {
 		c.leaderLost(leaderLeft)
 		c.drain()
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // A term's high half is its lineage: 12 bits for eraMark and a count of the Forces, and 20
@@ -20,10 +22,12 @@ func Lineage(term uint64) uint64 { return term >> lineageShift }
 const forceDelay = second
 
 type forcing struct {
-	forceAt  ticks // 0 unless a Force is under way
-	spreadTo ticks // until then, the others are told of it
-	saving   bool  // between Env.Save and Saved
-	forced   bool  // this start of the replica began the lineage
+	forceAt    ticks // 0 unless a Force is under way
+	spreadTo   ticks // until then, the others are told of it
+	forceBegan ticks
+	onceSaved  func()   // set between Env.Save and Saved
+	forced     bool     // this start of the replica began the lineage
+	convened   []NodeID // the other survivors, while this one asks for their votes instead
 }
 
 // Force lets the survivors of a group with no leader go on without the others.
@@ -38,7 +42,8 @@ func (c *Core) Force() {
 }
 
 func (c *Core) beginForce() {
-	c.forceAt = c.now + forceDelay
+	c.adjourn()
+	c.forceBegan, c.forceAt = c.now, c.now+forceDelay
 	c.gathering = gathering{yields: c.shouldYield(), lentAt: c.now}
 }
 
@@ -73,7 +78,7 @@ func (c *Core) leavesForceTo(id NodeID) bool {
 	case c.fourth && !lends && !sound && last.Index > 0:
 		return true
 	}
-	return id < c.opts.ID && slices.Contains(c.placement(), id)
+	return id < c.opts.ID && slices.Contains(c.placement().Nodes, id)
 }
 
 func (c *Core) tickForce() {
@@ -88,20 +93,20 @@ func (c *Core) tickForce() {
 	callers := slices.DeleteFunc(c.known(), func(id NodeID) bool {
 		return c.now-c.peers[id].greeted >= forceDelay
 	})
-	survivors := union(c.acquaintances(), callers)
+	survivors := quorum.Union(c.acquaintances(), callers)
 	if c.now < c.spreadTo {
 		for _, id := range survivors {
 			c.hello(id, flagForce)
 		}
 	}
-	if c.now < c.forceAt || c.electsInstead() {
+	if c.now < c.forceAt {
 		return
 	}
 	c.forceAt = 0
 	c.drain()
 	last := c.usefulLast()
-	better := first(survivors, c.leavesForceTo)
-	if better != 0 || c.leader != 0 || c.receiving || c.filling || last.Index == 0 && !slices.Contains(c.placed, c.opts.ID) {
+	better := quorum.First(survivors, c.leavesForceTo)
+	if better != 0 || c.leader != 0 || c.receiving || c.filling || last.Index == 0 && !slices.Contains(c.placed.Nodes, c.opts.ID) {
 		return
 	}
 	switch {
@@ -117,40 +122,34 @@ func (c *Core) tickForce() {
 			if c.fourth && c.Urgency() != NoReplay { // it may yet have to yield
 				c.forceAt = c.now + 1
 			} else {
-				c.beginLineage()
+				c.goOn()
 			}
 		case sourceSilent:
 		}
-	case !c.saving: // the log that joined its checkpoint to its machine is gone
-		c.saving = true
+	default:
+		c.giveUpGap(c.goOn)
+	}
+}
+
+// giveUpGap drops all that the replica stored after its gap, once a checkpoint has made up for the log that joined the last one to its machine.
+func (c *Core) giveUpGap(then func()) {
+	saving := c.onceSaved != nil
+	if c.onceSaved = then; !saving {
 		c.env.Save()
 	}
 }
 
-// electsInstead gives survivors that are all damaged one try at an election, and reports whether that is under way.
-// Each may have, or be able to make again, what another lacks. A new lineage would keep only one's.
-// A Vouch for an old disk may lose entries, but no more than the Force would.
-func (c *Core) electsInstead() bool {
-	if c.leader != 0 || !c.yields || c.opts.GivesUp == nil || !c.opts.GivesUp() {
-		return false
-	}
-	if !c.triedElection && c.soundSurvivor() == 0 && slices.ContainsFunc(c.known(), c.offersEntries) {
-		c.triedElection = true
-		c.Vouch()
-	}
-	return c.triedElection && c.now < c.vouchEnds
-}
-
-// Saved ends what Env.Save began, with a checkpoint at p. The replica gives up all that it stored after its gap.
+// Saved ends what Env.Save began, with a checkpoint at p.
 func (c *Core) Saved(p Point) {
 	c.Flush()
-	if c.saving = false; c.halted || c.leader != 0 || c.gap == nil || c.filling || p.Applied != c.stopped.Applied {
+	then := c.onceSaved
+	if c.onceSaved = nil; then == nil || c.halted || c.leader != 0 || c.gap == nil || c.filling || p.Applied != c.stopped.Applied {
 		return
 	}
 	c.gap = nil
 	c.resume(p)
 	c.committed = c.commit
-	c.beginLineage()
+	then()
 	c.Flush()
 }
 
@@ -162,7 +161,7 @@ func (c *Core) beginLineage() {
 	}
 	id := EntryID{firstTerm(count+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
-	c.mark.roster, c.mark.backed = roster{from: id.Term, told: id.Term}, 0
+	c.mark.roster, c.mark.backed = quorum.Roster{From: id.Term, Told: id.Term}, 0
 	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, c.acquaintances())})
 	c.restartRaft()
 }

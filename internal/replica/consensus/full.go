@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
+)
 
 // A follower whose disk is full keeps its last room while the group can do without
 // it. It then counts as stalled. Once it is needed it takes entries again, since
@@ -25,9 +29,9 @@ func (c *Core) standsAside() bool {
 // The follower is told in advance, so that it can stop the moment its disk fills.
 // A new leader gives the others a moment to answer, or each election would cost that disk its backlog.
 func (c *Core) spares(follower NodeID) bool {
-	return c.members.majority(func(id NodeID) bool {
+	return c.members.Majority(func(id NodeID) bool {
 		trust, here := c.present(id)
-		expected := c.now-c.ledSince < leaseFor && here && trust == Trusted
+		expected := c.now-c.ledSince < leaseFor && here && trust == quorum.Trusted
 		return id == c.opts.ID || id != follower && !c.peer(id).full && (c.current(id, second) || expected)
 	})
 }

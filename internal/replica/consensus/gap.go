@@ -117,9 +117,9 @@ func (c *Core) backed() uint64 {
 	if c.role != raft.StateLeader || c.narrow != nil {
 		return c.mark.backed
 	}
-	for _, id := range c.members.all {
+	for _, id := range c.members.All {
 		index := min(c.wholeTo(id), c.applied.Index)
-		if index > c.mark.backed && c.members.majority(func(id NodeID) bool { return c.wholeTo(id) >= index }) {
+		if index > c.mark.backed && c.members.Majority(func(id NodeID) bool { return c.wholeTo(id) >= index }) {
 			c.mark.backed = index
 		}
 	}
@@ -144,7 +144,7 @@ func (c *Core) orderSkips() {
 	if to < max(c.log.base.Index, c.members.id.Index) { // the entries after it are gone, or who was a member then
 		return
 	}
-	for _, id := range c.members.electorate() {
+	for _, id := range c.members.Electorate() {
 		if id == c.opts.ID || !c.working(id) {
 			continue
 		}
@@ -189,7 +189,7 @@ func (c *Core) onSkip(from NodeID, m *Message) {
 // couldPassOn says whether this replica, which has a gap, is needed as a leader, and would find a voter to take its log.
 func (c *Core) couldPassOn() bool {
 	end := c.gap.Applied
-	return c.outranks && slices.ContainsFunc(c.members.electorate(), func(id NodeID) bool {
+	return c.outranks() && slices.ContainsFunc(c.members.Electorate(), func(id NodeID) bool {
 		return id != c.opts.ID && c.here(id) && !c.peer(id).last.Before(end) && c.peer(id).last.Index >= end.Index
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // A replica that no leader feeds fetches entries by itself, if it may be the only one that can apply them:
@@ -43,8 +45,6 @@ type gathering struct {
 	lentAt ticks
 	// awaited is the last sound survivor that this one has seen since it began to yield.
 	awaited NodeID
-	// triedElection says that it has vouched for itself, since no survivor is sound.
-	triedElection bool
 }
 
 type gathered uint8
@@ -59,7 +59,7 @@ const (
 func (c *Core) gather() gathered {
 	if c.source == 0 {
 		c.shared, c.askedAt, c.answeredAt, c.slack = c.commit, nil, c.now, 0
-		c.source = first(c.known(), func(id NodeID) bool {
+		c.source = quorum.First(c.known(), func(id NodeID) bool {
 			return c.offersEntries(id) && !slices.Contains(c.exhausted, id)
 		})
 	}
@@ -94,7 +94,7 @@ func (c *Core) awaitsFetch() bool {
 
 // soundSurvivor returns one that could fetch the rest of this replica's log, or 0.
 func (c *Core) soundSurvivor() NodeID {
-	return first(c.known(), func(id NodeID) bool {
+	return quorum.First(c.known(), func(id NodeID) bool {
 		p := c.peer(id)
 		return !p.lends && c.now-p.greeted < gatherFor && p.last.Index > 0 && !p.last.Before(c.log.base)
 	})

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -42,7 +43,7 @@ func (c *Core) tickLeader(heartbeat bool) {
 		c.committedAt = c.now
 	}
 	c.commits[c.now%ticks(len(c.commits))], c.ends[c.now%ticks(len(c.ends))] = c.commit, c.log.lastIndex()
-	if !c.members.majority(c.answering) {
+	if !c.members.Majority(c.answering) {
 		c.explain(majoritySilent)
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
@@ -53,7 +54,7 @@ func (c *Core) tickLeader(heartbeat bool) {
 	} else {
 		c.quickAt = c.now
 	}
-	if c.members.elects(c.brisk) {
+	if c.members.Elects(c.brisk) {
 		c.briskAt = c.now
 	}
 	if heartbeat {
@@ -95,9 +96,9 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 // maybeLead starts the machine leading. It acknowledges nothing on one disk
 // unless one is all that the group is meant to have.
 func (c *Core) maybeLead() {
-	alone := len(c.members.voters) == 1 && len(c.placement()) > 1
-	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.votes(c.opts.ID) && !alone && c.narrow == nil && c.gap == nil && !c.leading {
-		c.assert(c.fencedAt != 0 && c.mark.roster.told >= c.Term, "a leader is not fenced, or has no roster")
+	alone := len(c.members.Voters) == 1 && len(c.placement().Nodes) > 1
+	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.Votes(c.opts.ID) && !alone && c.narrow == nil && c.gap == nil && !c.leading {
+		c.assert(c.fencedAt != 0 && c.mark.roster.Told >= c.Term, "a leader is not fenced, or has no roster")
 		c.leading, c.review = true, true
 		c.env.Lead()
 	}
@@ -137,7 +138,7 @@ func (c *Core) dead(id NodeID) bool {
 
 // current says whether a member is Trusted, whole, working, and holds what was committed lag ago.
 func (c *Core) current(id NodeID, lag ticks) bool {
-	if trust, _ := c.present(id); trust != Trusted || !c.working(id) || id != c.opts.ID && c.peer(id).gapped {
+	if trust, _ := c.present(id); trust != quorum.Trusted || !c.working(id) || id != c.opts.ID && c.peer(id).gapped {
 		return false
 	}
 	then := c.commits[max(c.now-lag, c.ledSince+1)%ticks(len(c.commits))]
@@ -171,7 +172,7 @@ func (c *Core) govern() {
 	case c.changing || c.applied.Term != c.Term:
 	case c.narrow != nil:
 		c.ratify()
-	case c.members.joint():
+	case c.members.Joint():
 		if c.backed() >= c.members.id.Index {
 			c.change(pb.ConfChangeTransitionAuto)
 		}
@@ -186,16 +187,16 @@ func (c *Core) govern() {
 // a new election could be won now. If nothing commits anyway, it is enough that
 // it could be won by one more sync of a stalled disk.
 func (c *Core) mustFence() bool {
-	restarted := first(c.members.all, func(id NodeID) bool {
+	restarted := quorum.First(c.members.All, func(id NodeID) bool {
 		_, here := c.present(id)
-		return id != c.opts.ID && here && c.peer(id).trust == Suspect && c.peer(id).boot != c.peer(id).fence
+		return id != c.opts.ID && here && c.peer(id).trust == quorum.Suspect && c.peer(id).boot != c.peer(id).fence
 	})
-	return restarted != 0 && (c.members.elects(c.present) || !c.members.majority(c.working) && c.members.elects(c.reachable))
+	return restarted != 0 && (c.members.Elects(c.present) || !c.members.Majority(c.working) && c.members.Elects(c.reachable))
 }
 
 // usable says whether another voter could take over at once.
 func (c *Core) usable(id NodeID) bool {
-	return id != c.opts.ID && c.members.votes(id) && c.current(id, 2) && c.peer(id).flags&flagShedding == 0
+	return id != c.opts.ID && c.members.Votes(id) && c.current(id, 2) && c.peer(id).flags&flagShedding == 0
 }
 
 func (c *Core) settled() bool {
@@ -205,10 +206,10 @@ func (c *Core) settled() bool {
 
 // betterLeader returns the voter that should lead in place of this one, if any.
 func (c *Core) betterLeader() NodeID {
-	wanted := c.wantedVoters()
+	wanted := c.view().Wanted()
 	leave := c.shedding || c.stalled() || !slices.Contains(wanted, c.opts.ID)
 	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || !c.settled()) ||
-		c.now < c.nextHandover || !c.members.elects(c.present) || c.forbearing() {
+		c.now < c.nextHandover || !c.members.Elects(c.present) || c.forbearing() {
 		return 0
 	}
 	if c.usable(c.preferred) && slices.Contains(wanted, c.preferred) {
@@ -219,12 +220,12 @@ func (c *Core) betterLeader() NodeID {
 	}
 	if n := len(wanted); n > 0 {
 		turn := int(c.opts.Spread % uint32(n))
-		if id := first(slices.Concat(wanted[turn:], wanted[:turn]), c.usable); id != 0 {
+		if id := quorum.First(slices.Concat(wanted[turn:], wanted[:turn]), c.usable); id != 0 {
 			return id
 		}
 	}
 	// That one is leaving. A newcomer gets a moment to answer first, so that this leader can give it that vote.
-	if id := first(c.members.voters, c.usable); id != 0 && (c.shedding && c.now-c.ledSince >= second || c.stalled()) {
+	if id := quorum.First(c.members.Voters, c.usable); id != 0 && (c.shedding && c.now-c.ledSince >= second || c.stalled()) {
 		return id
 	}
 	return c.reluctantLeader(wanted)
@@ -237,17 +238,17 @@ func (c *Core) reluctantLeader(wanted []NodeID) NodeID {
 	if slices.Contains(wanted, c.opts.ID) || c.now-c.ledSince < settleSlowlyFor {
 		return 0
 	}
-	ready := every(wanted, func(id NodeID) bool { return !c.members.votes(id) && c.current(id, second) })
-	if in, _ := c.exchange(ready, []NodeID{c.opts.ID}); in == 0 {
+	ready := quorum.Every(wanted, func(id NodeID) bool { return !c.members.Votes(id) && c.current(id, second) })
+	if c.view().Exchange(ready, []NodeID{c.opts.ID}) == (quorum.Change{}) {
 		return 0
 	}
-	return first(wanted, func(id NodeID) bool { return c.members.votes(id) && c.current(id, 2) && !c.peer(id).full })
+	return quorum.First(wanted, func(id NodeID) bool { return c.members.Votes(id) && c.current(id, 2) && !c.peer(id).full })
 }
 
 func (c *Core) beginHandover(to NodeID) {
 	if to != 0 {
 		c.successor, c.handoverEnds = to, c.now+handoverTimeout
-		if !c.shedding && c.members.elects(c.brisk) {
+		if !c.shedding && c.members.Elects(c.brisk) {
 			c.handoverEnds += c.commitTakes()
 		}
 		c.handOver()
@@ -267,7 +268,7 @@ func (c *Core) handOver() {
 	to, last := c.successor, c.log.lastIndex()
 	done, late := c.applied.Index == last || c.deferring && c.commit == last, c.now >= c.handoverEnds
 	switch {
-	case to == c.opts.ID && (done || late || !c.members.majority(c.answering)):
+	case to == c.opts.ID && (done || late || !c.members.Majority(c.answering)):
 		c.noteSuccession()
 		c.restartRaft()
 		c.quietUntil, c.cause = c.now+leaseFor, memberRestarted

@@ -3,6 +3,8 @@ package consensus
 import (
 	"math"
 	"slices"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // A Suspect replica's vote counts only in a unanimous election, since its disk may
@@ -28,8 +30,8 @@ type Mark struct {
 	// Any later life of the replica was admitted in a later term.
 	proven uint64
 	// lives are some that have kept this mark, newest first.
-	lives  [markedLives]life
-	roster roster
+	lives  [markedLives]quorum.Life
+	roster quorum.Roster
 	// backed is the last entry that is known to be backed.
 	backed uint64
 }
@@ -40,7 +42,7 @@ func (m *Mark) AppendTo(b []byte) []byte {
 	for _, l := range m.lives {
 		b = appendNumbers(b, uint64(l))
 	}
-	return appendNumbers(m.roster.appendTo(b), m.backed)
+	return appendNumbers(appendRoster(b, &m.roster), m.backed)
 }
 
 // ParseMark reads what Mark.AppendTo wrote, in this version or the one before.
@@ -60,7 +62,7 @@ func ParseMark(b []byte) (Mark, error) {
 	case markVersion:
 		m.proven = d.number()
 		for i := range m.lives {
-			m.lives[i] = life(d.atMost(math.MaxUint32))
+			m.lives[i] = quorum.Life(d.atMost(math.MaxUint32))
 		}
 		m.roster, m.backed = d.roster(), d.number()
 	default:
@@ -114,31 +116,33 @@ func (c *Core) recall(m *Mark) {
 }
 
 // judgeMark gives the mark up if a roster names a life that came after it, elsewhere.
-func (c *Core) judgeMark(r *roster) {
-	for _, a := range r.admissions() {
-		if c.postdatesMark(a) && a.life != unnamed && !slices.Contains(c.mark.lives[:], a.life) {
-			c.disown(c.mark.Last.Term < a.term) // or else the disk may have come back from there too
+func (c *Core) judgeMark(r *quorum.Roster) {
+	for _, a := range r.Admissions() {
+		if c.postdatesMark(a) && a.Life != quorum.Unnamed && !slices.Contains(c.mark.lives[:], a.Life) {
+			c.disown(c.mark.Last.Term < a.Term) // or else the disk may have come back from there too
 			return
 		}
 	}
-	if r.namesAfter(c.opts.ID) <= c.mark.proven {
+	if r.NamesAfter(c.opts.ID) <= c.mark.proven {
 		c.extendProof(r)
 	}
 }
 
-func (c *Core) postdatesMark(a admission) bool { return a.node == c.opts.ID && a.term > c.mark.proven }
+func (c *Core) postdatesMark(a quorum.Admission) bool {
+	return a.Node == c.opts.ID && a.Term > c.mark.proven
+}
 
 // extendProof takes a roster that names every life since the mark was proven, and none from elsewhere. As far as a
 // leader has told it, it is all that a witness need know. So the lives that ended before they caught up need no names any more.
-func (c *Core) extendProof(r *roster) {
-	for _, a := range r.admissions() {
+func (c *Core) extendProof(r *quorum.Roster) {
+	for _, a := range r.Admissions() {
 		switch {
-		case !c.postdatesMark(a) || a.term > r.told:
-		case a.life == lifeOf(c.boot):
+		case !c.postdatesMark(a) || a.Term > r.Told:
+		case a.Life == lifeOf(c.boot):
 			c.confirmed = true
 		default:
-			c.mark.proven = a.term
-			c.mark.roster.retire(c.opts.ID, a.term)
+			c.mark.proven = a.Term
+			c.mark.roster.Retire(c.opts.ID, a.Term)
 			c.renewMark()
 		}
 	}
@@ -147,7 +151,7 @@ func (c *Core) extendProof(r *roster) {
 // disown must come before any promise: a newer copy of the disk would match the mark, and lack that promise.
 func (c *Core) disown(lost bool) {
 	c.intact, c.inherited, c.lost, c.recalled = false, false, lost, 0
-	c.mark.proven, c.mark.lives = 0, [markedLives]life{}
+	c.mark.proven, c.mark.lives = 0, [markedLives]quorum.Life{}
 	if lost {
 		c.env.Keep(new(Mark))
 	} else {
@@ -168,7 +172,7 @@ func (c *Core) ownLife() {
 		return
 	}
 	spare := markedLives - 1
-	for spare > 0 && slices.ContainsFunc(c.mark.roster.admissions(), func(a admission) bool { return c.postdatesMark(a) && a.life == lives[spare] }) {
+	for spare > 0 && slices.ContainsFunc(c.mark.roster.Admissions(), func(a quorum.Admission) bool { return c.postdatesMark(a) && a.Life == lives[spare] }) {
 		spare--
 	}
 	copy(lives[1:], lives[:spare])
@@ -180,13 +184,13 @@ func (c *Core) keep(w *unsyncedWrite) {
 	c.mark.Promises, c.mark.Last, c.mark.At = w.promises, w.last, w.at
 	if c.intact && !c.inherited {
 		c.mark.proven = max(c.mark.proven, w.last.Term)
-		c.mark.roster.retire(c.opts.ID, c.mark.proven)
+		c.mark.roster.Retire(c.opts.ID, c.mark.proven)
 	}
 	c.renewMark()
 }
 
 func (c *Core) renewMark() {
-	c.assert(c.intact || c.trust != Trusted, "a Trusted replica keeps no mark")
+	c.assert(c.intact || c.trust != quorum.Trusted, "a Trusted replica keeps no mark")
 	if c.intact {
 		c.assert(!c.lost && c.mark.lives[0] == lifeOf(c.boot), "a mark is kept for a disk or a life that it does not describe")
 		c.env.Keep(&c.mark)
@@ -195,7 +199,7 @@ func (c *Core) renewMark() {
 
 // intactBeside says whether this replica's vote counts as a Trusted one's, beside that of a peer.
 func (c *Core) intactBeside(witness *peer) bool {
-	return c.intact && (!c.inherited || !witness.doubts)
+	return c.intact && (!c.inherited || !witness.doubts && c.members.Small())
 }
 
 // intactBesideVoters is intactBeside for each voter that can be reached.
@@ -203,8 +207,8 @@ func (c *Core) intactBesideVoters() bool {
 	if !c.inherited {
 		return c.intact
 	}
-	return !slices.ContainsFunc(c.members.all, func(id NodeID) bool {
-		if id == c.opts.ID || !c.members.votes(id) {
+	return c.members.Small() && !slices.ContainsFunc(c.members.All, func(id NodeID) bool {
+		if id == c.opts.ID || !c.members.Votes(id) {
 			return false
 		}
 		_, here := c.reachable(id)
@@ -212,10 +216,12 @@ func (c *Core) intactBesideVoters() bool {
 	})
 }
 
-// weight is the trust that a vote counts with.
-func weight(trust Trust, intact bool) Trust {
-	if intact {
-		return Trusted
+func proofOf(intact, byMark bool) quorum.Proof {
+	switch {
+	case !intact:
+		return quorum.Unproven
+	case byMark:
+		return quorum.ByMark
 	}
-	return trust
+	return quorum.Certain
 }

@@ -2,9 +2,9 @@ package consensus
 
 import (
 	"math"
-	"math/rand/v2"
-	"slices"
 	"testing"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 func FuzzMark(f *testing.F) {
@@ -24,9 +24,9 @@ func largestMark() *Mark {
 	for i := range m.lives {
 		m.lives[i] = math.MaxUint32
 	}
-	m.roster.told = most
-	for i := range NodeID(rosterLength) {
-		m.roster.add(admission{math.MaxUint32 - i, math.MaxUint32, most})
+	m.roster.Told = most
+	for i := range NodeID(quorum.RosterLength) {
+		m.roster.Add(quorum.Admission{Node: math.MaxUint32 - i, Life: math.MaxUint32, Term: most})
 	}
 	return m
 }
@@ -39,43 +39,16 @@ func TestEveryMarkFitsItsSlot(t *testing.T) {
 
 func TestMarkOfVersion1IsRead(t *testing.T) {
 	m, err := ParseMark([]byte{1, 7, 2, 0, 0, 6, 40, 9, 0x11, 3, 0x33, 0x21, 0, 0, 0, 0, 0, 0, 0, 0})
-	want := Mark{Promises: Promises{Term: 7, Vote: 2}, Last: EntryID{6, 40}, At: 9, proven: 6, lives: [markedLives]life{0x11, 0x21}, roster: unwitting(7)}
+	want := Mark{Promises: Promises{Term: 7, Vote: 2}, Last: EntryID{6, 40}, At: 9, proven: 6, lives: [markedLives]quorum.Life{0x11, 0x21}, roster: unwitting(7)}
 	if err != nil || m != want {
 		t.Errorf("read %+v, %v", m, err)
 	}
 }
 
-// However rosters overflow and are joined, one lists every admission that it has met, in the terms for which it claims to.
-func TestRosterKnowsWhatItHasForgotten(t *testing.T) {
-	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var (
-			rosters [3]roster
-			met     [3][]admission
-		)
-		for term := range uint64(40) {
-			i, j := random.IntN(3), random.IntN(3)
-			if a := (admission{NodeID(1 + random.Uint64N(3+seed%3)), lifeOf(random.Uint64N(12)), term + 1}); i == j {
-				rosters[i].add(a)
-				met[i] = append(met[i], a)
-			} else {
-				rosters[i].join(&rosters[j])
-				met[i] = append(met[i], rosters[j].admissions()...)
-			}
-			for _, a := range met[i] {
-				listed := slices.ContainsFunc(rosters[i].admissions(), func(b admission) bool { return b.node == a.node && b.life == a.life && b.term >= a.term })
-				if !listed && a.term > rosters[i].namesAfter(a.node) {
-					t.Fatalf("seed %d: %+v lacks %+v", seed, rosters[i], a)
-				}
-			}
-		}
-	}
-}
-
 // The release before rosters parses a testimony as an entry, which it ignores in messages of these kinds.
 func TestTestimonyIsAnEntryOfVersion1(t *testing.T) {
-	sent := Message{Kind: Vote, Boot: 1, Term: 9, Log: EntryID{8, 70}, testimony: &testimony{roster{from: 3, told: 8}, true}}
-	sent.testimony.add(admission{2, 0x55, 9})
+	sent := Message{Kind: Vote, Boot: 1, Term: 9, Log: EntryID{8, 70}, testimony: &testimony{quorum.Roster{From: 3, Told: 8}, true}}
+	sent.testimony.Add(quorum.Admission{Node: 2, Life: 0x55, Term: 9})
 	wire := sent.AppendTo(nil)
 	if got, err := ParseMessage(wire); err != nil || len(got.Entries) > 0 || *got.testimony != *sent.testimony {
 		t.Errorf("read %+v, %v", got, err)

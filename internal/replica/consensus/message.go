@@ -4,6 +4,8 @@ import (
 	"math"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // Kind says what a Message is. The numbers are part of the wire format.
@@ -43,19 +45,6 @@ var raftTypes = [kinds]pb.MessageType{
 // testifies says whether messages of this kind speak of marks.
 func (k Kind) testifies() bool { return k == Hello || PreVote <= k && k <= VoteReply }
 
-// Trust says how far a replica has come since it started. It only rises.
-type Trust uint8
-
-const (
-	// Suspect replicas may have forgotten votes and entries, and follow no leader.
-	Suspect Trust = iota
-	// Fenced replicas follow a leader that was elected after they started.
-	Fenced
-	// Trusted replicas hold an entry of such a leader on disk, and so all that
-	// was committed before they started.
-	Trusted
-)
-
 // Flags qualify a Message or describe its sender.
 type Flags uint8
 
@@ -66,7 +55,7 @@ const (
 	flagAnswer                     // a Hello that needs none in return
 	flagLed                        // a Hello from a replica that has a leader
 	flagOutsider                   // a Hello from a leader whose group lacks the receiver
-	flagForce                      // a Hello that passes on the operator's Force
+	flagForce                      // a Hello that passes on the operator's Force, or a request for the vote of every survivor
 	flagLagging                    // a write has been waiting for the sender's disk; to a leader, also that one would
 
 	flagBlank   = flagOutsider // a reply from a replica that remembers nothing of the group
@@ -84,11 +73,11 @@ const (
 
 // Message passes between two replicas of a group. On the wire it is the format
 // version and then the fields in this order, as varints. A testimony travels as the
-// data of the only entry, where the release before it finds nothing amiss.
+// data of the only entry.
 type Message struct {
 	Kind  Kind
 	Flags Flags
-	Trust Trust
+	Trust quorum.Trust
 	// Boot is the sender's nonce, drawn at each start.
 	Boot uint64
 	// Echo is a boot of the receiver. A leader gives the one that it knew before
@@ -102,8 +91,7 @@ type Message struct {
 	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64
 	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index; in the reply,
-	// the end of a gap that no snapshot is filling yet; in a Hello and in elections, the boot that the sender knew of the receiver before the last,
-	// by which a release without rosters judges its mark.
+	// the end of a gap that no snapshot is filling yet.
 	Hint uint64
 	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.
 	// In a Fetch or a reply to a leader, its Term may be the sender's termInDoubt. In an Offer, a Skip or a FetchReply, it is the end of that term.
@@ -115,7 +103,7 @@ type Message struct {
 
 // testimony is what a replica says of marks. Its encoded form is the format version and the fields.
 type testimony struct {
-	roster
+	quorum.Roster
 	// byMark says that only its mark shows the sender to be intact.
 	byMark bool
 }
@@ -125,7 +113,7 @@ func (m *Message) AppendTo(b []byte) []byte {
 	b = appendNumbers(b, formatVersion, uint64(m.Kind), uint64(m.Flags), uint64(m.Trust), m.Boot, m.Echo,
 		m.Term, m.Log.Term, m.Log.Index, m.Commit, m.Hint, m.Config.Term, m.Config.Index)
 	if t := m.testimony; t != nil {
-		data := appendNumbers(t.appendTo([]byte{formatVersion}), bit(t.byMark))
+		data := appendNumbers(appendRoster([]byte{formatVersion}, &t.Roster), bit(t.byMark))
 		return appendEntries(b, []*pb.Entry{{Data: data}})
 	}
 	return appendEntries(b, m.Entries)
@@ -136,7 +124,7 @@ func ParseMessage(b []byte) (Message, error) {
 	d := newDecoder(b)
 	m := Message{
 		Kind: Kind(d.atMost(uint64(kinds - 1))), Flags: Flags(d.atMost(math.MaxUint8)),
-		Trust: Trust(d.atMost(uint64(Trusted))), Boot: d.number(), Echo: d.number(),
+		Trust: quorum.Trust(d.atMost(uint64(quorum.Trusted))), Boot: d.number(), Echo: d.number(),
 		Term: d.number(), Log: d.id(), Commit: d.number(), Hint: d.number(), Config: d.id(),
 	}
 	m.Entries = d.entries(m.Log.Index)

@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
+)
 
 // An entry may begin another group, whose machine starts with a part of this one's state.
 // Each replica that applies the entry starts its own replica of that child, so the child has
@@ -35,7 +39,7 @@ func (c *Core) birthMark(id EntryID) *Mark {
 	if !c.witnessed() && c.recalled != c.Point().Applied.Term {
 		return nil
 	}
-	return &Mark{Promises: Promises{Term: id.Term}, Last: id, proven: id.Term, lives: [markedLives]life{lifeOf(c.boot)}, roster: unwitting(id.Term)}
+	return &Mark{Promises: Promises{Term: id.Term}, Last: id, proven: id.Term, lives: [markedLives]quorum.Life{lifeOf(c.boot)}, roster: unwitting(id.Term)}
 }
 
 // witnessed says whether the last applied entry was made after this replica started.
@@ -59,7 +63,7 @@ func (s *Stored) LacksBirth() bool { return !s.Dropped && s.log.base.Index == 1 
 // forgotten. Were it Suspect, the loss of one node just then would stop the child.
 func (c *Core) Born(b Birth) {
 	if b.first {
-		c.trust, c.fencedAt = Trusted, b.Point.Applied.Term
+		c.trust, c.fencedAt = quorum.Trusted, b.Point.Applied.Term
 		c.markIntact()
 	} else if b.vouched {
 		c.Vouch()
@@ -79,13 +83,13 @@ func (c *Core) MissedMark() *Mark {
 		return nil
 	}
 	missed := MissedBirth()
-	return &Mark{Promises: missed.Promises, proven: missed.Floor.Term, lives: [markedLives]life{lifeOf(c.boot)}, roster: unwitting(missed.Floor.Term)}
+	return &Mark{Promises: missed.Promises, proven: missed.Floor.Term, lives: [markedLives]quorum.Life{lifeOf(c.boot)}, roster: unwitting(missed.Floor.Term)}
 }
 
 // Announce tells the followers what is committed, ahead of an entry that takes long to apply. It is for
 // Env.Apply. A heartbeat would not do for the follower whose acknowledgement is still on its way.
 func (c *Core) Announce() {
-	for _, id := range c.members.all {
+	for _, id := range c.members.All {
 		if c.role == raft.StateLeader && id != c.opts.ID {
 			c.send(id, Message{Kind: Append, Term: c.Term, Log: c.applied, Commit: c.applied.Index, Echo: c.peer(id).fence})
 		}
@@ -108,5 +112,5 @@ func (c *Core) Gapped(id NodeID) bool { return c.peer(id).gapped }
 
 // Lacks says whether a voter of this leader has no gap, and is not known to have stored an entry.
 func (c *Core) Lacks(id NodeID, index uint64) bool {
-	return id != c.opts.ID && c.members.votes(id) && !c.Gapped(id) && c.progress(id).Match < index
+	return id != c.opts.ID && c.members.Votes(id) && !c.Gapped(id) && c.progress(id).Match < index
 }

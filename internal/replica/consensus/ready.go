@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // writes tracks the records on their way to the disk.
@@ -85,7 +87,7 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	c.role, c.leader = role, leader
 	if leader != 0 {
 		c.lastLeader, c.ledTerm, c.failures, c.forceAt = leader, c.Term, 0, 0
-		c.heirBehind, c.outranks, c.gathering = false, false, gathering{}
+		c.outranked, c.gathering = nil, gathering{}
 	}
 	switch {
 	case role == raft.StateLeader && was != role:
@@ -93,7 +95,7 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 		for _, p := range c.peers {
 			p.wholeTo = 0
 		}
-		c.assert(c.Vote == c.opts.ID && c.members.elects(c.granted), "a leader was not elected")
+		c.assert(c.Vote == c.opts.ID && c.won(), "a leader was not elected")
 		c.outsider = false
 		c.fence(c.Term)
 		c.announceRoster()
@@ -238,8 +240,8 @@ func (c *Core) Durable(end Position) {
 	n := 0
 	for ; n < len(c.unsynced) && c.unsynced[n].at < end; n++ {
 		c.unsyncedBytes -= c.unsynced[n].bytes
-		if c.trust == Fenced && c.unsynced[n].last.Term >= c.fencedAt {
-			c.trust = Trusted
+		if c.trust == quorum.Fenced && c.unsynced[n].last.Term >= c.fencedAt {
+			c.trust = quorum.Trusted
 			c.markIntact()
 		}
 	}

@@ -87,9 +87,8 @@ func ParseRecord(b []byte) (Record, error) {
 }
 
 // Genesis is the first record of a new group, the same on all its members.
-func Genesis(members []NodeID) Record {
-	n := min(len(members), MaxVoters)
-	first := decree(EntryID{1, 1}, members[:n], members[n:])
+func Genesis(voters []NodeID, learners ...NodeID) Record {
+	first := decree(EntryID{1, 1}, voters, learners)
 	return Record{Promises: Promises{Term: 1}, Commit: 1, Entries: []*pb.Entry{first}}
 }
 

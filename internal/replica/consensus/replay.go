@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // A replica that has just started, or has been away, may have a large machine to load and minutes of entries to apply.
@@ -38,7 +40,7 @@ const (
 // noteBacklog begins or ends a replay.
 func (c *Core) noteBacklog() {
 	few := uint64(fewInService)
-	if c.trust != Trusted {
+	if c.trust != quorum.Trusted {
 		few = fewAtStart
 	}
 	switch far := max(c.commit, c.leaderCommit) > c.applied.Index+few; {
@@ -60,11 +62,11 @@ func (c *Core) replaysFirst() bool {
 	if c.gap != nil {
 		return !c.couldPassOn()
 	}
-	return c.replaying && (!c.outranks || c.awaitedFor < passOnAfter && (c.loading || !c.env.Backlogged()))
+	return c.replaying && (!c.outranks() || c.awaitedFor < passOnAfter && (c.loading || !c.env.Backlogged()))
 }
 
 func (c *Core) tickReplay() {
-	if c.awaitedFor++; !c.outranks {
+	if c.awaitedFor++; !c.outranks() {
 		c.awaitedFor = 0
 	}
 }
@@ -75,10 +77,10 @@ func (c *Core) Urgency() Urgency {
 	if c.loading && !c.halted && c.now < c.startedAt+meeting || !c.loading && (!c.replaying || c.halted || c.receiving || c.env.Backlogged()) {
 		return NoReplay
 	}
-	switch rank := slices.Index(c.placement(), c.opts.ID); {
+	switch rank := slices.Index(c.placement().Nodes, c.opts.ID); {
 	case c.leader != 0 && c.leader != c.opts.ID:
 		return Unneeded
-	case c.preferred == c.opts.ID || c.preferred == 0 && rank == 0 || c.outranks || c.leader != 0:
+	case c.preferred == c.opts.ID || c.preferred == 0 && rank == 0 || c.outranks() || c.leader != 0:
 		return Awaited
 	case rank <= 1:
 		return NeededSooner

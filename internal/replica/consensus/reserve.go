@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // Demoting a voter lets the other two restart on any disk, but then neither can be lost until
@@ -17,7 +19,7 @@ const inTouchFor = 5 * second / 2
 
 // bridges says whether every voter but the leader answers this follower, with a disk that takes writes.
 func (c *Core) bridges(leader NodeID) bool {
-	return !slices.ContainsFunc(c.members.voters, func(id NodeID) bool {
+	return !slices.ContainsFunc(c.members.Voters, func(id NodeID) bool {
 		p := c.peer(id)
 		return id != leader && id != c.opts.ID && (p.gone || c.now-p.echoed >= inTouchFor || p.flags&flagStalled != 0)
 	})
@@ -76,7 +78,7 @@ func (c *Core) hearOfThird(from NodeID, m *Message) {
 // keepAbsentee leaves word for the next process of the voter that has been away longest.
 func (c *Core) keepAbsentee() {
 	var longest Absentee
-	for _, id := range c.members.voters {
+	for _, id := range c.members.Voters {
 		if p := c.peers[id]; p == nil || p.served == 0 {
 			if id == c.absentee.node() {
 				return // nobody has told this process more
@@ -91,12 +93,12 @@ func (c *Core) keepAbsentee() {
 	}
 }
 
-// third returns the voter beside this replica and another voter, if there is one.
+// third returns the voter beside this replica and another voter, if there is just one. Only a group of three demotes it.
 func (c *Core) third(other NodeID) NodeID {
-	if !c.members.votes(other) || !c.members.votes(c.opts.ID) {
+	if !c.members.Small() || !c.members.Votes(other) || !c.members.Votes(c.opts.ID) {
 		return 0
 	}
-	return first(c.members.voters, func(id NodeID) bool { return id != other && id != c.opts.ID })
+	return quorum.First(c.members.Voters, func(id NodeID) bool { return id != other && id != c.opts.ID })
 }
 
 func (p *peer) noteService(m *Message, now ticks) {
@@ -109,5 +111,5 @@ func (p *peer) noteService(m *Message, now ticks) {
 func (c *Core) inReserve(id NodeID) bool {
 	p := c.peer(id)
 	sparing := p.full && c.now-p.answered < inTouchFor && c.now-p.lagged >= slowFor
-	return sparing || slices.ContainsFunc(c.members.voters, func(other NodeID) bool { return other != id && c.peer(other).bridge })
+	return sparing || slices.ContainsFunc(c.members.Voters, func(other NodeID) bool { return other != id && c.peer(other).bridge })
 }

@@ -1,6 +1,9 @@
 package consensus
 
-import "fernmoor.example/reweave/internal/core/timing"
+import (
+	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/core/timing"
+)
 
 // A slow disk that a majority can do without costs nothing. Once it is needed,
 // every vote and commit waits for it, so the rules here spend as few of its syncs
@@ -28,16 +31,16 @@ func (c *Core) stalled() bool {
 }
 
 // reachable gives the trust of each replica that could vote if its disk let it.
-func (c *Core) reachable(id NodeID) (Trust, bool) {
+func (c *Core) reachable(id NodeID) (quorum.Trust, bool) {
 	if id == c.opts.ID {
-		return weight(c.trust, c.intactBesideVoters()), true
+		return quorum.Weight(c.trust, c.intactBesideVoters()), true
 	}
 	p := c.peer(id)
-	return weight(p.trust, p.intact), !p.gone && c.now-p.heard < electionAfter
+	return quorum.Weight(p.trust, p.intact), !p.gone && c.now-p.heard < electionAfter
 }
 
 // present is reachable, with a disk that takes writes.
-func (c *Core) present(id NodeID) (Trust, bool) {
+func (c *Core) present(id NodeID) (quorum.Trust, bool) {
 	trust, ok := c.reachable(id)
 	if id == c.opts.ID {
 		return trust, !c.stalled()
@@ -48,7 +51,7 @@ func (c *Core) present(id NodeID) (Trust, bool) {
 func (c *Core) here(id NodeID) bool { _, ok := c.present(id); return ok }
 
 // prompt is present, with no write held up just now.
-func (c *Core) prompt(id NodeID) (Trust, bool) {
+func (c *Core) prompt(id NodeID) (quorum.Trust, bool) {
 	trust, ok := c.present(id)
 	if id == c.opts.ID {
 		return trust, !c.lagging()
@@ -57,7 +60,7 @@ func (c *Core) prompt(id NodeID) (Trust, bool) {
 }
 
 // brisk is present, with a disk that has not been slow lately.
-func (c *Core) brisk(id NodeID) (Trust, bool) {
+func (c *Core) brisk(id NodeID) (quorum.Trust, bool) {
 	trust, ok := c.present(id)
 	lagged := c.laggedAt
 	if id != c.opts.ID {
@@ -69,11 +72,11 @@ func (c *Core) brisk(id NodeID) (Trust, bool) {
 // ballotAwaitsDisk says whether this term's election may yet be won by a vote that
 // is being synced. A new round would cancel it, and then need the same disk.
 func (c *Core) ballotAwaitsDisk() bool {
-	return c.Term != c.ledTerm && !c.members.elects(c.prompt) && c.members.elects(c.reachable)
+	return c.Term != c.ledTerm && !c.members.Elects(c.prompt) && c.members.Elects(c.reachable)
 }
 
 // forbearing says whether this leader should for now start no handover and no
 // demotion, since each would take several syncs of a slow disk.
 func (c *Core) forbearing() bool {
-	return !c.members.elects(c.brisk) && c.now-max(c.ledSince, c.briskAt) < forbearFor
+	return !c.members.Elects(c.brisk) && c.now-max(c.ledSince, c.briskAt) < forbearFor
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // Status is a group's state as one replica sees it.
@@ -43,7 +45,7 @@ type Status struct {
 func (c *Core) Leader() (NodeID, bool) { return c.leader, c.leading }
 
 // Outnumbered says whether this replica leads, and the other voters are a majority without it.
-func (c *Core) Outnumbered() bool { return c.leading && len(c.members.voters) == MaxVoters }
+func (c *Core) Outnumbered() bool { return c.leading && quorum.Tolerance(len(c.members.Voters)) > 0 }
 
 // Status describes the replica.
 func (c *Core) Status() Status {
@@ -51,12 +53,12 @@ func (c *Core) Status() Status {
 	s := Status{
 		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.Point().Applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
-		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Gap: c.gap != nil, Vouchable: c.vouchable(),
-		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && !c.replaying && len(m.all) > 0 && !m.has(c.opts.ID)),
+		Voters: m.Voters, Learners: m.Learners, Trusted: c.trust == quorum.Trusted, Gap: c.gap != nil, Vouchable: c.vouchable(),
+		Removed: !slices.Contains(c.placed.Nodes, c.opts.ID) && (c.outsider || c.leader == 0 && !c.replaying && len(m.All) > 0 && !m.Has(c.opts.ID)),
 	}
 	s.Outpaced = c.outpaced()
-	if m.joint() {
-		s.Voters = m.electorate()
+	if m.Joint() {
+		s.Voters = m.Electorate()
 	}
 	s.Waiting = "removed from the group"
 	if !s.Removed {
@@ -96,9 +98,9 @@ func (c *Core) waitingForLog() string {
 		return "waiting for this node's slow disk to take the feeds"
 	case c.role == raft.StateLeader && c.applied.Term == c.Term && !c.leading:
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")
-	case c.role == raft.StateLeader && (!c.leading || !c.members.majority(c.confirming)):
+	case c.role == raft.StateLeader && (!c.leading || !c.members.Majority(c.confirming)):
 		return "waiting for a majority to confirm this leader"
-	case c.trust != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
+	case c.trust != quorum.Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
 		return fmt.Sprintf("catching up from node %d", c.leader)
 	}
 	return ""
@@ -122,11 +124,10 @@ func (c *Core) behind() bool {
 
 func (c *Core) waitingForVote() string {
 	m, self := &c.members, c.opts.ID
-	rank := slices.Index(c.placement(), self)
 	switch {
-	case !m.has(self) || rank >= 0 && rank < MaxVoters && !slices.Contains(m.voters, self):
+	case !m.Has(self) || slices.Contains(c.placement().Voters(), self) && !slices.Contains(m.Voters, self):
 		return fmt.Sprintf("waiting for node %d to make this replica a voter", c.leader)
-	case m.joint() || c.changeAt > c.applied.Index:
+	case m.Joint() || c.changeAt > c.applied.Index:
 		// It may be this replica's demotion, proposed just before it came back.
 		return fmt.Sprintf("waiting for node %d to finish a change of membership", c.leader)
 	}
@@ -138,7 +139,7 @@ func (c *Core) waitingForLeader() string {
 	if c.shelf != nil {
 		return "this replica is empty, since its checkpoint or tables are missing or damaged: it keeps its log until a leader fills it, or until you put them back and restart the node"
 	}
-	if len(m.all) == 0 {
+	if len(m.All) == 0 {
 		return "this replica is empty and waits for a leader to fill it"
 	}
 	if Lineage(c.log.last().Term) < Lineage(c.Term) {
@@ -147,24 +148,24 @@ func (c *Core) waitingForLeader() string {
 	if c.stranded() {
 		return fmt.Sprintf("waiting for loss to be accepted again: node %d restarted while it held the only copy", c.opts.ID)
 	}
-	if empty := slices.DeleteFunc(m.electorate(), c.hasLog); len(empty) > 1 {
+	if empty := slices.DeleteFunc(m.Electorate(), c.hasLog); len(empty) > m.Blanks() {
 		return fmt.Sprintf("waiting for a node with a newer log, or for loss to be accepted: %s are empty", nodes(empty, "and"))
 	}
-	voters := m.electorate()
+	voters := m.Electorate()
 	missing := nodes(slices.DeleteFunc(slices.Clone(voters), c.here), "and")
 	if ahead := c.outvoted(); ahead != 0 {
 		return fmt.Sprintf("waiting for %s, or for node %d to win an election: the voters changed while this replica was away", missing, ahead)
 	}
-	if c.gap != nil && missing != "" && m.elects(c.present) && !c.couldPassOn() {
+	if c.gap != nil && missing != "" && m.Elects(c.present) && !c.couldPassOn() {
 		return fmt.Sprintf("waiting for %s, or for another node to win an election: this replica skipped some entries", missing)
 	}
-	if m.elects(c.present) {
+	if m.Elects(c.present) {
 		return "electing a leader"
 	}
-	if !m.majority(c.here) {
+	if !m.Majority(c.here) {
 		return fmt.Sprintf("waiting for %s: too few of the voters (%s) are reachable", missing, nodes(voters, "and"))
 	}
-	restarted := slices.DeleteFunc(voters, func(id NodeID) bool { s, ok := c.present(id); return !ok || s == Trusted })
+	restarted := slices.DeleteFunc(voters, func(id NodeID) bool { s, ok := c.present(id); return !ok || s == quorum.Trusted })
 	return fmt.Sprintf("waiting for %s: %s restarted, and cannot know that no acknowledged write is missing",
 		missing, nodes(restarted, "and"))
 }

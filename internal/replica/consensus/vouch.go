@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"fernmoor.example/reweave/internal/core/quorum"
 )
 
 // An operator may know what no replica can: that its disk was not restored. It is
@@ -41,49 +43,56 @@ func (c *Core) credible() bool {
 
 // vouchable says whether the group waits, and a Vouch to the replicas in reach would end that.
 func (c *Core) vouchable() bool {
-	if c.leader != 0 || c.replaying || !c.credible() || c.members.elects(c.present) && c.outvoted() == 0 {
+	if c.leader != 0 || c.replaying || !c.credible() || c.members.Elects(c.present) && c.outvoted() == 0 {
 		return false
 	}
 	wide, ok := c.members.widened()
-	return c.members.majority(c.here) || ok && wide.majority(c.here)
+	return c.members.Majority(c.here) || ok && wide.Majority(c.here)
 }
 
 // outvoted returns a peer that waits under a later membership than this replica's log holds, while a
 // voter is away. This replica's own count of the votes then means nothing: it may have none itself.
 func (c *Core) outvoted() NodeID {
-	if !slices.ContainsFunc(c.members.electorate(), func(id NodeID) bool { return !c.here(id) }) {
+	if !slices.ContainsFunc(c.members.Electorate(), func(id NodeID) bool { return !c.here(id) }) {
 		return 0
 	}
-	return first(c.members.all, func(id NodeID) bool {
+	return quorum.First(c.members.All, func(id NodeID) bool {
 		p := c.peers[id]
 		return p != nil && c.here(id) && !p.led && p.config.Index > c.members.id.Index && !c.log.holds(p.config)
 	})
 }
 
-// widened makes all members voters, if they are three and no half has fewer than two.
+// widened makes all members voters, if that is safe.
 func (m *membership) widened() (membership, bool) {
-	if len(m.all) != MaxVoters || len(m.voters) < 2 || len(m.outgoing) == 1 {
+	if !m.Widens() {
 		return membership{}, false
 	}
-	return newMembership(m.id, &pb.ConfState{Voters: convert[uint64](m.all)}), true
+	return votersOnly(m.id, m.All), true
 }
 
-func (c *Core) tickVouch() {
+func (c *Core) tickWidening() {
 	if c.replaying && c.now < c.vouchEnds { // it does not know the membership yet
 		c.vouchEnds++
 		return
 	}
-	switch wanted := c.leader == 0 && c.now < c.vouchEnds; {
+	switch wanted := c.leader == 0 && (c.now < c.vouchEnds || c.convened != nil); {
 	case c.narrow != nil && !wanted:
 		c.drain()
 		c.unwiden()
-	case c.narrow == nil && wanted && !c.receiving && !c.members.elects(c.present):
-		if wide, ok := c.members.widened(); ok && slices.Contains(wide.voters, c.opts.ID) && wide.elects(c.present) {
-			c.drain()
-			c.narrow, c.members = new(c.members), wide
-			c.restartRaft()
+	case c.narrow != nil || !wanted || c.receiving:
+	case c.convened != nil:
+		c.widen(votersOnly(c.members.id, quorum.Union(c.convened, []NodeID{c.opts.ID})))
+	case !c.members.Elects(c.present):
+		if wide, ok := c.members.widened(); ok && slices.Contains(wide.Voters, c.opts.ID) && wide.Elects(c.present) {
+			c.widen(wide)
 		}
 	}
+}
+
+func (c *Core) widen(to membership) {
+	c.drain()
+	c.narrow, c.members = new(c.members), to
+	c.restartRaft()
 }
 
 func (c *Core) unwiden() {
@@ -95,6 +104,6 @@ func (c *Core) unwiden() {
 
 // ratify proposes the widened membership. Raft parses a decree as its own old form of change, and lets it pass.
 func (c *Core) ratify() {
-	proposal := &pb.Message{Type: new(pb.MsgProp), From: new(uint64(c.opts.ID)), Entries: []*pb.Entry{decree(EntryID{}, c.members.voters, nil)}}
+	proposal := &pb.Message{Type: new(pb.MsgProp), From: new(uint64(c.opts.ID)), Entries: []*pb.Entry{decree(EntryID{}, c.members.Voters, nil)}}
 	c.changing = c.role == raft.StateLeader && c.stir().Step(proposal) == nil
 }

@@ -10,7 +10,8 @@ func (w *world) spell(limit time.Duration) time.Duration { return w.upTo(limit >
 
 // mayLoseData says whether a node's disk can go bad within the protocol's assumption.
 func (w *world) mayLoseData(n *node) bool {
-	return !w.vouched && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other.bad && other != n })
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return !other.bad || other == n })
+	return !w.vouched && len(others) < w.badDisks
 }
 
 func (w *world) restartLater(n *node) { w.after(w.spell(12*time.Second), n.start) }
@@ -95,7 +96,11 @@ func (w *world) faults() []func(n *node) {
 		},
 		func(*node) {
 			var members []id
-			for _, i := range w.Perm(len(w.nodes))[:min(len(w.nodes), []int{2, 3, 3, 3, 3, 4}[w.IntN(6)])] {
+			count := w.size + []int{-1, 0, 0, 0, 0, 1}[w.IntN(6)]
+			if w.badDisks > 1 { // which fewer voters do not outlive
+				count = max(count, w.size)
+			}
+			for _, i := range w.Perm(len(w.nodes))[:min(len(w.nodes), count)] {
 				members = append(members, id(i+1))
 			}
 			w.heir = members[len(members)-1]

@@ -115,7 +115,7 @@ func TestSlowDiskThatHasStoodAsideSkips(t *testing.T) {
 	})
 }
 
-// The last release can read neither the message nor the record.
+// The message and the record are both of the third level.
 func TestNoNodeSkipsBeforeAnUpgradeIsFinal(t *testing.T) {
 	gapScenario(t, func(w *world) {
 		_, b, c := w.cast()

@@ -380,7 +380,7 @@ func TestRandomFetches(t *testing.T) {
 			w.place(0, id(order[0]+1), id(order[1]+1), id(order[2]+1))
 		}
 		if w.forced = seed%2 == 0; !w.forced {
-			return stormWithGaps(w, noBug, maxNodes, func() {}, damage, move, move)
+			return stormWithGaps(w, noBug, trioNodes, func() {}, damage, move, move)
 		}
 		forceBesideGap := func(n *node) {
 			if leader := w.leader(); leader != nil && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.status().Gap }) {

@@ -96,7 +96,8 @@ type life struct {
 }
 
 func (n *node) bootstrap(members []id) {
-	genesis := consensus.Genesis(members)
+	voters := n.placement().Voters()
+	genesis := consensus.Genesis(voters, members[len(voters):]...)
 	if n.restored {
 		var point consensus.Point
 		point, genesis = consensus.Seed(members, 1, 1)
@@ -147,7 +148,7 @@ func (n *node) begin(stored consensus.Stored) {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))
 	}
 	l.core = consensus.New(opts, l, stored, p)
-	l.core.Place(n.members, n.preferred)
+	l.core.Place(n.placement(), n.preferred)
 	l.later(n.upTo(consensus.TickInterval), l.tick)
 }
 

@@ -21,6 +21,7 @@ var (
 func forSeeds(t *testing.T, n int, run func(seed uint64) (*world, error)) counts {
 	return sweep.Seeds(t, *firstSeed, n, func(seed uint64) (counts, error) {
 		w, err := run(seed)
+		w.counts.digests = w.digest
 		return w.counts, err
 	}, (*counts).add)
 }
@@ -71,7 +72,7 @@ func TestRandomFaults(t *testing.T) {
 		forSeeds(t, *seeds/4, func(seed uint64) (*world, error) {
 			w := newWorld(2<<32+seed, newToy)
 			w.restored, w.keepVote = true, voteTimes[seed%4/3]
-			for node := range w.zones { // however they lie, every move must end
+			for node := range trioNodes + 1 { // however they lie, every move must end
 				w.zones[node] = fmt.Sprint(w.IntN(3))
 			}
 			return w, w.play(3+int(seed%3), trio, func() { w.storm(20 * time.Second) })

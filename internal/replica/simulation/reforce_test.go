@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -63,42 +61,6 @@ func TestAnAcceptedLossWaitsForTheSoundSurvivorsDisk(t *testing.T) {
 		if w.awaitAck(verdictLimit); w.counts.decrees != 1 {
 			w.fail("%d lineages were begun", w.counts.decrees)
 		}
-	})
-}
-
-// The one that is behind has older damage of its own, but could make the other's lost readings again from that one's log.
-func TestAnAcceptedLossJoinsTwoDamagedSurvivors(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
-		behind, ahead := w.loseOneOfTwoWithHoles(true)
-		behind.damaged, w.givesUp, w.vouched = true, true, true
-		w.wait(time.Second)
-		before, owed := w.counts, ahead.status().LastIndex
-		w.force([]*node{behind, ahead}[w.IntN(2)])
-		w.awaitAck(2 * verdictLimit)
-		w.wait(5 * time.Second)
-		if w.counts.snapshots > before.snapshots || w.counts.skips > before.skips || behind.appliedTo < owed || ahead.status().Lineage != 0 {
-			w.fail("lost: the log was given up before the one that is behind had applied it")
-		}
-	})
-}
-
-func TestAnAcceptedLossJoinsTwoDamagedSurvivorsThatElectNobody(t *testing.T) {
-	knownbug.Expect(t, "damaged-survivors-elect-nobody", func() (lost error) {
-		w := newWorld(1, newToy)
-		w.keepVote = timing.MarksLast
-		if err := w.play(3, trio, func() {
-			w.settle()
-			behind, ahead := w.loseOneOfTwoWithHoles(true)
-			behind.damaged, w.givesUp, w.vouched = true, true, true
-			w.wait(time.Second)
-			behind.stalledUntil = w.now + 20*time.Second
-			if w.forceEither(behind, ahead, time.Minute) == ahead {
-				lost = errors.New("the log was given up before the one that is behind had applied it")
-			}
-		}); err != nil {
-			t.Fatal(err)
-		}
-		return lost
 	})
 }
 

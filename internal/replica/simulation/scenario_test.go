@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -179,7 +180,7 @@ func TestBriefAbsenceNeedsNoSnapshot(t *testing.T) {
 		}
 		w.wait(500 * ms)
 		n, leader := w.follower(), w.leader()
-		old := consensus.Message{Kind: consensus.Heartbeat, Trust: consensus.Trusted, Term: leader.status().Term}
+		old := consensus.Message{Kind: consensus.Heartbeat, Trust: quorum.Trusted, Term: leader.status().Term}
 		n.kill()
 		w.wait(500 * ms)
 		w.intercept = func(from, to id, m consensus.Message) bool {

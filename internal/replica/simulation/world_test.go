@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -25,8 +26,9 @@ var (
 type id = consensus.NodeID
 
 const (
-	ms       = time.Millisecond
-	maxNodes = 5
+	ms = time.Millisecond
+	// A group moves among two more nodes than its size.
+	trioNodes, maxNodes = quorum.MinSize + 2, quorum.MaxSize + 2
 )
 
 // voteTimes are how long an absent voter keeps its vote: the least, at which runs of a few seconds meet demotions, and the usual.
@@ -93,6 +95,7 @@ type world struct {
 	nodes           []*node
 	cut             [maxNodes + 1][maxNodes + 1]bool
 	members         []id
+	size, badDisks  int // the voters that it should have, and the disks that may be bad at once
 	preferred, heir id
 	// onMilestone hears of each vote, election and membership change as it is written.
 	onMilestone func(n *node, membership bool)
@@ -121,13 +124,15 @@ type counts struct {
 	acks, terms, crashes, badDisks, snapshots, drops, changes, forces, decrees, moves, skips int
 	// Of the acknowledgements from before a Force, those that it had to keep, and the others.
 	inherited, forfeited int
+	// digests adds up those of the runs. If a change leaves it alone, it has changed no message.
+	digests uint32
 }
 
 func (c *counts) add(o counts) {
 	*c = counts{
 		c.acks + o.acks, c.terms + o.terms, c.crashes + o.crashes, c.badDisks + o.badDisks,
 		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces, c.decrees + o.decrees, c.moves + o.moves, c.skips + o.skips,
-		c.inherited + o.inherited, c.forfeited + o.forfeited,
+		c.inherited + o.inherited, c.forfeited + o.forfeited, c.digests + o.digests,
 	}
 }
 
@@ -144,7 +149,7 @@ func (w *world) note(format string, args ...any) {
 
 func newWorld(seed uint64, newMachine func(*world) machine) *world {
 	return &world{
-		Rand: rand.New(rand.NewPCG(seed, 1)), newMachine: newMachine, weather: weather{latency: ms}, keepVote: voteTimes[0],
+		Rand: rand.New(rand.NewPCG(seed, 1)), newMachine: newMachine, weather: weather{latency: ms}, keepVote: voteTimes[0], size: quorum.MinSize, badDisks: 1,
 		history: map[[2]uint64]appliedEntry{}, leaders: map[uint64]uint64{},
 		ancestry: ancestry{map[consensus.EntryID]consensus.EntryID{}, map[uint64]map[consensus.EntryID]bool{}},
 	}
@@ -229,7 +234,7 @@ func (w *world) await(what string, limit time.Duration, done func() bool) {
 
 func (w *world) send(from, to id, m consensus.Message) {
 	if w.bug == voteBeforeCatchingUp && (m.Kind == consensus.VoteReply || m.Kind == consensus.PreVoteReply) {
-		m.Trust = consensus.Trusted
+		m.Trust = quorum.Trusted
 	}
 	if w.bug == gapUntold && m.Kind == consensus.AppendReply {
 		m.Flags &= 1 // only whether it refuses
@@ -322,9 +327,11 @@ func (w *world) place(preferred id, members ...id) {
 	w.note("place on %v, preferring %d", members, preferred)
 	w.members, w.preferred = members, preferred
 	for _, n := range w.nodes {
-		w.after(w.upTo(100*w.weather.latency), func() { n.do(func(l *life) { l.core.Place(w.members, w.preferred) }) })
+		w.after(w.upTo(100*w.weather.latency), func() { n.do(func(l *life) { l.core.Place(w.placement(), w.preferred) }) })
 	}
 }
+
+func (w *world) placement() quorum.Placement { return quorum.Placement{Nodes: w.members, Size: w.size} }
 
 // leader returns the running node that leads in the highest term, or nil.
 func (w *world) leader() (best *node) {
@@ -338,7 +345,7 @@ func (w *world) leader() (best *node) {
 
 // settled says whether the group is where it was placed, and ready there.
 func (w *world) settled() bool {
-	voters := slices.Sorted(slices.Values(w.members[:min(len(w.members), consensus.MaxVoters)]))
+	voters := slices.Sorted(slices.Values(w.placement().Voters()))
 	for _, member := range w.members {
 		s := w.node(member).status()
 		if !s.Ready || !slices.Equal(s.Voters, voters) || len(s.Voters)+len(s.Learners) != len(w.members) ||

@@ -10,7 +10,7 @@ import (
 func TestAMoveKeepsAVoterInEachZone(t *testing.T) {
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
 		w := newWorld(seed, newToy)
-		w.zones = [...]string{1: "a", 2: "b", 3: "c", 4: "a", 5: "b"}
+		w.zones = [maxNodes + 1]string{1: "a", 2: "b", 3: "c", 4: "a", 5: "b"}
 		return w, w.play(5, trio, func() {
 			w.place(trio[seed%3], trio...)
 			w.settle()

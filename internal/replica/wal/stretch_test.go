@@ -1,6 +1,9 @@
 package wal
 
-import "testing"
+import (
+	"os"
+	"testing"
+)
 
 func TestStretchingKeepsTheSparesUntilTheLogIsHurried(t *testing.T) {
 	l, _ := open(t, t.TempDir())
@@ -34,4 +37,27 @@ func TestStretchingKeepsTheSparesUntilTheLogIsHurried(t *testing.T) {
 	l.Hurry()
 	write(1)
 	want(3, minSpares-1)
+}
+
+// A node takes entries until UnsyncedBytes would fill its disk, so they must need little more than that.
+func TestAStretchedBacklogTakesNoMoreRoomThanItForetold(t *testing.T) {
+	l, _ := open(t, t.TempDir())
+	defer func() { check(t, l.Close()) }()
+	l.Stretch(true)
+	for range 1000 {
+		l.Append(nil, func(b []byte) []byte { return append(b, make([]byte, 100)...) })
+	}
+	foretold := int64(l.Stats().UnsyncedBytes)
+	check(t, l.Wait(t.Context()))
+	files, err := os.ReadDir(l.dir)
+	check(t, err)
+	var taken int64
+	for _, f := range files {
+		info, err := f.Info()
+		check(t, err)
+		taken += info.Size()
+	}
+	if taken > foretold+(stretchBy+1)*l.opts.SegmentSize {
+		t.Errorf("%d unsynced bytes took %d", foretold, taken)
+	}
 }

@@ -72,12 +72,12 @@ func Linger(took time.Duration, opensTerm bool) time.Duration {
 func (l *Log) commit(b *batch) bool {
 	began, from := l.now(), 0
 	for _, c := range b.cuts {
-		if !l.extend(b.buf[from:c.offset]) || !l.retry(func() error { return l.roll(c) }) {
+		if !l.extend(b.buf[from:c.offset], false) || !l.retry(func() error { return l.roll(c) }) {
 			return false
 		}
 		from = c.offset
 	}
-	if !l.extend(b.buf[from:]) {
+	if !l.extend(b.buf[from:], true) {
 		return false
 	}
 	l.durable.Store(b.end)
@@ -114,8 +114,9 @@ func (l *Log) probe() {
 	l.stats.FsyncLatency += (min(l.now()-began, longestSync) - l.stats.FsyncLatency) / 4
 }
 
-// extend adds records to the newest segment and syncs it.
-func (l *Log) extend(records []byte) bool {
+// extend adds records to the newest segment and syncs it. Only a segment that stays open gets room for more:
+// in any other, that room would be lost until its release, and UnsyncedBytes would not have foretold it.
+func (l *Log) extend(records []byte, staysOpen bool) bool {
 	if len(records) == 0 {
 		return true
 	}
@@ -123,7 +124,7 @@ func (l *Log) extend(records []byte) bool {
 	s, stretching := l.segments[len(l.segments)-1], l.stretching
 	l.mu.Unlock()
 	offset := int64(l.written.end - s.start)
-	l.reserve(s, offset+int64(len(records)), stretching)
+	l.reserve(s, offset+int64(len(records)), stretching && staysOpen)
 	for i := 0; i < len(records); {
 		next := i + recordPrefix + int(le.Uint32(records[i:]))
 		le.PutUint32(records[i+4:], s.checksum(offset+int64(i), records[i+recordPrefix:next]))

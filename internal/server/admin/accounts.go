@@ -67,7 +67,7 @@ func (s Service) sumAccounts(ctx context.Context, r *api.AccountsRequest) (*api.
 	const atOnce = 4
 	var mu sync.Mutex
 	var silent uint64
-	sum, allCounted := newAccountSum(), true
+	sum := newAccountSum()
 	calls, ctx := loop.WithGroup(ctx, s.Process)
 	shards := s.Router.Shards().Map // a sealed one keeps its accounts, from which its children's may take something back
 	for first := range atOnce {
@@ -79,12 +79,9 @@ func (s Service) sumAccounts(ctx context.Context, r *api.AccountsRequest) (*api.
 				if err != nil {
 					return err
 				}
-				if part.UntilDay != r.UntilDay {
-					return status.Error(codes.FailedPrecondition, "a report can have a last day once every node runs this release")
-				}
 				mu.Lock()
 				sum.add(part)
-				silent, allCounted = silent+part.GetSilentMeters(), allCounted && part.SilentMeters != nil
+				silent += part.GetSilentMeters()
 				mu.Unlock()
 			}
 			return nil
@@ -94,7 +91,7 @@ func (s Service) sumAccounts(ctx context.Context, r *api.AccountsRequest) (*api.
 		return nil, err
 	}
 	all := sum.accounts()
-	if allCounted {
+	if r.SilentSinceDay > 0 {
 		all.SilentMeters = &silent
 	}
 	return all, nil

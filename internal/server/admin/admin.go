@@ -43,10 +43,16 @@ type Node struct {
 	PlacementAlerts func() []string
 	// ReadersMissingSplits names those that a split would stop.
 	ReadersMissingSplits func() []string
+	// Forwarders returns those that the node hears.
+	Forwarders func() []*api.Forwarder
 	// SpareMemory returns how much more the node could keep in memory, or nil if that is unknown.
 	SpareMemory func() *uint64
+	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
+	MostReplicas func() uint32
 	// Describe adds what there is to say of credentials, and of the node's earlier runs, to its status.
 	Describe func(*api.StatusRequest, *api.NodeStatus)
+
+	unrecorded unrecordedErasures
 }
 
 // Service answers operators, for the whole cluster.

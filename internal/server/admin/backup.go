@@ -2,6 +2,8 @@ package admin
 
 import (
 	"bufio"
+	"context"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +12,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/envelope"
 )
 
 const (
@@ -20,34 +24,50 @@ const (
 	exportWatch    = 250 * time.Millisecond
 )
 
-// Export is for the leader, which alone is sure to have all that was acknowledged.
+// Export implements control.BackupServer.
 func (b BackupService) Export(r *control.ExportRequest, stream control.Backup_ExportServer) error {
-	s, err := b.Replicas.Current(r.Shard)
+	return b.export(r, stream, func(w io.Writer, fill func(io.Writer) error) error { return fill(w) })
+}
+
+// Schedule implements control.BackupServer.
+func (b BackupService) Schedule(ctx context.Context, plan *api.Backups) (*api.Topology, error) {
+	if _, err := envelope.Recipient(plan.Recipient); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "the backups' recipient: %v", err)
+	}
+	return Service{Node: b.Node}.changeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_SetBackups{SetBackups: plan}})
+}
+
+// export is for the leader, which alone is sure to have all that was acknowledged. It sends what wrap makes of the snapshot.
+func (n *Node) export(r *control.ExportRequest, stream control.Backup_ExportServer, wrap func(w io.Writer, fill func(io.Writer) error) error) error {
+	s, err := n.Replicas.Current(r.Shard)
 	if err != nil {
 		return err
 	}
 	if !s.Exportable() {
-		return status.Errorf(codes.Unavailable, "node %d does not lead shard %d, or lacks some of its readings", b.ID, r.Shard)
+		return status.Errorf(codes.Unavailable, "node %d does not lead shard %d, or lacks some of its readings", n.ID, r.Shard)
 	}
 	out, done := &chunkSender{stream: stream}, make(chan struct{})
 	overdue := s.Replica.WatchLog()
 	var whole bool
 	var failed error
-	b.Process.Go(func() {
+	n.Process.Go(func() {
 		defer close(done)
-		whole, failed = s.Export(stream.Context(), bufio.NewWriterSize(out, chunkBytes), func() { out.steps.Add(1) })
+		failed = wrap(out, func(w io.Writer) (err error) {
+			whole, err = s.Export(stream.Context(), bufio.NewWriterSize(w, chunkBytes), func() { out.steps.Add(1) })
+			return err
+		})
 	})
 	// Only the end of this call ends a Send that waits.
-	for steps, steppedAt := uint64(0), b.Process.Now(); !b.Process.Wait(stream.Context(), done, exportWatch); {
+	for steps, steppedAt := uint64(0), n.Process.Now(); !n.Process.Wait(stream.Context(), done, exportWatch); {
 		if now := out.steps.Load(); now != steps {
-			steps, steppedAt = now, b.Process.Now()
+			steps, steppedAt = now, n.Process.Now()
 		}
-		if stream.Context().Err() != nil || b.Process.Now()-steppedAt >= exportPatience {
+		if stream.Context().Err() != nil || n.Process.Now()-steppedAt >= exportPatience {
 			return status.Errorf(codes.Unavailable, "the export of shard %d has stalled", r.Shard)
 		}
 		if overdue() {
 			return status.Errorf(codes.ResourceExhausted, "the backup is too slow: node %d cannot trim its log meanwhile, which has passed an eighth of its disk. "+
-				"Back up over a faster link, or once the consumers have confirmed their readings", b.ID)
+				"Back up over a faster link, or once the consumers have confirmed their readings", n.ID)
 		}
 	}
 	if !r.Sealed && s.Children() != nil {

@@ -1,25 +1,34 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/store/envelope"
 )
 
 // EraseMeters implements api.AdminServer.
 func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
+	if err := settleTime(r, s.Layout.Get(), s.Process.Wall()); err != nil {
+		return nil, err
+	}
+	record := &control.ErasureRecord{DevEuis: r.DevEuis}
 	response, err := underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
-		g.Reached = s.reached
+		record.UnixMs = cmp.Or(r.AtUnixMs, s.Process.Wall().UnixMilli())
+		g.Reached, g.OnErased = s.reached, func(addrs []*control.SessionRef) { record.Addresses = addrs }
 		return g.EraseMeters(ctx, r)
 	})
 	if err != nil {
@@ -31,7 +40,23 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 	}
 	s.askGoBetweens(ctx, &api.StatusRequest{}, cluster.Nodes)
 	response.UnreachedNodes, response.SilentNodes = Unerased(cluster)
-	return response, nil
+	return response, s.recordErasure(ctx, record)
+}
+
+// recordErasure must follow awaitReplicas. A backup that begins after it is taken to have the erasure, from whichever replica it comes.
+func (s Service) recordErasure(ctx context.Context, record *control.ErasureRecord) error {
+	backups := s.Layout.Get().Backups
+	if backups == nil {
+		return nil
+	}
+	sealed, err := envelope.Seal(control.Encode(record), backups.Recipient)
+	if err == nil && !s.unrecorded.await(ctx, s.Process, sealed) {
+		err = errors.New("'reweave backups run' has not recorded it beside the backups. Start that, or read its log")
+	}
+	if err != nil {
+		return status.Errorf(codes.FailedPrecondition, "the erasure is incomplete, and a restore would undo it: %v. Then erase the meters again", err)
+	}
+	return nil
 }
 
 // Unerased returns the nodes on which an erasure is incomplete, as api.RemoveMetersResponse describes them.

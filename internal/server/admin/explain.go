@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -92,6 +93,14 @@ func (s Service) trace(ctx context.Context, r *control.TraceRequest) (*api.Expla
 	}
 	if all.Neighbours = beside(all.Neighbours, r.Fcnt); len(all.Readings) > 0 {
 		all.Neighbours = nil
+	}
+	// A shard's own nearest reading may be dated out of order, and then rules out copies that the true neighbours do not.
+	whole := sentWithin(all.Neighbours, r.Fcnt)
+	tooStrict := func(part *api.Explanation) bool { return !sentWithin(part.Neighbours, r.Fcnt).covers(whole) }
+	if len(r.Neighbours) == 0 && len(all.Readings) == 0 && slices.ContainsFunc(parts, tooStrict) {
+		again := proto.CloneOf(r)
+		again.Neighbours = all.Neighbours
+		return s.trace(ctx, again)
 	}
 	sent := sentFrame(all)
 	all.Verdicts = slices.DeleteFunc(all.Verdicts, func(v *api.Verdict) bool {
@@ -194,6 +203,9 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 
 // neighbours returns the session's readings with the nearest counters on each side, among the meter's latest.
 func (p PeerService) neighbours(ctx context.Context, s *hosted.Shard, r *control.TraceRequest) ([]*api.Reading, error) {
+	if len(r.Neighbours) > 0 {
+		return r.Neighbours, nil
+	}
 	all, _, err := p.searchReadings(ctx, s, feed.Query{
 		Keys: []uint64{pack.ReadingKey(r.DevEui)}, Most: mostInHistory,
 		Match: func(stored []byte) bool { return record.ReadingEUI(stored) == r.DevEui },
@@ -208,14 +220,27 @@ func beside(all []*api.Reading, fcnt uint32) []*api.Reading {
 	return all[max(at-1, 0):min(at+1, len(all))]
 }
 
-// mayBeBetween reports whether a counter can have been sent at some time, given the readings beside it.
-func mayBeBetween(neighbours []*api.Reading, fcnt uint32, unixMs int64) bool {
+// period is in Unix ms, and includes both its ends.
+type period struct{ from, to int64 }
+
+func (p period) covers(other period) bool { return p.from <= other.from && other.to <= p.to }
+
+// sentWithin returns when a counter can have been sent, given the readings beside it.
+func sentWithin(neighbours []*api.Reading, fcnt uint32) period {
+	p := period{math.MinInt64, math.MaxInt64}
 	if len(neighbours) == 2 && neighbours[0].TimeUnixMs > neighbours[1].TimeUnixMs { // such times prove nothing
-		return true
+		return p
 	}
-	return !slices.ContainsFunc(neighbours, func(n *api.Reading) bool {
-		return !n.TimeUncertain && (n.Fcnt < fcnt && unixMs < n.TimeUnixMs || n.Fcnt > fcnt && unixMs > n.TimeUnixMs)
-	})
+	for _, n := range neighbours {
+		switch {
+		case n.TimeUncertain:
+		case n.Fcnt < fcnt:
+			p.from = n.TimeUnixMs
+		case n.Fcnt > fcnt:
+			p.to = n.TimeUnixMs
+		}
+	}
+	return p
 }
 
 // sentFrame returns the frame of a delivered transmission as it was on the air, or nil. A clean reading leaves that to its report's verdict.
@@ -256,11 +281,11 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, sent []
 	case l.Intact(data) && l.Counter(data) != r.Fcnt&(1<<l.CounterBits()-1):
 		return false
 	case len(found.Readings) == 0:
-		return report.TimeUncertain() || mayBeBetween(found.Neighbours, r.Fcnt, unixMs)
+		return report.TimeUncertain() || sentWithin(found.Neighbours, r.Fcnt).covers(period{unixMs, unixMs})
 	}
 	// It is only shown beside the reading, so it has the benefit of every doubt that its bytes leave.
 	reading := found.Readings[0]
-	original := repair.Original{Frame: sent, Profile: frame.Profile(reading.Profile - api.Profile_PROFILE_PLAIN), PayloadLen: len(reading.Payload)}
+	original := repair.Original{Frame: sent, Profile: frame.Profile(reading.Profile - api.Profile_PROFILE_PLAIN), PayloadLen: reading.PayloadLen()}
 	return cameFrom(reading, report.Station(), report.ID(), unixMs) || l.Intact(data) && hasCiphertext(data, reading) ||
 		original.HasCopy(data, repair.Circumstances{OwnKeyStream: func() bool { return true }, Together: true})
 }
@@ -269,5 +294,5 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, sent []
 func hasCiphertext(data []byte, reading *api.Reading) bool {
 	const tellingBytes = 4
 	end := len(reading.PhyPayload) - record.MICBytes
-	return len(reading.Payload) >= tellingBytes && end >= len(reading.Payload) && bytes.Contains(data, reading.PhyPayload[end-len(reading.Payload):end])
+	return reading.PayloadLen() >= tellingBytes && end >= reading.PayloadLen() && bytes.Contains(data, reading.PhyPayload[end-reading.PayloadLen():end])
 }

@@ -41,7 +41,7 @@ func (n *Node) commandMetadata(ctx context.Context, command *control.Command) er
 func (s Service) LeaveOldLevels(ctx context.Context) {
 	for !topology.TakesReports(s.Layout.Level()) && loop.Sleep(ctx, s.Process, timing.Place) {
 		leader := s.Router.Leader(topology.MetadataGroup(s.Layout.Get())).Node
-		if leader == 0 {
+		if leader == 0 || !s.Replicas.Host().Replayed() { // data that it cannot read must stay open to the program that wrote it
 			continue
 		}
 		cluster, _ := s.GetStatus(ctx, &api.StatusRequest{}) // it cannot fail

@@ -76,7 +76,7 @@ func (s Service) beginHistory(ctx context.Context, cluster *api.ClusterStatus, g
 		if err != nil {
 			return err
 		}
-		history.Recovery = &api.Recovery{Name: history.Name, BeganUnix: s.Process.Wall().Unix(), Groups: groups, Admitted: []string{pki.Serial(caller)}}
+		history.Recovery = topology.LossRecovery(history, s.Process.Wall(), pki.Serial(caller))
 	}
 	for _, n := range cluster.Nodes { // the topology records an era only while the metadata group can commit
 		for _, r := range n.Replicas {

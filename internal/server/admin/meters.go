@@ -21,10 +21,7 @@ import (
 
 // PutMeters implements api.AdminServer.
 func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
-	if s.Replicas.Disk().Full {
-		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.ID)
-	}
-	if err := s.checkMemory(); err != nil {
+	if err := s.checkRoom(); err != nil {
 		return nil, err
 	}
 	if err := s.checkFormats(r.Meters); err != nil {
@@ -56,12 +53,46 @@ func putLeavingOpen(ctx context.Context, g registry.Registry, r *api.PutMetersRe
 
 // RemoveMeters implements api.AdminServer.
 func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
+	if err := settleTime(r, s.Layout.Get(), s.Process.Wall()); err != nil {
+		return nil, err
+	}
 	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) { return g.RemoveMeters(ctx, r) })
 }
 
 // GetMeter implements api.AdminServer.
 func (s Service) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
-	return registry.Registry{Shards: s.Router.Shards(), NowMs: s.Process.Wall().UnixMilli()}.GetMeter(ctx, r)
+	g := registry.Registry{Shards: s.Router.Shards(), NowMs: s.Process.Wall().UnixMilli()}
+	info, err := g.GetMeter(ctx, r)
+	if err == nil && topology.Has(s.Layout.Get(), levels.ExternalIDs) {
+		info.ExternalId, err = g.ExternalIDOf(ctx, r.DevEui)
+	}
+	return info, err
+}
+
+// FindMeters implements api.AdminServer.
+func (s Service) FindMeters(ctx context.Context, r *api.FindMetersRequest) (*api.FoundMeters, error) {
+	return registry.Registry{Shards: s.Router.Shards(), Reached: s.reached}.FindMeters(ctx, r)
+}
+
+// ConfigureMeters implements api.AdminServer.
+func (s Service) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) (*api.ConfigureMetersResponse, error) {
+	if err := s.checkRoom(); err != nil {
+		return nil, err
+	}
+	if err := s.checkFormats(r.Meters); err != nil {
+		return nil, err
+	}
+	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.ConfigureMetersResponse, error) {
+		g.AddLengths, g.Reached = s.addLengths, s.reached
+		return g.ConfigureMeters(ctx, r)
+	})
+}
+
+func (s Service) checkRoom() error {
+	if s.Replicas.Disk().Full {
+		return status.Errorf(codes.Unavailable, "the disk of node %d is full", s.ID)
+	}
+	return s.checkMemory()
 }
 
 // checkFormats refuses another format that the cluster's own length would hide.

@@ -21,10 +21,23 @@ import (
 
 // ChangeTopology implements api.AdminServer.
 func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
+	if change.GetSetBackups().GetPlace() != 0 || change.GetBackedUp() != nil {
+		return nil, status.Error(codes.PermissionDenied, "an admin may only end the scheduled backups: 'reweave backups setup' needs the authority")
+	}
+	return s.changeTopology(ctx, change)
+}
+
+func (s Service) changeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
 	if _, err := proto.Marshal(change); err != nil { // unlike the API's codec, this refuses text that is not UTF-8
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	if err := checkRoles(s.Layout.Get(), change); err != nil {
+		return nil, err
+	}
 	if err := s.checkSplit(ctx, change); err != nil {
+		return nil, err
+	}
+	if err := s.checkGrowth(change); err != nil {
 		return nil, err
 	}
 	if err := s.checkSpare(ctx, cmp.Or(change.GetRemove(), change.GetReplace().GetOld())); err != nil {
@@ -43,12 +56,13 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	if (change.GetReplace() != nil || change.GetRevoke() != nil || change.GetRecover() != nil || topology.Find(s.Layout.Get(), change.GetAdd().GetId()) != nil) && s.survivesAlone() {
 		return s.changeAlone(command)
 	}
+	s.holdBack(change)
 	result, err := s.Router.Execute(ctx, topology.MetadataGroup(s.Layout.Get()), command)
 	if err != nil {
 		return nil, err
 	}
 	s.Layout.Adopt(result.Topology)
-	if change.GetRecover() != nil { // a credential that it admits may be used at once, on any node
+	if change.GetRecover() != nil || change.GetSetBackups() != nil { // a credential that it admits may be used at once, on any node, and any must record the next erasure
 		s.awaitSpread(ctx, result.Topology)
 	}
 	return result.Topology, nil
@@ -73,6 +87,9 @@ func (s Service) prepareRaise(ctx context.Context, level uint32) error {
 	cluster := s.clusterStatus(ctx, &api.StatusRequest{})
 	if err := topology.CheckRaise(cluster, level); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	if err := s.checkOldCrowds(ctx, levels.Level(level)); err != nil {
+		return err
 	}
 	if topology.Has(&api.Topology{Level: level}, levels.NamedHistories) && topology.Unnamed(cluster.Topology) {
 		return s.beginHistory(ctx, cluster, nil)
@@ -113,8 +130,9 @@ func (s Service) changeAlone(command *control.Command) (*api.Topology, error) {
 			code = codes.FailedPrecondition
 		} else if newcomer := command.GetChange().GetReplace().GetNew(); newcomer != nil && next != now && !slices.Contains(next.Metadata.Nodes, newcomer.Id) {
 			// Whichever node it replaces, it must be the second voter.
+			size := topology.SizeOf(next.Metadata)
 			others := slices.DeleteFunc(next.Metadata.Nodes, func(id uint32) bool { return id == s.ID })
-			next.Metadata.Nodes = append([]uint32{s.ID, newcomer.Id}, others[:min(len(others), topology.Replicas-2)]...)
+			next.Metadata.Nodes = append([]uint32{s.ID, newcomer.Id}, others[:min(len(others), size-2)]...)
 		}
 		return next, err
 	})

@@ -17,5 +17,5 @@ func (p PeerService) FindUnexplained(ctx context.Context, q *control.Unexplained
 
 // SearchAgain implements control.PeerServer.
 func (p PeerService) SearchAgain(ctx context.Context, r *control.SearchAgainRequest) (*control.SearchAgainReply, error) {
-	return p.SecondPass.SearchAgain(ctx, r), nil
+	return p.SecondPass.SearchAgain(ctx, r)
 }

@@ -17,8 +17,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -121,12 +121,13 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 		DiskFreeBytes: d.Free, DiskTotalBytes: d.Total, DiskFull: d.Full, Alerts: slices.Concat(hosted.Alerts(n.Replicas), n.notices()),
 		StationConnections: uint32(n.Intake.Streams()), Level: levels.Newest, ClusterLevel: topology.LevelOf(n.Layout.Get()),
 	}
+	s.NowUnixMs = n.Process.Wall().UnixMilli()
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.Replicas.Risk()
 	s.FailedMicTrials = n.Replicas.FailedMICTrials()
 	s.Unheard = slices.DeleteFunc(topology.Peers(n.Layout.Get(), n.ID), n.hears)
 	s.CpuS, s.ResidentBytes = usage()
-	s.ReadersMissingSplits, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.SpareMemory()
+	s.ReadersMissingSplits, s.Forwarders, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.Forwarders(), n.SpareMemory()
 	s.HistoryIndexing, s.SecondPass = n.Historian.Indexing(), n.SecondPass.Status()
 	for h := range n.Replicas.All() {
 		s.Replicas = append(s.Replicas, h.Status())
@@ -153,7 +154,7 @@ func (n *Node) addDetail(s *api.NodeStatus) {
 	}
 	slices.SortFunc(s.WorstMeters, api.WorstFirst)
 	slices.SortFunc(s.RecentRecoveries, func(a, b *api.Reading) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
-	s.WorstMeters = s.WorstMeters[:min(leader.WorstListed, len(s.WorstMeters))]
+	s.WorstMeters = s.WorstMeters[:min(stats.WorstListed, len(s.WorstMeters))]
 	s.RecentRecoveries = s.RecentRecoveries[:min(most, len(s.RecentRecoveries))]
 }
 

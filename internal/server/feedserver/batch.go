@@ -69,6 +69,9 @@ func (b *batch) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
 func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bool, err error) {
 	out.takeTurn()
 	defer out.turn.Release()
+	if err := out.Context().Err(); err != nil { // or each shard that waited for its turn would fill a batch for nobody
+		return false, status.FromContextError(err).Err()
+	}
 	jumped, err := f.crossFork()
 	if err != nil {
 		return false, err
@@ -168,7 +171,9 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 		} else {
 			b.records, err = f.appendReadings(b.records, run, withheld)
 		}
-		if err != nil {
+		if errors.Is(err, errMissesDoubts) {
+			return err
+		} else if err != nil {
 			return status.Error(codes.Internal, err.Error())
 		}
 	}
@@ -186,8 +191,12 @@ func (f *follower) appendReadings(dst []byte, run feed.Run, withheld *erased.Lis
 	for offset, stored := range run.All() {
 		if withheld.HasReading(offset-skipped, stored) {
 			stored = record.ErasedReading
+		} else if standIn := f.sieve.standIn(stored); standIn != nil {
+			if stored = standIn; !f.followsSplits && !f.replay {
+				return dst, errMissesDoubts
+			}
 		}
-		if !f.stations.heardAny(stored) {
+		if !f.stations.heardAny(stored) || !f.selection.mayHaveReading(stored) {
 			continue
 		}
 		if f.withTypes {
@@ -208,7 +217,7 @@ func (f *follower) appendVerdicts(dst []byte, run feed.Run, withheld *erased.Lis
 			continue
 		}
 		if withheld.HasVerdict(offset-skipped, stored, f.Format) {
-			if f.stations == nil && !f.repeatsOnly { // or else its reader expects gaps
+			if f.stations == nil && f.selection == nil && !f.repeatsOnly { // or else its reader expects gaps
 				dst = record.AppendErasedVerdict(dst, offset)
 			}
 			continue
@@ -217,7 +226,7 @@ func (f *follower) appendVerdicts(dst []byte, run feed.Run, withheld *erased.Lis
 		if err != nil {
 			return dst, err
 		}
-		if !f.repeatsOnly || len(finding.Repeat) > 0 {
+		if (!f.repeatsOnly || len(finding.Repeat) > 0) && f.selection.hasVerdict(report, &finding) {
 			dst = record.AppendVerdict(dst, offset, report, &finding)
 		}
 	}

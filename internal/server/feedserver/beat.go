@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// slowBeatEvery is how often every stream is woken, for its heartbeat or for verdicts that can wait.
+// slowBeatEvery is how often every stream is woken, for its heartbeat.
 const slowBeatEvery = 100 * time.Millisecond
 
 // beat wakes all who have asked for its next sounding.
@@ -55,7 +55,6 @@ func (s *Server) Beat() {
 // Run sounds the slow beat until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	loop.Every(ctx, s.cfg.Process, slowBeatEvery, func() {
-		s.slowBeat.sound()
 		for i := range s.beats {
 			s.beats[i].sound()
 		}

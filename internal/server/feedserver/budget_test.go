@@ -26,6 +26,7 @@ type slowConsumer struct {
 	batches int
 	stopped func()
 	next    atomic.Uint64
+	ended   atomic.Pointer[error]
 }
 
 func (s *slowConsumer) Context() context.Context { return s.ctx }
@@ -80,7 +81,7 @@ func consume(t *testing.T, s *Server, shards uint32, batches int, stopped *sync.
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
 		defer c.stopped()
-		_ = s.ReadVerdicts(request, c)
+		c.ended.Store(new(s.ReadVerdicts(request, c)))
 	})
 	return c
 }
@@ -98,10 +99,16 @@ func TestConsumersThatStopReadingHoldLittleMemory(t *testing.T) {
 	s := serverOfOldVerdicts(t)
 	before := liveHeap()
 	var stopped sync.WaitGroup
+	var all []*slowConsumer
 	for range consumers {
-		consume(t, s, testShards, 60, &stopped)
+		all = append(all, consume(t, s, testShards, 60, &stopped))
 	}
 	stopped.Wait()
+	for _, c := range all {
+		if err := c.ended.Load(); err != nil && c.ctx.Err() == nil {
+			t.Errorf("a stream ended by itself: %v", *err)
+		}
+	}
 	time.Sleep(time.Second) // in which the other shards of each stream must not fill batches
 	if held := liveHeap() - before; held > limit {
 		t.Errorf("%d consumers that stopped reading hold %d MB, and the limit is %d MB", consumers, held>>20, limit>>20)

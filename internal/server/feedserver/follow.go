@@ -15,10 +15,6 @@ import (
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-// A feed that brought this many verdicts in one wait is read on every beat, so
-// that they are still in memory.
-const manyVerdicts = 1024
-
 // follower reads one feed of one shard from this node's replica. Every record
 // in a feed is committed, so any replica that is in touch may serve it.
 type follower struct {
@@ -30,7 +26,9 @@ type follower struct {
 	window        holding // what the reader has between batches
 	offset        uint64
 	atOldest      bool // and the client has not been told which offset that is
-	stations      *stationSet
+	stations      *euiSet
+	selection     *selection
+	sieve         sieve
 	replay        bool
 	followsSplits bool
 	// repeatsOnly keeps only the verdicts that have a standard frame.
@@ -136,6 +134,13 @@ func (f *follower) check() error {
 // take returns the next records, at most a block of them, that lie before limit.
 // They are valid until the next call.
 func (f *follower) take(limit uint64) (feed.Run, error) {
+	if keys := f.selection.readingKeys(); keys != nil && f.feed == f.Readings && f.offset < limit {
+		to, err := f.reader.Skip(f.offset, keys)
+		if err != nil {
+			return feed.Run{}, status.Error(codes.Unavailable, err.Error())
+		}
+		f.offset = min(to, limit)
+	}
 	if f.offset >= min(limit, f.feed.End()) {
 		return feed.Run{}, nil
 	}
@@ -157,8 +162,6 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 // pump sends batches until the follower reaches the offset that limit gives,
 // and again on each beat. At the end of a sealed shard it returns errLastBatch.
 func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStream) error {
-	// Nothing waits on a verdict but the answer to a confirmed repeat.
-	patient := f.feed == f.Verdicts && !f.repeatsOnly
 	for sentAt := -timing.FeedHeartbeat; ; {
 		next := f.server.beatOf(f.number).next()
 		if err := f.check(); err != nil {
@@ -167,7 +170,6 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 		if err := f.checkUnderstood(); err != nil {
 			return err
 		}
-		began := f.offset
 		for end := min(limit(), f.feed.End()); ; {
 			due := f.server.now()-sentAt >= timing.FeedHeartbeat-slowBeatEvery/2 || f.atLastEnd()
 			if f.offset >= end && !due {
@@ -178,9 +180,6 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 			} else if sent {
 				sentAt = f.server.now()
 			}
-		}
-		if patient && f.offset-began < manyVerdicts {
-			next = f.server.slowBeat.next()
 		}
 		if err := f.server.await(ctx, next); err != nil {
 			return err

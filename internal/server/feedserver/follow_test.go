@@ -48,7 +48,7 @@ func TestATrimMovesOnlyAReaderThatHasBeenSentNothing(t *testing.T) {
 		f, err := s.newFollower(0, false)
 		must(err)
 		must(f.seekOldest())
-		f.stations = newStationSet([]uint64{1}) // so that a batch takes many blocks
+		f.stations = newEUISet([]uint64{1}) // so that a batch takes many blocks
 		return f
 	}
 	var sent batchesSent
@@ -292,3 +292,7 @@ func TestAReplayFromBeforeErasuresIsStoppedByOne(t *testing.T) {
 		return nil
 	})
 }
+
+func (*batchesSent) Context() context.Context { return context.Background() }
+
+func (starvedStream) Context() context.Context { return context.Background() }

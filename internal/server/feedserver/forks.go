@@ -26,7 +26,11 @@ func (f *follower) checkCursor(c *api.Cursor, consumer string) error {
 		return nil
 	}
 	switch top := f.server.cfg.Topology(); {
-	case top.Shares(offset, c.History), topology.Witnessed(top, consumer, c.History):
+	case topology.Witnessed(top, consumer, c.History):
+		return nil
+	case topology.IsForeign(top, uint32(f.number), offset):
+		return f.errOtherHistory(offset)
+	case top.Shares(offset, c.History):
 		return nil
 	case c.History == 0:
 		return status.Errorf(codes.OutOfRange, "offset %d of shard %d is from after a restore or an accepted loss, and came without the name of its history: "+
@@ -47,7 +51,11 @@ func (s *Server) checkHistory(ctx context.Context, consumer string, history uint
 	if top := s.cfg.Topology(); top.Descends(history) || topology.Witnessed(top, consumer, history) {
 		return nil
 	}
-	return s.refuse(ctx, status.Errorf(codes.InvalidArgument, "%s has gone on in a history that a restore or an accepted loss gave up: start it again", consumer))
+	return s.refuse(ctx, errWentOn(consumer))
+}
+
+func errWentOn(consumer string) error {
+	return status.Errorf(codes.InvalidArgument, "%s has gone on in a history that a restore or an accepted loss gave up: start it again", consumer)
 }
 
 // checkConfirmed takes a cursor with no history only where no other history's could pass for one of this cluster's.
@@ -55,6 +63,9 @@ func (s *Server) checkConfirmed(ctx context.Context, consumer string, c *api.Cur
 	if c.GetHistory() == 0 && api.Jumps(0, c.GetOffset()) && topology.HasRivals(s.cfg.Topology(), c.GetOffset()) {
 		return status.Errorf(codes.InvalidArgument, "offset %d of shard %d may be of a restore that this one replaced: upgrade %s, so that it confirms with the name of its history",
 			c.GetOffset(), c.GetShard(), consumer)
+	}
+	if top := s.cfg.Topology(); topology.IsForeign(top, c.GetShard(), c.GetOffset()) && !topology.Witnessed(top, consumer, c.GetHistory()) {
+		return errWentOn(consumer)
 	}
 	return s.checkHistory(ctx, consumer, c.GetHistory())
 }

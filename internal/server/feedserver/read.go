@@ -29,10 +29,13 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	if len(request.Stations) > api.MaxStationsRead {
 		return status.Errorf(codes.InvalidArgument, "a stream may name at most %d stations", api.MaxStationsRead)
 	}
+	if len(request.Selection.GetDevEuis()) > api.MaxMetersRead {
+		return status.Errorf(codes.InvalidArgument, "a stream may name at most %d meters", api.MaxMetersRead)
+	}
 	if err := s.checkShardCount(len(request.Cursors) + len(request.ShardsFromOldest) + len(request.ShardsFromNewest)); err != nil {
 		return err
 	}
-	stations := newStationSet(request.Stations)
+	stations, selected := newEUISet(request.Stations), newSelection(request.Selection)
 	starts := shardTasks{}
 	for _, c := range request.Cursors {
 		starts.add(c.GetShard(), func(ctx context.Context, f *follower) error {
@@ -50,7 +53,8 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	}
 	out := s.share(stream)
 	return starts.run(stream.Context(), s, verdicts, request.FollowsSplits, func(ctx context.Context, f *follower) error {
-		f.stations, f.repeatsOnly, f.withTypes = stations, request.ConfirmedRepeatsOnly, request.WithTypes
+		f.stations, f.selection, f.repeatsOnly, f.withTypes = stations, selected, request.ConfirmedRepeatsOnly, request.WithTypes
+		f.sieve = s.sieveOf(request)
 		if request.LeadersEnd {
 			if err := f.askLeader(ctx); err != nil {
 				return err
@@ -86,6 +90,7 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 		return f.notKept()
 	}
 	out := s.share(stream)
+	f.sieve.only = span.Sparse
 	for f.replay = true; f.offset < span.To; {
 		next := s.beatOf(f.number).next()
 		sent, err := f.sendBatch(out, span.To, false)

@@ -38,7 +38,7 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 	for _, result := range found {
 		missed += result.GetMissed()
 	}
-	if missed > 0 && !r.AcceptMissed { // the shards check too, but some would have taken the name by then
+	if !r.AcceptMissed && slices.ContainsFunc(found, wouldMiss) { // the shards check too, but some would have taken the name by then
 		return nil, status.Error(codes.FailedPrecondition, consumers.WouldMiss(r.Name))
 	}
 	if !whole {
@@ -126,6 +126,8 @@ func lostNames(ctx context.Context, shards control.Shards, found []*control.Resu
 }
 
 func succeeded(r *control.Result) bool { return r != nil && r.Code == uint32(codes.OK) }
+
+func wouldMiss(r *control.Result) bool { return r.GetMissed() > 0 && !succeeded(r) }
 
 // isFinal reports whether a shard knows that every other has had the name too.
 func isFinal(r *control.Result) bool { return succeeded(r) && !r.Provisional }

@@ -61,6 +61,8 @@ type Replica struct {
 	Children func() []uint32
 	// Visit has read called with the shard's state, unless it returns false.
 	Visit func(read func(*shard.State)) bool
+	// Carry, if set, takes a rider until stop is called.
+	Carry func(*Rider) (stop func())
 }
 
 // Server implements api.FeedServer.
@@ -70,11 +72,11 @@ type Server struct {
 
 	beats            [64]beat
 	applied          atomic.Uint64 // a bit for each of those
-	slowBeat         beat
 	catchingUp       loop.Lock
 	sending, windows budget
 	earlier          earlierReaders
 	followers        followerQuota
+	attendance       attendance
 }
 
 // New returns a server, whose streams move only on its beats.
@@ -89,6 +91,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
 	s.earlier.seen = map[string]earlierReader{}
 	s.followers.byCaller = map[pki.Identity]int{}
+	s.attendance.byName = map[string][]*attendee{}
 	return s
 }
 
@@ -97,7 +100,7 @@ func (s *Server) now() time.Duration { return s.cfg.Process.Now() }
 // GetTopology implements api.FeedServer.
 func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*api.Topology, error) {
 	top := s.cfg.Topology()
-	if id, _, _ := pki.Caller(ctx); id.Role == pki.Admin {
+	if id, _, _ := pki.Caller(ctx); id.Role != pki.Consumer {
 		return top, nil
 	}
 	var histories []*api.History
@@ -107,6 +110,7 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 	return &api.Topology{
 		Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards,
 		Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top), Histories: histories,
+		Recoveries: topology.RecallsFor(top, func(name string) bool { return checkName(ctx, name) == nil }),
 	}, nil
 }
 

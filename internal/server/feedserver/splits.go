@@ -28,8 +28,8 @@ func (f *follower) children() []uint32 {
 // atLastEnd reports whether nothing is left to send of a sealed shard but its children.
 func (f *follower) atLastEnd() bool { return f.children() != nil && f.offset >= f.feed.End() }
 
-// errMissesSplits stops every reader that does not follow splits, whichever shards it reads. A client of the
-// last release counts the shards once, and would wait for ever at a parent's end. It gives up on this code.
+// errMissesSplits stops every reader that does not follow splits, whichever shards it reads. A client of
+// release 0.3 counts the shards once, and would wait for ever at a parent's end. It gives up on this code.
 var errMissesSplits = status.Error(codes.FailedPrecondition, "the cluster's shards have been split, and this program would miss the new ones' readings: "+
 	"upgrade it, and it goes on from its cursors. A program that calls the API itself must set follows_splits, and read the children that a batch names")
 

@@ -68,7 +68,7 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 		}); err != nil {
 			return err
 		}
-		f.offset = result.Sent
+		f.offset, f.sieve.withholds = result.Sent, true
 		s.out.takeTurn()
 		defer s.out.turn.Release()
 		return s.out.send(&api.ReadingBatch{
@@ -78,22 +78,59 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 	}
 }
 
-// serve sends only what advance has committed. They run side by side, so that
-// heartbeats go on while the shard elects a leader.
+// grant is how far a stream's shard has committed that it may send.
+type grant struct {
+	began uint64
+	atomic.Uint64
+}
+
+func (g *grant) raise(to uint64) (risen bool) {
+	for was := g.Load(); was < to; was = g.Load() {
+		if g.CompareAndSwap(was, to) {
+			return true
+		}
+	}
+	return false
+}
+
+// Rider has a leader on this node put a command at the end of each entry that may bring readings. Neither function may block.
+type Rider struct {
+	// Command may return nil. Done is told of most that succeed.
+	Command func() *control.Command
+	Done    func(*control.Result)
+}
+
+// serve sends only what has been committed as sent. At the leader that takes no commit of its own, since it rides in the readings' entry.
+// Otherwise advance asks for it, beside the pump, so that heartbeats go on while the shard elects a leader.
 func (s *subscription) serve(ctx context.Context, f *follower) error {
-	var granted atomic.Uint64
+	granted := &grant{began: f.offset}
 	granted.Store(f.offset)
 	tasks, ctx := loop.WithGroup(ctx, f.server.cfg.Process)
-	tasks.Try(func() error { return s.advance(ctx, f, &granted) })
+	if f.Carry != nil {
+		defer f.Carry(&Rider{
+			Command: func() *control.Command {
+				if ctx.Err() != nil { // what it is granted now would only be in doubt
+					return nil
+				}
+				return s.advanceTo(granted.Load()+api.SubscriptionAhead, granted)
+			},
+			Done: func(result *control.Result) { granted.raise(result.Sent) },
+		})()
+	}
+	tasks.Try(func() error { return s.advance(ctx, f, granted) })
 	tasks.Try(func() error { return f.pump(ctx, granted.Load, s.out) })
 	return tasks.Wait()
 }
 
-func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic.Uint64) error {
+func (s *subscription) advanceTo(offset uint64, granted *grant) *control.Command {
+	return &control.Command{Op: &control.Command_Advance{Advance: &control.Advance{Name: s.name, Holder: s.holder, Stream: s.stream, To: offset, Began: granted.began}}}
+}
+
+func (s *subscription) advance(ctx context.Context, f *follower, granted *grant) error {
 	// An idle stream asks too, to learn if it has been fenced. One whose
 	// consumer has stalled asks less and less often.
 	const idle, least, stalled = time.Second, 15 * time.Millisecond, 250 * time.Millisecond
-	began, beat := granted.Load(), f.server.beatOf(f.number)
+	beat := f.server.beatOf(f.number)
 	next := beat.next()
 	for askedAt, pause := f.server.now(), time.Duration(0); ; {
 		if err := f.server.await(ctx, next); err != nil {
@@ -105,13 +142,12 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic
 			continue
 		}
 		askedAt = f.server.now()
-		advance := &control.Advance{Name: s.name, Holder: s.holder, Stream: s.stream, To: end, Began: began}
-		result, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Advance{Advance: advance}})
+		result, err := f.server.cfg.Shards().Execute(ctx, f.number, s.advanceTo(end, granted))
 		if err != nil {
 			return err
 		}
 		pause = min(2*pause+least, stalled)
-		if granted.Swap(result.Sent) < result.Sent || result.Sent >= end {
+		if granted.raise(result.Sent) || result.Sent >= end {
 			pause = 0
 			beat.sound() // for pump
 		}

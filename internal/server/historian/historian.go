@@ -136,11 +136,7 @@ func (h *Historian) study(ctx context.Context, worker, workers int) {
 				q.recallSome()
 			}
 			for i := range taken.items {
-				l := &taken.items[i]
-				if l.Before != nil {
-					h.Models.Learn(l.Kind, l.Meter, l.Before, l.FCnt, l.After.Last())
-				}
-				batch.Enter(h.Models, l.Kind, l.Addr, &l.AppKey, l.FCnt, l.Before, l.After)
+				taken.items[i].Teach(h.Models, batch)
 			}
 			batch.Flush()
 			if now := h.cfg.Process.Now(); now-began > yieldAfter { // the clean path may need this core
@@ -176,15 +172,16 @@ func (h *Historian) fit(ctx context.Context) {
 		if refill {
 			h.predicts.Store(true)
 		}
-		var sessions, traces int
+		var sessions, traces, extra int
 		for _, q := range h.attached() {
 			q.count()
-			sessions, traces = sessions+int(q.sessions.Load()), traces+int(q.traces.Load())
+			sessions, traces, extra = sessions+int(q.sessions.Load()), traces+int(q.traces.Load()), extra+int(q.bookmarks.Load())
 		}
 		if !h.Predicts() { // so there is nothing to enter
 			continue
 		}
-		if h.Index.Reserve(indexSize(sessions, traces)) || refill {
+		resized := h.Index.Reserve(indexSize(sessions, traces))
+		if h.Index.Lodge(extra, h.Models.Leaping()) || resized || refill {
 			h.cfg.Logger.Info("filling the index of senders afresh", "new_fingerprints", refill, "traces", traces)
 			for _, q := range h.attached() {
 				q.refill()
@@ -195,8 +192,7 @@ func (h *Historian) fit(ctx context.Context) {
 
 // indexSize returns how many traces to make room for. Each new size means a
 // refill, so while a fleet sends its first readings the size grows in leaps, and
-// reaches the whole fleet's while there is still little to enter again. Each leap is
-// eightfold, since the old index and the new are in memory together for a moment.
+// reaches the whole fleet's while there is still little to enter again. Each leap is eightfold.
 func indexSize(sessions, traces int) int {
 	size := sessions
 	for size/8/4 > traces {

@@ -65,15 +65,18 @@ func TestModelsOutlastARestartAndAnEmptyDisk(t *testing.T) {
 }
 
 func TestAFullQueueNeverWaitsAndAsksForARefill(t *testing.T) {
-	q := NewQueue(nil)
-	for meter := range uint64(maxLessons + 1) {
-		if q.refilling.Load() {
-			t.Fatalf("a refill after %d lessons", meter)
+	for sessions, room := range map[int64]int{0: leastRoom, 6_000_000: 20_000} {
+		q := NewQueue(nil)
+		q.sessions.Store(sessions)
+		for meter := range uint64(room + 1) {
+			if q.refilling.Load() {
+				t.Fatalf("%d sessions: a refill after %d lessons", sessions, meter)
+			}
+			q.Learn(lesson(meter))
 		}
-		q.Learn(lesson(meter))
-	}
-	if len(q.waiting.items) != maxLessons || !q.refilling.Load() {
-		t.Errorf("%d lessons wait, and refilling is %v", len(q.waiting.items), q.refilling.Load())
+		if len(q.waiting.items) != room || !q.refilling.Load() {
+			t.Errorf("%d sessions: %d lessons wait, and refilling is %v", sessions, len(q.waiting.items), q.refilling.Load())
+		}
 	}
 }
 
@@ -98,7 +101,7 @@ func TestAFewLostLessonsLeaveAReplicaIndexed(t *testing.T) {
 		do       func()
 		indexed  int
 		indexing bool
-	}{{func() {}, 0, true}, {q.recallSome, 1, false}, {learn(maxLessons + 100), 1, true}, {learn(1), 0, true}, {q.recallSome, 1, false}} {
+	}{{func() {}, 0, true}, {q.recallSome, 1, false}, {learn(leastRoom + 100), 1, true}, {learn(1), 0, true}, {q.recallSome, 1, false}} {
 		step.do()
 		if h.Indexed() != step.indexed || h.Indexing() != step.indexing {
 			t.Errorf("after step %d, %d replicas are indexed, and indexing is %t", i, h.Indexed(), h.Indexing())

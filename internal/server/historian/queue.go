@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxLessons may wait in a queue: 3 s of a shard's readings at 30,000 a second.
-	maxLessons = 2048
+	// A queue has room for 3 s of its shard's readings, if each meter sends every 15 minutes. A single
+	// lesson that finds none costs a walk over all the shard's traces, so a short stall must not fill it.
+	sessionsPerLesson = 300
+	leastRoom         = 2048
 	// recallAtOnce traces hold up a shard for about 100 µs.
 	recallAtOnce = 1024
 )
@@ -25,8 +27,8 @@ type Queue struct {
 	mu      sync.Mutex
 	waiting lessons
 
-	sessions, traces atomic.Int64
-	sealed           atomic.Bool // its meters have gone to its children
+	sessions, traces, bookmarks atomic.Int64
+	sealed                      atomic.Bool // its meters have gone to its children
 	// stale is set while a refill has yet to begin, and refilling until it has ended.
 	stale, refilling, recalling atomic.Bool
 	// missed is how many traces the index may lack until then.
@@ -57,6 +59,8 @@ func (ls *lessons) keep(t history.Trace) history.Trace {
 	return ls.traces[len(ls.traces)-len(t):]
 }
 
+func (q *Queue) room() int { return max(leastRoom, int(q.sessions.Load()/sessionsPerLesson)) }
+
 // Learn copies a lesson, if it is of use. If there is no room, the traces are read again later.
 func (q *Queue) Learn(l *shard.Lesson) {
 	if models := q.models.Load(); models != nil && models.Skip(l.Kind, l.Meter, l.Before, l.FCnt) {
@@ -64,7 +68,7 @@ func (q *Queue) Learn(l *shard.Lesson) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting.items) >= maxLessons {
+	if len(q.waiting.items) >= q.room() {
 		q.miss(1)
 		return
 	}
@@ -73,10 +77,16 @@ func (q *Queue) Learn(l *shard.Lesson) {
 	q.waiting.items = append(q.waiting.items, kept)
 }
 
+// Predicts implements shard.Learner.
+func (q *Queue) Predicts(kind history.Kind) bool {
+	models := q.models.Load()
+	return models != nil && models.Predicts(kind)
+}
+
 // swap gives the waiting lessons for the memory of some that are done with.
 func (q *Queue) swap(done *lessons) {
-	clear(done.items)                            // they hold keys
-	if cap(done.items) > 256+4*len(done.items) { // a rush is over
+	clear(done.items)                                   // they hold keys
+	if cap(done.items) > q.room()/8+4*len(done.items) { // a rush is over
 		*done = lessons{}
 	}
 	q.mu.Lock()
@@ -132,6 +142,8 @@ func (q *Queue) count() {
 		q.seen = state
 		q.sealed.Store(len(state.Children()) > 0)
 		q.sessions.Store(int64(state.Totals().Sessions))
-		q.traces.Store(int64(state.Traces()))
+		traces, bookmarks := state.Traces()
+		q.traces.Store(int64(traces))
+		q.bookmarks.Store(int64(bookmarks))
 	})
 }

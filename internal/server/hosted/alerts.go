@@ -62,7 +62,7 @@ func diskAlerts(set *Set) (alerts []string) {
 		alert = fmt.Sprintf("The disk is full, so this node takes no reports for the shards that it leads: %d MB of %d MB are free.", d.Free>>20, d.Total>>20)
 	}
 	if d.Exhausted {
-		alert += " Its replicas stop copying wherever the other two suffice, and go on by themselves when there is room."
+		alert += " Its replicas stop copying wherever the others suffice, and go on by themselves when there is room."
 	}
 	if least := uint64(len(shards)) * space.LeastDiskPerShard; d.Total < least {
 		alert += fmt.Sprintf(" It is too small: %d shards need %d MB, in files that cannot be trimmed.", len(shards), least>>20)

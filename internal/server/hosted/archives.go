@@ -81,6 +81,16 @@ func (a archives) captureArchives(state *shard.State) (images archiveImages) {
 	return images
 }
 
+// leaveOutDeleted keeps an erased meter's id and cold keys out of a backup. It is only for images that are sent whole.
+func (ims archiveImages) leaveOutDeleted(state *shard.State) {
+	for _, image := range ims {
+		if wants := image.Wants; image.Format() == archive.Map {
+			deleted := shard.Cold(state).Deleted()
+			image.Wants = func(r archive.Record) bool { return wants(r) && !deleted[r.Name()] }
+		}
+	}
+}
+
 func (ims archiveImages) save(w io.Writer) error {
 	for _, image := range ims {
 		if err := image.Save(w); err != nil {

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/historian"
@@ -41,6 +42,7 @@ type Config struct {
 	Sweeping                  leader.Sweeping
 	Limits                    shard.Limits
 	Inspect                   func(Inspection)
+	Exit                      func(why error)
 
 	Keys    *seal.Keyring
 	FS      vfs.FS
@@ -77,6 +79,7 @@ type env struct {
 	fleet      fleet
 	risk       riskTotals
 	micTrials  atomic.Uint64 // that failed
+	repairs    repairTotals
 	openedAt   time.Duration // all that the log held then came in an earlier process
 	pauses     pauses
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
@@ -151,7 +154,7 @@ func (env *env) diskFullFor(members []replica.NodeID) bool {
 			followers = append(followers, peer)
 		}
 	}
-	return env.disk.Load().FullFor(followers)
+	return env.disk.Load().FullFor(len(members), followers)
 }
 
 // riskTotals adds up the failed tag trials of this node's shards.
@@ -166,4 +169,20 @@ func (r *riskTotals) add(trials uint64, risk float64) (uint64, float64) {
 	defer r.mu.Unlock()
 	r.trials, r.risk = r.trials+trials, r.risk+risk
 	return r.trials, r.risk
+}
+
+// repairTotals adds up the accounts of plain's repair, in trials.
+type repairTotals struct {
+	mu                        sync.Mutex
+	earned, expected, charged float64
+}
+
+func (r *repairTotals) add(now, before verify.Totals) (earned, expected, charged float64) {
+	const trialsInOne = 1 << 32
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.earned += (now.RepairEarned - before.RepairEarned) * trialsInOne
+	r.expected += (now.RepairExpected - before.RepairExpected) * trialsInOne
+	r.charged += (now.RepairRisk - before.RepairRisk) * trialsInOne
+	return r.earned, r.expected, r.charged
 }

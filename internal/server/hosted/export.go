@@ -29,7 +29,11 @@ func (s *Shard) Export(ctx context.Context, w *bufio.Writer, progress func()) (w
 	// What the image needs may be delivered or confirmed before its turn comes to be sent.
 	defer s.kept.HoldTrim()()
 	defer s.Readings.HoldTrim()()
-	capture := func() replica.Image { return s.imageWith(s.state.CaptureForBackup()) }
+	capture := func() replica.Image {
+		image := s.imageWith(s.state.CaptureForBackup())
+		image.archives.leaveOutDeleted(s.state)
+		return image
+	}
 	if err := s.Replica.Copy(ctx, capture, func(im replica.Image) (err error) {
 		whole, err = im.(*shardImage).export(ctx, w, progress)
 		return err

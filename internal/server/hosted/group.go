@@ -8,6 +8,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/trend"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -53,6 +55,7 @@ type Group struct {
 	claimed *control.Lead
 
 	preferred replica.NodeID // it belongs to the placer
+	size      int
 }
 
 func (h *Group) close() {
@@ -63,11 +66,12 @@ func (h *Group) close() {
 }
 
 // Place says which nodes should have the group, and which should lead it.
-func (h *Group) Place(members []replica.NodeID, preferred replica.NodeID) {
-	if preferred != h.preferred || !slices.Equal(members, *h.members.Load()) {
+func (h *Group) Place(placement *api.Placement, preferred replica.NodeID) {
+	members, size := MembersOf(placement), topology.SizeOf(placement)
+	if preferred != h.preferred || size != h.size || !slices.Equal(members, *h.members.Load()) {
 		h.members.Store(&members)
-		h.preferred = preferred
-		h.Replica.Place(members, preferred)
+		h.preferred, h.size = preferred, size
+		h.Replica.Place(quorum.Placement{Nodes: members, Size: size}, preferred)
 	}
 }
 

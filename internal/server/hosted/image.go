@@ -131,8 +131,8 @@ func (s *Shard) removeLeftovers() error {
 	return nil
 }
 
-// holding is what a replica tells the sender of a snapshot, little-endian. An
-// older release sends, and reads, only the counts of blocks.
+// holding is what a replica tells the sender of a snapshot, little-endian.
+// Release 0.5 neither sends nor reads ColdBatches.
 type holding struct {
 	ReadingBlocks, VerdictBlocks uint64
 	// The history that it keeps, in bytes. More might not fit its disk.
@@ -162,7 +162,9 @@ func parseHolding(have []byte) (h holding) {
 	return h
 }
 
-func (im *shardImage) Send(w io.Writer, have []byte) error {
+func (im *shardImage) Send(w io.Writer, have []byte) error { return im.send(w, have, im.state.Write) }
+
+func (im *shardImage) send(w io.Writer, have []byte, writeState func(io.Writer) error) error {
 	h := parseHolding(have)
 	for _, f := range []*feed.Image{&im.readings, &im.verdicts, &im.kept} {
 		f.AwaitsRemaker = len(have) > 0
@@ -174,7 +176,7 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		func() error {
 			return im.verdicts.Send(w, max(h.VerdictBlocks, im.verdicts.Start(feed.Retention{Needed: math.MaxUint64, MaxBytes: h.VerdictsRoom})))
 		},
-		func() error { return im.state.Write(w) },
+		func() error { return writeState(w) },
 		onlyIf(im.hasKept, func() error {
 			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
 		}),
@@ -193,15 +195,20 @@ func (s *Shard) Receive(r io.Reader) (func(), error) {
 }
 
 func (s *Shard) receive(r io.Reader) (install func(), err error) {
+	state := s.newState()
+	return s.receiveAround(r, state, state.Read)
+}
+
+func (s *Shard) receiveAround(r io.Reader, state *shard.State, readState func(io.Reader) error) (install func(), err error) {
 	var installReadings, installVerdicts func()
 	var ages ages
 	var installArchives []func()
-	state, installKept := s.newState(), func() {}
+	installKept := func() {}
 	defer s.copier.Repay()
 	err = inOrder(
 		func() (err error) { installReadings, err = s.Readings.Receive(r); return err },
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
-		func() error { return state.Read(r) },
+		func() error { return readState(r) },
 		onlyIf(state.HasKept, func() (err error) {
 			s.packsKept.Store(state.Level().Has(levels.RebuiltKept))
 			installKept, err = s.kept.Receive(r)

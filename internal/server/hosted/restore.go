@@ -120,8 +120,21 @@ func (r RestoredShard) PassErased(position uint64) uint64 {
 	return position
 }
 
-// Send writes a snapshot for another node's Receive.
-func (r RestoredShard) Send(w io.Writer) error {
+// Copy gives this node another's replica, from what its SendFiles writes. The two share one state, so that a restore
+// needs the memory of one shard. The copy is only for saving, which must come before the original's. The caller closes it.
+func (r Restorer) Copy(original RestoredShard, files io.Reader) (RestoredShard, error) {
+	s := newShard(&Group{env: r.env, number: original.s.number})
+	install, err := s.receiveAround(files, original.State(), func(io.Reader) error { return nil })
+	if err != nil {
+		RestoredShard{s}.Close()
+		return RestoredShard{}, err
+	}
+	install()
+	return RestoredShard{s}, nil
+}
+
+// SendFiles writes a snapshot without the state.
+func (r RestoredShard) SendFiles(w io.Writer) error {
 	// A backup's holes are in no other replica, and a feed passes on only damage that it has tried to mend.
 	nowhere := func(uint64, int) ([]byte, error) { return nil, feed.ErrCorrupt }
 	for _, f := range []*feed.Feed{r.s.Readings, r.s.kept} {
@@ -129,9 +142,9 @@ func (r RestoredShard) Send(w io.Writer) error {
 			return err
 		}
 	}
-	image := r.s.Capture()
+	image := r.s.imageWith(r.s.state.Capture())
 	defer image.Release(false)
-	return image.Send(w, nil)
+	return image.send(w, nil, func(io.Writer) error { return nil })
 }
 
 // Save stores the replica. Its feeds' offsets will go on in an era, which all replicas must be given alike.

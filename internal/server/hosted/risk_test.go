@@ -23,12 +23,12 @@ func poissonMean(mean float64, f func(count uint64) float64) float64 {
 // These are the figures of docs/risk.md.
 func TestTheCapHoldsWithAnyNumberOfShards(t *testing.T) {
 	const meters, leapYear, restores = 27e6, 366 * 86_400, 2
-	const plainsSavings, starts = 48 * 7 * 640 * 0x1p-32, (6000 + 500) * 48 * 3.2e-11 // six buckets, and their credit
+	const plainsSavings, starts = 48 * 6 * 640 * 0x1p-32, (6000 + 500) * 48 * 3.2e-11 // six buckets
 	for _, shards := range []int{1, 12, 48, 384, topology.MaxShards} {
 		n := float64(shards)
 		rate := n * poissonMean(meters/n, func(count uint64) float64 { return new(income).rate(shards, count, 0, diskEvery) })
 		earned, surplus := rate*(leapYear+300)*verify.PaidOut*verify.RiskPerTransmission, n*4*0x1p-32
-		if risk := earned + surplus + (1+restores)*plainsSavings + starts; risk > 0.001 || risk < 0.00099 {
+		if risk := earned + surplus + (1+restores)*plainsSavings + starts; risk > 0.00098 || risk < 0.00097 {
 			t.Errorf("%d shards may risk %.8f a year", shards, risk)
 		}
 	}

@@ -45,7 +45,7 @@ type Shard struct {
 	SecondPass SecondPass
 	children   atomic.Pointer[[]uint32] // see Children
 	retired    atomic.Bool              // from the historian, once it is sealed
-	packsKept  atomic.Bool              // from the fourth level on, since the last release could not read that
+	packsKept  atomic.Bool              // from the fourth level on
 	unpruned   atomic.Bool              // see Unpruned
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
@@ -63,7 +63,8 @@ type Shard struct {
 	income    income
 	reported  verify.Totals
 
-	term *term // nil unless it leads
+	term   *term // nil unless it leads
+	riders riders
 }
 
 func newShard(h *Group) *Shard {
@@ -126,7 +127,10 @@ func (s *Shard) Apply(entry []byte) {
 		err = s.state.Follow(entry)
 	}
 	if err != nil {
-		panic(fmt.Sprintf("shard %d: %v", s.number, err))
+		if err = fmt.Errorf("shard %d cannot go on, and its files are left as they are: %w", s.number, err); s.env.Exit != nil {
+			s.env.Exit(err)
+		}
+		panic(err)
 	}
 	s.renumber()
 	s.Readings.Publish()
@@ -164,10 +168,11 @@ func (s *Shard) Lead() {
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping, UnixMs: func() int64 { return env.Process.Wall().UnixMilli() },
 		KeepSettings: leader.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
-			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
+			LostHistories: func() int { return len(env.Layout.Get().Histories) },
+			InFleet:       func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})
-	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, inquire: s.newInquirer().inquire}
+	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, riders: &s.riders, inquire: s.newInquirer().inquire}
 	s.term.gather = func(round *retry.Round) { env.Process.Go(func() { s.gatherKept(index, round) }) }
 	s.term.sealed = func() bool { return s.state.Children() != nil }
 	s.term.noteWait = s.waitNoter()

@@ -11,27 +11,30 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // summary is what other goroutines may know of the state. It is up to a
 // fraction of a second old.
 type summary struct {
 	// forgetErasures is the command that its leader should give, or nil.
-	forgetErasures *control.Command
-	censusOwed     uint64 // see shard.CensusOwed
+	forgetErasures   *control.Command
+	censusOwed       uint64 // see shard.CensusOwed
+	troublesOutdated bool
 
-	at         time.Duration
-	delivered  uint64
-	totals     *api.ShardTotals
-	lags       []*api.ConsumerLag
-	worst      []*api.MeterTrouble
-	troubled   []*api.TroubledMeter
-	looks      []*api.PayloadLooks
-	needed     uint64 // it never falls, and may be ahead of the state
-	hold       seenHold
-	current    bool
-	commitWait time.Duration // see term.commitWait
-	prefixes   repair.Prefixes
+	at          time.Duration
+	delivered   uint64
+	totals      *api.ShardTotals
+	lags        []*api.ConsumerLag
+	worst       []*api.MeterTrouble
+	troubled    []*api.TroubledMeter
+	looks       []*api.PayloadLooks
+	needed      uint64 // it never falls, and may be ahead of the state
+	hold        seenHold
+	current     bool
+	commitWait  time.Duration // see term.commitWait
+	prefixes    repair.Prefixes
+	bytesToCome uint64 // see shard.BytesToCome
 	// overdue is the last survey of the silent meters, and surveying the next.
 	overdue, surveying *stats.Overdue
 	kept               kept.Summary
@@ -80,28 +83,30 @@ func (s *Shard) summarize() {
 	newSecond := (now.at+phase)/time.Second != (s.summary.Load().at+phase)/time.Second
 	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
 	if s.term != nil {
-		now.worst, now.troubled, s.term.leader.MaxHeld = was.worst, was.troubled, env.maxHeld()
+		now.troubled, s.term.leader.MaxHeld = was.troubled, env.maxHeld()
 		if newSecond {
-			now.worst, now.troubled = s.term.leader.Worst(), s.term.leader.Troubled()
+			now.troubled = s.term.leader.Troubled()
 		}
 		rate = s.income.rate(s.oneIn(), shard.Meters(s.state), delivered, now.at-was.at)
 		now.commitWait = s.term.commitWait(now.at)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}
-	if newSecond {
+	if now.worst = was.worst; newSecond {
+		now.worst = shard.Worst(s.state)
 		s.state.ShrinkToFit()
 	}
 	if now.showsImport(s.summary.Load()) {
 		env.importingUntil.Store(int64(now.at + importLingers))
 	}
-	now.totals.Behind = !now.current
+	now.totals.Behind, now.bytesToCome = !now.current, shard.BytesToCome(s.state)
 	now.looks, now.totals.AppKeyChanges = s.state.PayloadLooks(), s.state.AppKeyChanges()
 	env.pauses.recent(env.Process) // so that a pause is noticed when it ends
 	s.summarizeKept(now)
 	s.summarizeOverdue(now)
 	s.expire(now)
 	now.forgetErasures, now.censusOwed = s.spentErasures(now), shard.CensusOwed(s.state)
+	now.troublesOutdated = shard.AnyTroubleOutdated(s.state)
 	now.hold = was.hold.next(shard.HoldOf(s.state), topology.Shut(s.env.Layout.Get(), s.number), now.at)
 	s.summary.Store(now)
 	s.budget.SetPart(s.oneIn())
@@ -109,6 +114,7 @@ func (s *Shard) summarize() {
 	totals := s.budget.Totals()
 	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
 	env.micTrials.Add(totals.PlainFailedTrials - s.reported.PlainFailedTrials)
+	env.repairs.add(totals, s.reported)
 	s.reported = totals
 }
 
@@ -142,7 +148,7 @@ func (s *Shard) summarizeOverdue(now *summary) {
 	now.overdue.AddTo(now.totals)
 }
 
-// Worst returns its worst-served meters, if it leads.
+// Worst returns its worst-served meters.
 func (s *Shard) Worst() []*api.MeterTrouble { return s.summary.Load().worst }
 
 // Troubled returns the meters whose frames give no readings, if it leads.
@@ -157,12 +163,25 @@ func (set *Set) Risk() (trials uint64, risk float64) { return set.env.risk.add(0
 // FailedMICTrials counts the failed checks of plain frames, whose risk is LoRaWAN's own and is stated apart.
 func (set *Set) FailedMICTrials() uint64 { return set.env.micTrials.Load() }
 
+// RepairTrials returns the trials that this node's leaders have earned for repairing plain frames, have expected to lose, and have been charged.
+func (set *Set) RepairTrials() (earned, expected, charged float64) {
+	return set.env.repairs.add(verify.Totals{}, verify.Totals{})
+}
+
 // Prefixes has a bit for each address prefix in this node's shards.
 func (set *Set) Prefixes() []byte {
 	if own := set.env.fleet.own.Load(); own != nil {
 		return own[:]
 	}
 	return nil
+}
+
+// BytesToCome returns the memory that the registered meters have yet to take here.
+func (set *Set) BytesToCome() (bytes uint64) {
+	for _, s := range set.Shards() {
+		bytes += s.summary.Load().bytesToCome
+	}
+	return bytes
 }
 
 // WaitingBytes returns a bound on the memory of the copies that wait here now.

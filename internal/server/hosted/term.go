@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
@@ -19,6 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/routing"
 )
@@ -33,6 +36,7 @@ type term struct {
 	group  *replica.Group
 	leader *shard.Leader
 	order  *registry.Order
+	riders *riders
 	gather func(*retry.Round)
 	sealed func() bool
 	// noteWait takes a wait that has just ended, by the shard's clock.
@@ -41,10 +45,12 @@ type term struct {
 	inquire func(routing.Request, *leader.Inquiry)
 
 	unanswered map[leader.RequestID]routing.Request
+	riding     map[leader.RequestID]*feedserver.Rider
 	lastID     leader.RequestID
 	unsent     [][]byte        // entries that the group has yet to take
 	sentAt     []time.Duration // of each entry that is not applied
 	diskFull   bool
+	delivering bool // the open entry may bring readings
 	splitting  bool // a split is among the commands that are not applied
 
 	heard, told control.Resolution // scratch
@@ -52,6 +58,7 @@ type term struct {
 
 func (t *term) begin() {
 	t.order, t.unanswered = registry.NewOrder(t.env.ID, t.env.ticketClock()), map[leader.RequestID]routing.Request{}
+	t.riding = map[leader.RequestID]*feedserver.Rider{}
 	t.carryOut(t.leader.Output())
 	t.proposeFork()
 }
@@ -83,8 +90,9 @@ func (t *term) commitWait(now time.Duration) time.Duration {
 func (t *term) serve(r routing.Request) {
 	t.followLevel()
 	now := t.env.Process.Now()
-	// A report that is taken while commits are late might be resolved too late.
-	behind := t.commitWait(now) > timing.CommitWait
+	// A report that is taken while commits are late might be resolved too late. One that has waited long for its turn
+	// would be stored after its sender had given up, and its repeats would then keep the leader behind for good.
+	behind := t.commitWait(now) > timing.CommitWait || now-r.CameAt > timing.TurnWait
 	switch {
 	case r.Kind != routing.Execute && (t.sealed() || t.env.Router.Map().Sealed(t.number)):
 		r.Decline() // its sender then takes it to the children
@@ -97,8 +105,10 @@ func (t *term) serve(r routing.Request) {
 	case len(t.unsent)+t.leader.Full() > maxUnsent:
 		r.Decline()
 	case r.Kind == routing.Store:
-		t.leader.Backdate(now, r.Body, record.SentAt(r.Body)) // which every node appends by the time that a shard has marks
+		// Every node appends a dating by the time that a shard has marks.
+		t.leader.Backdate(now, r.Body, record.DatingOf(r.Body).UnixMs+(now-r.DatedAt).Milliseconds(), t.env.Router.LatestUnixMs)
 		t.leader.Admit(now, t.await(r), r.Body)
+		t.delivering = true
 	case r.Kind == routing.Try:
 		t.try(now, r)
 	case r.Kind == routing.Resolve:
@@ -132,6 +142,12 @@ func (t *term) await(r routing.Request) leader.RequestID {
 }
 
 func (t *term) answer(a leader.Answer) {
+	if rider := t.riding[a.To]; rider != nil {
+		if delete(t.riding, a.To); a.Result != nil && a.Result.Code == uint32(codes.OK) {
+			rider.Done(a.Result)
+		}
+		return
+	}
 	r := t.unanswered[a.To]
 	delete(t.unanswered, a.To)
 	t.splitting = t.splitting && (r.Kind != routing.Execute || !control.IsSplit(r.Body))
@@ -171,6 +187,8 @@ func (t *term) try(now time.Duration, r routing.Request) {
 	id := t.await(r)
 	if candidates.UnmarshalVT(r.Body) != nil || !t.leader.Try(now, id, candidates) {
 		t.answer(leader.Answer{To: id})
+	} else {
+		t.delivering = true
 	}
 }
 
@@ -222,6 +240,7 @@ func (t *term) flush() bool {
 	now := t.env.Process.Now()
 	t.followLevel()
 	t.leader.Tick(now)
+	t.takeRiders()
 	t.carryOut(t.leader.Output())
 	for entry := t.leader.Flush(now); entry != nil; entry = t.leader.Flush(now) {
 		t.unsent, t.sentAt = append(t.unsent, entry), append(t.sentAt, now)
@@ -230,10 +249,24 @@ func (t *term) flush() bool {
 		t.leader.Recycle(t.unsent[0])
 		t.unsent[0], t.unsent = nil, t.unsent[1:]
 	}
-	if len(t.unsent) > 0 || t.leader.Retrying() {
+	if len(t.unsent) > 0 || t.leader.RetriesBehind() {
 		t.env.behindAt.Store(int64(now))
 	}
 	return len(t.sentAt) > 0 || t.leader.Retrying() || t.leader.Postponing()
+}
+
+// takeRiders takes none while commits are late, since their streams may end before this entry is applied.
+func (t *term) takeRiders() {
+	if t.delivering && len(t.unsent) == 0 && t.commitWait(t.env.Process.Now()) < timing.ShardTick {
+		for _, rider := range t.riders.list() {
+			if command := rider.Command(); command != nil {
+				t.lastID++
+				t.riding[t.lastID] = rider
+				t.leader.Execute(t.lastID, control.Encode(command))
+			}
+		}
+	}
+	t.delivering = false
 }
 
 // proposeFork begins a term. If the group has accepted a loss and its feeds have

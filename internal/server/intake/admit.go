@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // taken is the reason of a report that is not refused.
@@ -24,7 +26,11 @@ type station struct {
 	live, backlog admit.Bucket
 	heard         admit.Bucket
 	recent        recentFrames
+	crcs          crcCheck
 	position      *api.Position
+	spool         *api.Spool
+	spoolMs       int64
+	resending     *api.Resending
 
 	reports, damaged, refused uint64
 	lastReportMs              int64
@@ -36,6 +42,7 @@ const mostWaitedLongerS = 365 * 24 * 3600
 // heardTime is when a batch's reports were heard.
 type heardTime struct {
 	unixMs    int64
+	zeroMs    int64 // as in outbox
 	uncertain bool
 	late      bool // their siblings may have come and gone
 }
@@ -43,9 +50,10 @@ type heardTime struct {
 // StoreUncertainTimes lets reports say from now on that their times are guesses, or that they came late. Every node must understand that.
 func (in *Intake) StoreUncertainTimes() { in.uncertainTimes.Store(true) }
 
-func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64) heardTime {
+func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64, now time.Duration) heardTime {
 	return heardTime{
-		unixMs:    cameAtMs - int64(batch.WaitedMs) - 1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS)),
+		zeroMs:    cameAtMs - now.Milliseconds(),
+		unixMs:    in.recall.Load().date(batch, cameAtMs-int64(batch.WaitedMs)-1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS))),
 		uncertain: (batch.WaitUncertain || batch.WaitedLongerS > mostWaitedLongerS) && in.uncertainTimes.Load(),
 		late:      (int64(batch.WaitedMs) > timing.UplinkLag.Milliseconds() || batch.WaitedLongerS > 0 || batch.WaitUncertain) && in.uncertainTimes.Load(),
 	}
@@ -54,7 +62,7 @@ func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64) heardTime {
 // admit queues a batch's reports for their shards, or refuses them.
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	now, cameAt := in.now(), in.cfg.Process.Wall().UnixMilli()
-	heardAt := in.date(batch, cameAt)
+	heardAt := in.date(batch, cameAt, now)
 	s.setStandby(batch.Standby && len(batch.Reports) == 0)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)
@@ -72,6 +80,19 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	if p := batch.Position; p != nil && math.Abs(p.Latitude) <= 90 && math.Abs(p.Longitude) <= 180 {
 		st.position = &api.Position{Latitude: p.Latitude, Longitude: p.Longitude}
 	}
+	if p := batch.Spool; p != nil { // without any unknown fields, which may be large
+		st.spoolMs = cameAt
+		st.spool = &api.Spool{UsedBytes: p.UsedBytes, LimitBytes: p.LimitBytes, HoldsS: p.HoldsS, LostReports: p.LostReports, LostAgoS: p.LostAgoS}
+	}
+	if len(batch.LateAnswers) > 0 && in.cfg.LateAnswers != nil {
+		in.cfg.LateAnswers(st.eui, batch.LateAnswers)
+	}
+	if answer := in.recall.Load().answer(batch.Resending); answer != nil {
+		st.resending = topology.BetterAnswer(st.resending, answer)
+	}
+	if batch.Backlog != nil {
+		s.askTurns(now, batch.Backlog)
+	}
 	allowance := &st.live
 	if backlog {
 		allowance = &st.backlog
@@ -84,7 +105,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	for _, r := range batch.Reports {
 		reason := busy
 		var kind record.Kind
-		if err := record.CheckReport(r); err != nil {
+		if err := cmp.Or(record.CheckReport(r), s.agent.Sign(r)); err != nil {
 			s.malformed(now, r.Id, err)
 			st.refused++
 			continue
@@ -96,6 +117,9 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 		}
 		if reason == taken {
 			kind = record.KindOf(in.cfg.Format, in.lengths.Load().Lengths, r)
+			if len(r.Radio) > 0 && !st.crcs.vet(r) {
+				in.crcsDropped.Add(1)
+			}
 			cost := st.recent.cost(r.Frame, now, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
@@ -134,16 +158,15 @@ func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.
 	if room := (admit.Quota[int]{Limit: in.shardLimit(shards), Used: box.inFlight}); !room.Allows(ahead) {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
-	box.inFlight++
+	box.add(sender{s, r.Id, key}, heardAt.zeroMs)
 	start := len(box.reports)
 	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt.unixMs)
 	if heardAt.uncertain {
 		record.Report(box.reports[start:]).DoubtTime()
 	}
-	if heardAt.late && kind.Damaged && r.Crc == api.RadioCRC_RADIO_CRC_ABSENT { // a plain frame is never repaired
+	if heardAt.late && kind.Damaged {
 		record.Report(box.reports[start:]).MarkLate()
 	}
-	box.senders = append(box.senders, sender{s, r.Id, key})
 	return taken
 }
 
@@ -155,7 +178,7 @@ func (in *Intake) Stations() []*api.StationStatus {
 	for _, st := range in.stations {
 		st.mu.Lock()
 		all = append(all, &api.StationStatus{
-			Station: st.eui, Position: st.position, Connected: len(st.streams) > 0,
+			Station: st.eui, Position: st.position, Spool: st.spool, SpoolUnixMs: st.spoolMs, Connected: len(st.streams) > 0, Resending: st.resending,
 			Reports: st.reports, Damaged: st.damaged, Refused: st.refused, LastReportUnixMs: st.lastReportMs, LastBacklogUnixMs: st.lastBacklogMs,
 		})
 		st.mu.Unlock()

@@ -15,8 +15,8 @@ import (
 // serveBlocking runs a stream on two goroutines, for a transport that cannot
 // be polled. recv returns a batch's bytes, which are valid until the next call.
 // When this returns the caller closes the connection, which recv may be waiting on.
-func (in *Intake) serveBlocking(ctx context.Context, eui uint64, recv func() ([]byte, error), send func(*api.Receipt) error) error {
-	s, ctx, err := in.open(ctx, eui, make(chan struct{}, 1), send)
+func (in *Intake) serveBlocking(ctx context.Context, from Source, recv func() ([]byte, error), send func(*api.Receipt) error) error {
+	s, ctx, err := in.open(ctx, from, make(chan struct{}, 1), send)
 	if err != nil {
 		return err
 	}
@@ -76,9 +76,9 @@ func (s *stream) stopReading(why error) {
 }
 
 // ServeGRPC serves a call of Station.Offer.
-func (in *Intake) ServeGRPC(eui uint64, call grpc.ServerStream) error {
+func (in *Intake) ServeGRPC(from Source, call grpc.ServerStream) error {
 	var message undecoded
-	return in.serveBlocking(call.Context(), eui,
+	return in.serveBlocking(call.Context(), from,
 		func() ([]byte, error) {
 			err := call.RecvMsg(&message)
 			return message.data, err

@@ -45,12 +45,16 @@ type Config struct {
 	// StationRate is the reports a second that one station may offer live, and
 	// again as backlog.
 	StationRate int
-	// Store sends reports to their shard, and calls done exactly once.
+	// Store sends reports and their record.Dating to their shard, and calls done exactly once.
 	Store func(shard int, reports []byte, done func(Outcome))
-	// Servers returns the addresses that stations may move to.
-	Servers func() []string
+	// Servers returns the addresses that stations may move to, and SameZone those of them that may fail with this node.
+	Servers, SameZone func() []string
 	// AddSignals, if set, fills in the overload controller's signals of the search and the CPU.
 	AddSignals func(*admit.Signals)
+	// NextPulse, if set, is what receipts tell of the pulse: see pulse.Pulse.Next.
+	NextPulse func() (in, period time.Duration)
+	// LateAnswers, if set, gets a station's api.ReportBatch.LateAnswers, and must copy them.
+	LateAnswers func(station uint64, addresses []uint32)
 	// Acked and Refused feed the metrics.
 	Acked   func(wait time.Duration)
 	Refused func(reason api.RefusalReason, reports int)
@@ -69,9 +73,12 @@ type Intake struct {
 	rouse      atomic.Pointer[func()]
 
 	gauge           admit.Gauge
+	replay          admit.Replay // GiveTurns' own
+	turnsAsked      atomic.Bool
 	depths, waiting []int        // of the live shards; scratch for Gather
 	roundTrip       atomic.Int64 // a time.Duration
 	acked, refused  atomic.Uint64
+	crcsDropped     atomic.Uint64
 	door            atomic.Uint32 // a fitness.Door
 	closedLots      atomic.Uint32
 	lengths         atomic.Pointer[lengths]
@@ -79,6 +86,7 @@ type Intake struct {
 	active          atomic.Int32 // streams
 	lost            []uint32     // SetLost's own
 	barred          atomic.Pointer[[]*api.Revocation]
+	recall          atomic.Pointer[recall]
 
 	mu       sync.Mutex
 	stations map[uint64]*station
@@ -92,6 +100,20 @@ type outbox struct {
 	senders  []sender
 	inFlight int // admitted, and not yet answered by the shard
 	shut     bool
+	// lastBytes and lastCount are of the last pulse that had reports.
+	lastBytes, lastCount int
+	// zeroMs is the time of day at which the monotonic clock began. If that has been set, it is the earliest that dated any of the reports.
+	zeroMs int64
+}
+
+// add counts a report that is about to be appended. The caller holds mu.
+func (box *outbox) add(from sender, zeroMs int64) {
+	if box.senders == nil { // only now, since memory that was cleared a pulse ago has left the cache
+		box.reports, box.senders, box.zeroMs = make([]byte, 0, box.lastBytes*5/4), make([]sender, 0, box.lastCount*5/4), zeroMs
+	}
+	box.zeroMs = min(box.zeroMs, zeroMs)
+	box.inFlight++
+	box.senders = append(box.senders, from)
 }
 
 // sender is whom to tell about one report.
@@ -108,6 +130,7 @@ func New(cfg Config) *Intake {
 	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})
 	in.lengths.Store(new(lengths))
+	in.recall.Store(new(recall))
 	in.barred.Store(new([]*api.Revocation))
 	in.gauge.Update(admit.Signals{})
 	return in
@@ -174,12 +197,12 @@ func (in *Intake) Gather() (count int) {
 	for _, number := range shards.All() {
 		box := &in.outboxes[number]
 		box.mu.Lock()
-		reports, senders := box.reports, box.senders
+		reports, senders, zeroMs := box.reports, box.senders, box.zeroMs
 		if !shards.Sealed(number) {
 			in.depths, in.waiting = append(in.depths, box.inFlight), append(in.waiting, box.inFlight-len(senders))
 		}
 		if len(senders) > 0 {
-			box.reports, box.senders = make([]byte, 0, len(reports)*3/2), make([]sender, 0, len(senders)*3/2)
+			box.reports, box.senders, box.lastBytes, box.lastCount = nil, nil, len(reports), len(senders)
 		}
 		box.mu.Unlock()
 		count += len(senders)
@@ -190,15 +213,15 @@ func (in *Intake) Gather() (count int) {
 			}
 			open.Add(1)
 			sent := reports[:size]
-			if size < len(reports) { // store may append to it
+			if size < len(reports) {
 				sent = slices.Clip(sent)
 			}
-			store(number, sent, func(o Outcome) {
+			store(number, record.Dating{UnixMs: zeroMs + now.Milliseconds(), At: now}.Append(sent), func(o Outcome) {
 				box.mu.Lock()
 				box.inFlight -= len(some)
 				box.mu.Unlock()
 				if o.Moved {
-					in.sortAgain(sent, some)
+					in.sortAgain(sent, some, zeroMs)
 				} else {
 					in.answer(some, o, since, now)
 				}
@@ -212,13 +235,13 @@ func (in *Intake) Gather() (count int) {
 }
 
 // sortAgain queues the reports that a shard was sent before it split. They have been admitted, so no limit applies.
-func (in *Intake) sortAgain(reports []byte, senders []sender) {
+func (in *Intake) sortAgain(reports []byte, senders []sender, zeroMs int64) {
 	shards := in.cfg.Shards()
 	for r := range record.Reports(reports) {
 		box := &in.outboxes[shards.OfKey(senders[0].key)]
 		box.mu.Lock()
-		box.inFlight++
-		box.reports, box.senders, senders = append(box.reports, r...), append(box.senders, senders[0]), senders[1:]
+		box.add(senders[0], zeroMs)
+		box.reports, senders = append(box.reports, r...), senders[1:]
 		box.mu.Unlock()
 	}
 	in.arrived()

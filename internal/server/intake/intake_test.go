@@ -35,7 +35,7 @@ type rig struct {
 func newRig(t *testing.T, rate int) *rig {
 	r := &rig{t: t, stuck: func(int) bool { return false }}
 	r.Intake = New(Config{
-		Format: frame.Default(), Shards: shardmap.Even(testShards).Fixed, StationRate: rate, Servers: func() []string { return nil },
+		Format: frame.Default(), Shards: shardmap.Even(testShards).Fixed, StationRate: rate, Servers: func() []string { return nil }, SameZone: func() []string { return nil },
 		Acked: func(time.Duration) {}, Refused: func(api.RefusalReason, int) {},
 		Store: func(shard int, _ []byte, done func(Outcome)) {
 			if !r.stuck(shard) {
@@ -48,7 +48,7 @@ func newRig(t *testing.T, rate int) *rig {
 }
 
 func (r *rig) connect(eui uint64) *stream {
-	s, _, err := r.open(r.t.Context(), eui, nil, func(*api.Receipt) error { return nil })
+	s, _, err := r.open(r.t.Context(), Source{Station: eui}, nil, func(*api.Receipt) error { return nil })
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -190,7 +190,7 @@ func (r *rig) dial() net.Conn {
 	var running sync.WaitGroup
 	r.t.Cleanup(func() { stop(); _ = conn.Close(); running.Wait() })
 	socket := NewSocket(accepted)
-	running.Go(func() { r.ServeFramed(ctx, 1, socket, socket) })
+	running.Go(func() { r.ServeFramed(ctx, Source{Station: 1}, socket, socket) })
 	running.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			r.Gather()

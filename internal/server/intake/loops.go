@@ -26,6 +26,15 @@ type recentFrames struct {
 	next int
 }
 
+// warm reads what cost will.
+func (f *recentFrames) warm() (sum int) {
+	const inCacheLine = 16
+	for i := 0; i < remembered; i += inCacheLine {
+		sum += int(f.hashes[i])
+	}
+	return sum + int(f.hashes[remembered-1]) + int(f.repeats[f.next].at+f.repeats[(f.next+4)%remembered].at)
+}
+
 // cost prices a report. A forwarder that loops one message is held to a few a
 // second, which slows that station and no other.
 func (f *recentFrames) cost(frame []byte, now time.Duration, rate float64) float64 {

@@ -139,20 +139,20 @@ func (ps *pollers) each(pass func(*poller)) {
 
 // ServeFramed serves a connection that speaks api.StationProtocol, until it
 // ends. conn is TLS over socket.
-func (in *Intake) ServeFramed(ctx context.Context, eui uint64, conn net.Conn, socket *Socket) {
+func (in *Intake) ServeFramed(ctx context.Context, from Source, conn net.Conn, socket *Socket) {
 	defer socket.release()
-	if err := in.servePolled(ctx, eui, conn, socket); err != nil {
+	if err := in.servePolled(ctx, from, conn, socket); err != nil {
 		EndFramed(conn, err)
 	}
 	_ = conn.Close()
 }
 
-func (in *Intake) servePolled(ctx context.Context, eui uint64, conn net.Conn, socket *Socket) error {
+func (in *Intake) servePolled(ctx context.Context, from Source, conn net.Conn, socket *Socket) error {
 	p, err := in.pollers.pick(in.cfg.Cores)
 	if err != nil {
 		return err
 	}
-	s, ctx, err := in.open(ctx, eui, nil, (&framedWriter{to: conn}).send)
+	s, ctx, err := in.open(ctx, from, nil, (&framedWriter{to: conn}).send)
 	if err != nil {
 		return err
 	}
@@ -202,9 +202,14 @@ func (p *poller) read() {
 		}
 	}
 	p.warm()
-	for _, c := range p.turn {
-		if !c.stopped && !c.resting(now) {
-			p.readFrom(c)
+	for some := range slices.Chunk(p.turn, 32) {
+		for _, c := range some {
+			p.warmed += c.station.recent.warm()
+		}
+		for _, c := range some {
+			if !c.stopped && !c.resting(now) {
+				p.readFrom(c)
+			}
 		}
 	}
 	clear(p.turn)

@@ -22,13 +22,13 @@ func (*pollers) write()       {}
 func (*pollers) watch(func()) {}
 
 // ServeFramed serves a connection that speaks api.StationProtocol, until it ends.
-func (in *Intake) ServeFramed(ctx context.Context, eui uint64, conn net.Conn, _ *Socket) {
+func (in *Intake) ServeFramed(ctx context.Context, from Source, conn net.Conn, _ *Socket) {
 	var buf []byte
 	recv := func() (_ []byte, err error) {
 		buf, err = api.ReadFramed(conn, buf)
 		return buf, err
 	}
-	if err := in.serveBlocking(ctx, eui, recv, (&framedWriter{to: conn}).send); err != nil {
+	if err := in.serveBlocking(ctx, from, recv, (&framedWriter{to: conn}).send); err != nil {
 		EndFramed(conn, err)
 	}
 }

@@ -73,12 +73,7 @@ func (s *Socket) transfer(call uintptr, data []byte) (int, error) {
 }
 
 // fill reads once into buf, and lends it to Read.
-//
-// Receipts are too seldom for TCP to expect one, so it would answer each read with
-// a packet of its own, which costs more than the read. It is told to wait.
 func (s *Socket) fill(buf []byte) error {
-	var off int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
 	n, err := s.transfer(unix.SYS_RECVFROM, buf)
 	s.unread = buf[:n]
 	return err

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -42,6 +43,7 @@ const (
 type stream struct {
 	intake  *Intake
 	station *station
+	agent   record.Agent
 	pauses  int // the node's, when it was opened
 	end     context.CancelCauseFunc
 	wake    chan struct{} // for a transport that is not polled
@@ -53,6 +55,8 @@ type stream struct {
 
 	mu       sync.Mutex
 	receipt  api.Receipt // the next one
+	turns    turns
+	clock    toldClock
 	inFlight int
 	unsent   int // answers in receipt
 	// Acknowledgements may wait before idleFrom, and from promptUntil on.
@@ -63,19 +67,23 @@ type stream struct {
 
 // open greets a station and starts its stream, whose context gives the reason
 // for its end as a gRPC status. The caller must call leave.
-func (in *Intake) open(ctx context.Context, eui uint64, wake chan struct{}, send func(*api.Receipt) error) (*stream, context.Context, error) {
+func (in *Intake) open(ctx context.Context, from Source, wake chan struct{}, send func(*api.Receipt) error) (*stream, context.Context, error) {
 	pauses := in.countPauses() // before the station may send
 	shut, barred := fitness.Door(in.door.Load()) != fitness.Open, *in.barred.Load()
 	lengths := in.lengths.Load()
-	if err := send(&api.Receipt{Move: shut, Servers: in.cfg.Servers(), Barred: barred, ReadingBytes: lengths.readingBytes}); err != nil {
+	hello := &api.Receipt{
+		Move: shut, Servers: in.cfg.Servers(), SameZone: in.cfg.SameZone(), Barred: barred, ReadingBytes: lengths.readingBytes,
+		GivesTurns: true, Recall: in.recall.Load().asked,
+	}
+	if err := send(hello); err != nil {
 		return nil, nil, err
 	}
 	if shut {
 		return nil, nil, status.Error(codes.Unavailable, "this node takes no stations now: try another")
 	}
-	s := &stream{intake: in, wake: wake, pauses: pauses}
+	s := &stream{intake: in, agent: from.Agent, wake: wake, pauses: pauses}
 	ctx, s.end = context.WithCancelCause(ctx)
-	in.join(eui, s)
+	in.join(from.Station, s)
 	if in.lengths.Load() != lengths {
 		s.tellLengths()
 	}
@@ -141,6 +149,10 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	out.Barred, r.Barred = r.Barred, nil
 	out.ReadingBytes, r.ReadingBytes = r.ReadingBytes, nil
 	out.Peers, r.Peers = r.Peers, nil
+	out.Turn, out.ClockS = s.turns.next(now), 0
+	if len(out.Acked) > 0 {
+		out.ClockS = s.clock.next(now, s.intake.cfg.Process.Wall)
+	}
 	out.ClosedLots, r.ClosedLots = max(r.ClosedLots, s.intake.closedLots.Load()), 0
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
@@ -152,7 +164,11 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 		s.due.Store(int64(now + timing.KeepAlive))
 	}
 	s.mu.Unlock()
-	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil {
+	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil || out.Turn != nil {
+		if next := s.intake.cfg.NextPulse; next != nil {
+			in, period := next()
+			out.NextPulseUs, out.PulseUs = uint32(in.Microseconds()), uint32(period.Microseconds())
+		}
 		if err := send(out); err != nil {
 			s.end(err)
 		}

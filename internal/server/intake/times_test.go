@@ -19,7 +19,10 @@ func TestAGuessedTimeIsStoredAsSuchOnceEveryNodeUnderstandsThat(t *testing.T) {
 	} {
 		r := newRig(t, 1e9)
 		var stored []byte
-		r.cfg.Store = func(_ int, reports []byte, _ func(Outcome)) { stored = append(stored, reports...) }
+		r.cfg.Store = func(_ int, reports []byte, _ func(Outcome)) {
+			reports, _, _ = record.CutDating(reports)
+			stored = append(stored, reports...)
+		}
 		if c.final {
 			r.StoreUncertainTimes()
 		}

@@ -115,7 +115,8 @@ func (l *Layout) explainWait(newest *api.Topology) {
 		return
 	}
 	l.cfg.Logger.Warn("this node's data directory is empty, and no other node answers with the cluster's state", "remedy",
-		"if the cluster has run before, start a node that has data, or mend the network. If it is new, each node must start on the data directory "+
+		"if the cluster has run before, start a node that has data, or mend the network. After an accepted loss, run `reweave credential admit node` for this one. "+
+			"If it is new, each node must start on the data directory "+
 			"that `reweave cluster init` wrote for it. If those are gone, run `cluster init` again, and use its credentials too. "+
 			"If every disk is lost, restore a backup")
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -28,8 +29,12 @@ func (c *tap) Read([]byte) (int, error) {
 
 func (c *tap) Write(b []byte) (int, error) {
 	var kinds []Kind
+	afterProbe := false
 	for rest := b; len(rest) > 0; rest = rest[4+binary.LittleEndian.Uint32(rest):] {
-		kinds = append(kinds, Kind(rest[4]))
+		if !afterProbe || !bytes.HasPrefix(rest[4:], []byte{0, clocks}) { // those are part of it
+			kinds = append(kinds, Kind(rest[4]))
+		}
+		afterProbe = bytes.HasPrefix(rest[4:], []byte{0, probe})
 	}
 	c.writes = append(c.writes, kinds)
 	return len(b), nil
@@ -67,6 +72,25 @@ func TestPingsAndEnclosedMessagesShareThePulsesWrite(t *testing.T) {
 		if writes := pass(period / 2); len(writes) != 1 || !slices.Equal(writes[0], []Kind{Stray, Beacon, 0, 0}) {
 			t.Fatalf("a pulse wrote %v", writes)
 		}
+	}
+}
+
+func TestAnIdleNodeWritesToAPeerOnceForEachPing(t *testing.T) {
+	m, pass := tapped()
+	pass(timing.Ping + time.Millisecond) // so the link's own timer comes just before each pulse
+	for range 10 {
+		m.Seal(timing.Ping, false)
+		writes := pass(timing.Ping / 2)
+		m.Broadcast(Beacon, nil, false)
+		m.Flush()
+		if writes = append(writes, pass(timing.Ping/2)...); len(writes) != 1 || writes[0][0] != Beacon {
+			t.Fatalf("from one pulse to the next, it wrote %v", writes)
+		}
+	}
+	m.Broadcast(Beacon, nil, true)
+	m.Flush()
+	if writes := pass(time.Millisecond); len(writes) != 1 {
+		t.Errorf("for an urgent beacon it wrote %v", writes)
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	pingHeard
 	probe
 	echo
+	clocks
 )
 
 // link is the way to one peer.
@@ -45,6 +46,7 @@ type link struct {
 	probedAt  time.Duration
 	window    window
 	pace      liveness.Pace
+	clock     peerClock
 }
 
 func startLink(m *Mesh, peer uint32) *link {
@@ -56,9 +58,17 @@ func startLink(m *Mesh, peer uint32) *link {
 
 func (l *link) since(t *atomic.Int64) time.Duration { return l.mesh.now() - time.Duration(t.Load()) }
 
-// lost judges the time since t by the peer's pace.
-func (l *link) lost(t *atomic.Int64) bool {
-	silence := l.since(t)
+// broken says that messages no longer pass both ways.
+func (l *link) broken() bool {
+	silence := l.since(&l.hearsUs)
+	if !l.hearing.Load() {
+		silence += liveness.Served(time.Duration(l.trip.Load()))
+	}
+	return l.lost(silence)
+}
+
+// lost judges a silence by the peer's pace.
+func (l *link) lost(silence time.Duration) bool {
 	if silence < timing.Alive {
 		return false
 	}
@@ -225,13 +235,14 @@ func (l *link) pingIfDue(within time.Duration) (next time.Duration) {
 	l.queuePing()
 	if probing {
 		l.enqueue(true, 0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(now)))
+		l.enqueue(true, 0, appendClocks(l.mesh.cfg.Process.Now(), l.mesh.cfg.Process.Wall()))
 	}
 	return timing.Ping
 }
 
 func (l *link) queuePing() {
 	hearing := []byte{pingUnheard}
-	if !l.lost(&l.heard) {
+	if !l.lost(l.since(&l.heard)) {
 		hearing[0] = pingHeard
 	}
 	l.enqueue(true, 0, hearing)
@@ -271,6 +282,10 @@ func (l *link) hear(body []byte) {
 		l.hearing.Store(false)
 	case len(body) == 9 && body[0] == probe:
 		l.send(0, []byte{echo}, body[1:])
+	case len(body) == clocksBytes && body[0] == clocks:
+		l.mu.Lock()
+		l.clock.hear(l.mesh.cfg.Process.Now(), body)
+		l.mu.Unlock()
 	case len(body) == 9 && body[0] == echo:
 		// It may answer a probe of this node's last process, on another clock.
 		if sent := int64(binary.LittleEndian.Uint64(body[1:])); l.echoed.Load() < sent && sent <= now {

@@ -10,6 +10,7 @@
 //	ping   | 1 if the sender hears the receiver, or 0 (1) |
 //	probe  | 2 (1) | the sender's clock (8) |
 //	echo   | 3 (1) | the clock in the probe (8) |
+//	clocks | 4 (1) | the sender's monotonic clock (8) | its time of day in Unix nanoseconds (8) |
 //
 // A write costs both ends far more than the messages in it, and a node has a peer for every other node.
 // So a message says how long it can wait: not at all (Send), until the groups' round ends (Queue and
@@ -156,24 +157,27 @@ func (m *Mesh) Flush() {
 // Seal, a period from now. If it is not patient, Enclose is the same as Queue until then.
 func (m *Mesh) Seal(period time.Duration, patient bool) {
 	m.patient.Store(patient)
+	// An idle pulse is as long as the time between pings, so a link's own timer may have sent this one a moment ago.
+	within := min(period, timing.Ping*3/4)
 	for _, l := range *m.links.Load() {
-		l.pingIfDue(period)
+		l.pingIfDue(within)
 		l.hasten()
 		l.flush()
 	}
 }
 
-// Broadcast encloses a message for every peer. If it is urgent, the next Flush sends it.
+// Broadcast queues a message for every peer. Unless it is urgent, it waits for a Seal or a ping even
+// if the mesh is not patient, since writes of its own would grow with the square of the nodes.
 func (m *Mesh) Broadcast(kind Kind, body []byte, urgent bool) {
 	for _, l := range *m.links.Load() {
-		l.enqueue(urgent || !m.patient.Load(), kind, body)
+		l.enqueue(urgent, kind, body)
 	}
 }
 
 // Alive is the node's verdict on a peer: whether messages have lately passed both ways.
 func (m *Mesh) Alive(peer uint32) bool {
 	l := m.link(peer)
-	return l != nil && !l.lost(&l.hearsUs)
+	return l != nil && !l.broken()
 }
 
 // Silence is the time since messages last passed both ways. It is under 100 ms
@@ -220,6 +224,9 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 	serial := order.open()
 	l.epoch.Add(1)
 	l.hurry()
+	l.mu.Lock()
+	l.clock = peerClock{} // it may be another process
+	l.mu.Unlock()
 	in := bufio.NewReaderSize(arrivals{conn, l}, 64<<10)
 	var head [5]byte
 	for renewed := time.Duration(0); ; {

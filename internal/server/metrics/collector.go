@@ -56,6 +56,8 @@ func (e emitter) health(r *health.Report) {
 	for _, c := range r.CrowdedZones {
 		e.gauge("reweave_zone_majority_groups", "Groups that the loss of this zone would stop.", float64(c.Groups), "zone", c.Zone)
 	}
+	e.gauge("reweave_failures_to_spare", "How many more nodes may fail, whichever they are, with every group still serving.", float64(r.Failures))
+	e.gauge("reweave_short_spools", "Stations whose spools hold under eight hours of an outage.", float64(len(r.Spools.Short())))
 	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(r.Problems)))
 	e.gauge("reweave_nodes_answering", "The nodes whose status this one then got. Where nodes disagree, believe one that got the most.", float64(r.Answering()))
 	counts := map[[2]string]float64{}

@@ -114,6 +114,23 @@ func (n *Node) WatchWaiting(bytes func() int) {
 		func() float64 { return float64(bytes()) })
 }
 
+// WatchPlainRepair exports what the repair of plain frames spends, and the CRCs that it cannot use. Call it once.
+func (n *Node) WatchPlainRepair(trials func() (earned, expected, charged float64), crcsDropped func() uint64) {
+	with := promauto.With(n.registry)
+	for i, account := range [...]string{"earned", "expected", "charged"} {
+		with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "reweave_plain_repair_trials_total", Help: "Trials of a MIC for repair: its income, the failures that it foresaw, and its charges.",
+			ConstLabels: prometheus.Labels{"account": account},
+		}, func() float64 {
+			earned, expected, charged := trials()
+			return [...]float64{earned, expected, charged}[i]
+		})
+	}
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "reweave_received_crcs_dropped_total", Help: "Damaged reports whose received CRC was not used, since their station's values are unproved or wrong."},
+		func() float64 { return float64(crcsDropped()) })
+}
+
 // SearchDropped counts a search that was left out.
 func (n *Node) SearchDropped() { n.dropped.Inc() }
 

@@ -47,6 +47,7 @@ func busyNode() *Node {
 	n.SetHealth(health.Report{CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
 	n.WatchLevel(func() admit.Level { return admit.Batch })
 	n.WatchWaiting(func() int { return 12e6 })
+	n.WatchPlainRepair(func() (_, _, _ float64) { return 3, 2, 1 }, func() uint64 { return 4 })
 	n.SetFsync(time.Millisecond)
 	n.led.update(n.status)
 	return n

@@ -27,6 +27,8 @@ type Settings struct {
 	DeadAfter    time.Duration
 	KeepVote     time.Duration // 0 for as long as marks last
 	Pulse        time.Duration
+	// Exit ends the process at once, when a shard cannot read an entry. An orderly stop could save or serve a half-applied one. If it is nil, the node panics.
+	Exit func(why error)
 }
 
 // Config is a node's settings, and all that it has of the world.

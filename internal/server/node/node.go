@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/absence"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/search"
@@ -30,6 +31,7 @@ import (
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/lateanswers"
 	"fernmoor.example/reweave/internal/server/layout"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
@@ -101,7 +103,7 @@ func (n *Node) Open() (err error) {
 	keys, followKeys := n.openKeyring()
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
-		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
+		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes, Exit: n.Exit,
 		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
@@ -119,31 +121,33 @@ func (n *Node) Open() (err error) {
 	}
 	n.metrics.WatchLevel(n.intake.Level)
 	n.metrics.WatchWaiting(n.replicas.WaitingBytes)
+	n.metrics.WatchPlainRepair(n.replicas.RepairTrials, n.intake.CRCsDropped)
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{
-		ID: n.ID, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas, MemoryFull: func() bool { return n.admin.MemoryFull() },
+		ID: n.ID, Process: n.Process, Logger: n.Logger, Memory: n.Memory, MostReplicas: n.mostReplicas, MemoryFull: func() bool { return n.admin.MemoryFull() },
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
 	}
 	steered.UseFormats(n.layout.Get())
 	n.watcher = steering.NewWatcher(steered)
-	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
+	placer := &steering.Placer{Node: steered, Watcher: n.watcher, Absences: absence.NewJudge(n.DeadAfter), TopologyChanged: n.Network.TopologyChanged}
 	splitter := &steering.Splitter{Node: steered, Peers: others}
 	dropper := &steering.Dropper{Node: steered, Peers: others}
 	again := secondpass.New(secondpass.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger, Layout: n.layout, Router: n.router, Peers: others, Replicas: n.replicas,
-		Pool: n.searcher.Pool(), Searchers: n.searchWorkers(), Decision: n.intake.Decision, Dropped: n.searcher.Dropped,
+		Pool: n.searcher.Pool(), Index: models.Index, Lengths: n.intake.Lengths, Searchers: n.searchWorkers(), Decision: n.intake.Decision, Dropped: n.searcher.Dropped,
 	})
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas, SecondPass: again,
 		Days:       daybook.In(n.FS, n.Dir),
 		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts(), dropper.Alerts()) }, Describe: n.Network.Describe,
-		ReadersMissingSplits: n.feeds.ReadersMissingSplits, SpareMemory: n.spareMemory,
+		ReadersMissingSplits: n.feeds.ReadersMissingSplits, Forwarders: n.feeds.Forwarders, SpareMemory: n.spareMemory, MostReplicas: n.mostReplicas,
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats, steered.RemindOfRecovery,
+	n.tasks = append(n.tasks, hosted.Upkeep(n.replicas)...)
+	n.tasks = append(n.tasks, n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats, steered.RemindOfRecovery,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys, admin.Service{Node: n.admin}.LeaveOldLevels, again.Run, again.MeasureReach, n.layout.Run, func(ctx context.Context) {
 		n.layout.Seek(ctx, func() bool { return len(n.router.Alive()) == 0 })
@@ -169,13 +173,17 @@ func (n *Node) openFront() {
 		},
 	})
 	n.router = routing.New(routing.Config{
-		Process: n.Process, Mesh: n.mesh, Self: n.ID, Topology: n.layout.Get,
+		Process: n.Process, Mesh: n.mesh, Self: n.ID, Topology: n.layout.Get, Rerouted: func() { n.pulse.Rerouted() },
 		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group, n.pulse.Idle()) },
 	})
+	late := lateanswers.New(lateanswers.Node{Process: n.Process, Shards: n.router.Map, Execute: n.router.Execute,
+		Counts: func() bool { return topology.Has(n.layout.Get(), levels.CountedRetries) }})
+	n.tasks = append(n.tasks, late.Run)
 	n.intake = intake.New(intake.Config{
 		Process: n.Process, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
-		Servers: n.layout.Servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
-		AddSignals: n.addSignals,
+		Servers: n.layout.Servers, SameZone: func() []string { return topology.SameZone(n.layout.Get(), n.ID) },
+		Acked: n.metrics.Acked, Refused: n.metrics.Refused, LateAnswers: late.Add,
+		AddSignals: n.addSignals, NextPulse: func() (in, period time.Duration) { return n.pulse.Next() },
 	})
 }
 
@@ -209,18 +217,23 @@ func (n *Node) searchWorkers() int { return max(1, n.Cores/2) }
 // Importing reports whether meters are being registered in bulk.
 func (n *Node) Importing() bool { return n.replicas.Importing() }
 
-func (n *Node) mostReplicas() uint32 {
-	if n.MemoryUsed == nil {
+// memoryNeeded is 0 if it is unknown. It counts what meters that were registered have yet to take, or an import could pass what fits.
+func (n *Node) memoryNeeded() uint64 {
+	if n.MemoryUsed == nil || n.MemoryUsed() == 0 {
 		return 0
 	}
-	return space.MostReplicas(n.Memory, n.MemoryUsed(), len(n.replicas.Live()))
+	return n.MemoryUsed() + n.replicas.BytesToCome()
+}
+
+func (n *Node) mostReplicas() uint32 {
+	return space.MostReplicas(n.Memory, n.memoryNeeded(), len(n.replicas.Live()))
 }
 
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.atLeast(admit.Batch), Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse, Searching: n.searcher.Pool().Searching,
-		Unsettled: func() time.Duration { return max(n.router.ReroutedAt(), n.replicas.BehindAt()) },
+		BehindAt: n.replicas.BehindAt,
 		Gather: func() int {
 			defer n.router.SendNotes()
 			defer n.searcher.SendWanted()
@@ -284,9 +297,4 @@ func (n *Node) awaitFailure(ctx context.Context) error {
 	return nil
 }
 
-func (n *Node) spareMemory() *uint64 {
-	if n.MemoryUsed == nil {
-		return nil
-	}
-	return space.SpareMemory(n.Memory, n.MemoryUsed())
-}
+func (n *Node) spareMemory() *uint64 { return space.SpareMemory(n.Memory, n.memoryNeeded()) }

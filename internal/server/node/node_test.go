@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/absence"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -91,7 +92,7 @@ func TestANodeThatIsCutOffGivesBackItsReportsAtOnce(t *testing.T) {
 func TestANodeStartsAGroupThatAsksForItsVote(t *testing.T) {
 	const metadata = 1
 	n := newUnplugged(t)
-	placer := &steering.Placer{Node: n.watcher.Node, Watcher: n.watcher, DeadAfter: time.Hour, TopologyChanged: func() {}}
+	placer := &steering.Placer{Node: n.watcher.Node, Watcher: n.watcher, Absences: absence.NewJudge(time.Hour), TopologyChanged: func() {}}
 	placer.Step(t.Context())
 	if n.replicas.Get(metadata) != nil {
 		t.Fatal("it started a group that is placed elsewhere")

@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/admin"
 	"fernmoor.example/reweave/internal/server/feedserver"
@@ -19,10 +18,11 @@ import (
 
 // Register adds the node's gRPC services to a server, which must check who calls.
 func (n *Node) Register(server grpc.ServiceRegistrar) {
-	api.RegisterStationServer(server, stationService{intake: n.intake})
+	api.RegisterStationServer(server, stationService{intake: n.intake, topology: n.Topology})
 	api.RegisterFeedServer(server, n.feeds)
 	api.RegisterAdminServer(server, admin.Service{Node: n.admin})
 	control.RegisterPeerServer(server, admin.PeerService{Node: n.admin})
+	control.RegisterSchedulerServer(server, admin.SchedulerService{Node: n.admin})
 }
 
 // Backup returns the service that gives out whole shards, keys and all.
@@ -66,15 +66,16 @@ func (n *Node) Meet(histories []*api.History) { n.layout.Meet(histories) }
 
 type stationService struct {
 	api.UnimplementedStationServer
-	intake *intake.Intake
+	intake   *intake.Intake
+	topology func() *api.Topology
 }
 
 func (s stationService) Offer(stream api.Station_OfferServer) error {
-	id, _, err := pki.Caller(stream.Context())
+	from, err := intake.CallSource(s.topology(), stream)
 	if err != nil {
 		return err
 	}
-	return s.intake.ServeGRPC(id.StationEUI(), stream)
+	return s.intake.ServeGRPC(from, stream)
 }
 
 // transport is the replica layer's way to its peers.

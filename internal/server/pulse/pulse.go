@@ -30,9 +30,9 @@ type Config struct {
 	Period time.Duration
 	// Strained reports whether reports queue for several periods anyway.
 	Strained func() bool
-	// Unsettled returns when some group last changed its leader, or a leader here had work left over from its turn.
-	Unsettled func() time.Duration
-	Self      uint32
+	// BehindAt returns when a leader here last had work left over from its turn.
+	BehindAt func() time.Duration
+	Self     uint32
 	// Living returns the nodes that answer, this one included.
 	Living func() []uint32
 	// RoundTrip returns how long a message to a node and its answer take, if that is known.
@@ -53,14 +53,16 @@ type Config struct {
 
 // Pulse is one node's.
 type Pulse struct {
-	cfg       Config
-	roll      rollCall
-	step      step
-	pace      pace
-	proposing sync.Mutex
-	quickened chan struct{}
-	roused    atomic.Bool
-	answered  bool // receipts have fallen due in this pulse; Run's own
+	cfg        Config
+	roll       rollCall
+	step       step
+	pace       pace
+	proposing  sync.Mutex
+	quickened  chan struct{}
+	roused     atomic.Bool
+	reroutedAt atomic.Int64 // a time of the process
+	schedule   atomic.Pointer[schedule]
+	answered   bool // receipts have fallen due in this pulse; Run's own
 }
 
 // New returns a pulse that begins with Run.
@@ -85,7 +87,16 @@ const unsettledFor = 500 * time.Millisecond
 
 func (p *Pulse) steady(g gear) bool { return g > idle && !p.unsettled() }
 
-func (p *Pulse) unsettled() bool { return p.cfg.Process.Now()-p.cfg.Unsettled() < unsettledFor }
+func (p *Pulse) unsettled() bool {
+	return p.rerouting() || p.cfg.Process.Now()-p.cfg.BehindAt() < unsettledFor
+}
+
+func (p *Pulse) rerouting() bool {
+	return p.cfg.Process.Now()-time.Duration(p.reroutedAt.Load()) < unsettledFor
+}
+
+// Rerouted says that some group has lost or changed its leader. It never blocks.
+func (p *Pulse) Rerouted() { p.reroutedAt.Store(int64(p.cfg.Process.Now())) }
 
 // proposeEvery returns the time between the leaders' turns, after the first.
 func (p *Pulse) proposeEvery(g gear, period time.Duration) time.Duration {
@@ -106,6 +117,7 @@ func (p *Pulse) Run(ctx context.Context) {
 		wish, g := p.pace.shift(clock.Now(), strained)
 		period := p.period(g, strained)
 		next := p.step.next(clock.Wall(), period, 0)
+		p.schedule.Store(&schedule{clock.Now() + next.Sub(clock.Wall()), period})
 		if g == idle {
 			p.cfg.Rouse(p.rouse)
 		} else if g > was {
@@ -156,6 +168,10 @@ func (p *Pulse) rest(ctx context.Context, g gear, period time.Duration, next tim
 		if waiting := p.roll.close(next.Add(-period / 8)); !waiting && steady && !p.unsettled() {
 			p.awaitSearch(ctx, at, period)
 		}
+		if p.rerouting() && !p.cfg.Strained() { // a lost node's stations bring reports that are late already
+			p.pace.count(p.cfg.Process.Now(), p.cfg.Gather())
+			p.cfg.Tell(nil, next.Sub(at), false)
+		}
 		p.propose()
 	}
 }
@@ -176,6 +192,18 @@ func (p *Pulse) awaitSearch(ctx context.Context, half time.Time, period time.Dur
 	for late := period / 16; late <= period/4 && (!p.answered || p.cfg.Searching()); late += period / 16 {
 		p.await(ctx, half.Add(late))
 	}
+}
+
+// schedule has the time of the next pulse, on the monotonic clock.
+type schedule struct{ next, period time.Duration }
+
+// Next returns how soon the stations will be read, and how often. It returns zeros while each report is read as it comes.
+func (p *Pulse) Next() (in, period time.Duration) {
+	s := p.schedule.Load()
+	if s == nil || p.Idle() {
+		return 0, 0
+	}
+	return ((s.next-p.cfg.Process.Now())%s.period + s.period) % s.period, s.period
 }
 
 // Quickened signals that the load has risen to a higher gear.

@@ -73,7 +73,7 @@ func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
 		living = append(living, id+1)
 		n.Pulse = New(Config{
 			Process: process, Self: id + 1, Living: func() []uint32 { return living }, Answered: answered,
-			Strained: func() bool { return false }, Unsettled: func() time.Duration { return -time.Hour },
+			Strained: func() bool { return false }, BehindAt: func() time.Duration { return -time.Hour },
 			RoundTrip: func(uint32) (time.Duration, bool) { return 0, true }, Rouse: func(wake func()) { n.wake = wake },
 			Gather: func() int {
 				reports := int(n.waiting)
@@ -180,6 +180,40 @@ func TestTheSecondTurnWaitsALittleForTheSearch(t *testing.T) {
 		world.Run(time.Second, func() bool { return n.proposes > proposes })
 		if at := world.Now() - began; (at - want).Abs() > ms {
 			t.Errorf("after a search of %v, the second turn came at %v, want %v", searches, at, want)
+		}
+	}
+}
+
+func TestStationsAreReadOftenWhileLeadersChange(t *testing.T) {
+	world := virtual.NewWorld(1)
+	n := startNodes(world, 3)[0]
+	n.rate = 30_000
+	gathersIn := func(d time.Duration) int {
+		before := n.gathers
+		world.Run(d, func() bool { return false })
+		return n.gathers - before
+	}
+	gathersIn(time.Second)
+	n.Rerouted()
+	if during, after := gathersIn(unsettledFor), gathersIn(unsettledFor); during < 40 || after > 10 {
+		t.Errorf("it read them %d times during a change, and %d times in as long after it", during, after)
+	}
+}
+
+func TestNextSaysWhenTheStationsWillBeRead(t *testing.T) {
+	world := virtual.NewWorld(1)
+	n := startNodes(world, 3)[1]
+	if world.Run(time.Second, func() bool { return false }); n.gathers == 0 {
+		t.Fatal("it has not begun")
+	} else if _, period := n.Next(); period != 0 {
+		t.Errorf("an idle node has its stations wait for a pulse of %v", period)
+	}
+	for _, n.rate = range []float64{300, 2000, 30_000} {
+		world.Run(1013*ms, func() bool { return false })
+		in, _ := n.Next()
+		began, gathers := world.Now(), n.gathers
+		if world.Run(time.Second, func() bool { return n.gathers > gathers }); (world.Now() - began - in).Abs() > ms/2 {
+			t.Errorf("at %v reports a second, it said %v and took %v", n.rate, in, world.Now()-began)
 		}
 	}
 }

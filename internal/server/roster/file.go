@@ -28,7 +28,9 @@ type file struct {
 	savedAt time.Time
 }
 
-func empty() *Roster { return &Roster{stations: map[uint64]*station{}, holders: map[holding]*holder{}} }
+func empty() *Roster {
+	return &Roster{stations: map[uint64]*station{}, holders: holders{}, occasional: holders{}}
+}
 
 // Merged returns one roster for a backup, of the nodes' statuses with detail and the whole cluster's traffic.
 func Merged(nodes []*api.NodeStatus, all *api.ReportsSince, now time.Time) *api.NodeStatus {
@@ -36,11 +38,16 @@ func Merged(nodes []*api.NodeStatus, all *api.ReportsSince, now time.Time) *api.
 	for _, node := range nodes {
 		r.merge(node)
 	}
+	for _, s := range r.stations {
+		s.resending = nil
+	}
 	if len(r.holders) == 0 && r.newestStep == 0 {
 		r.inferHolders()
 	}
 	r.clusterReports = all
-	return r.stored(now)
+	merged := r.stored(now)
+	sortHolders(merged.Credentials.Holders)
+	return merged
 }
 
 // inferHolders is for nodes of release 0.4, which list no holders before the first rotation. Each station has a credential
@@ -100,7 +107,7 @@ func (r *Roster) stored(now time.Time) *api.NodeStatus {
 	stored := &api.NodeStatus{
 		EarlierReports: r.all.reports, EarlierS: r.all.seconds, StoppedUnixMs: now.UnixMilli(), ClusterReports: r.clusterReports,
 		Stations:    r.listStations(func(uint64, *station) bool { return true }),
-		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(string, *holder) bool { return true })},
+		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.holders.list(now, func(*holder) bool { return true })},
 	}
 	for _, h := range stored.Credentials.Holders {
 		h.Connected = false

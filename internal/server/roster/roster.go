@@ -10,11 +10,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -25,7 +25,9 @@ const Memory = 30 * 24 * time.Hour
 type Roster struct {
 	mu       sync.Mutex
 	stations map[uint64]*station
-	holders  map[holding]*holder
+	holders  holders
+	// occasional has those of them that are no stations. Every status asks for these, and stations may be tens of thousands.
+	occasional holders
 	// newestStep is the latest step of the authority's rotations that anyone has told of.
 	newestStep uint32
 	// earlier is the traffic of this node's earlier runs, and all has this run's too.
@@ -48,6 +50,8 @@ type traffic struct {
 type station struct {
 	position *api.Position
 	lastMs   int64
+	// resending is its answer to this cluster's restore. A backup leaves that out.
+	resending *api.Resending
 	// elsewhere means that another node has a connection to it, and so speaks for it.
 	elsewhere bool
 }
@@ -58,6 +62,8 @@ type holding struct {
 	step     uint32
 	serial   string
 }
+
+type holders map[holding]*holder
 
 type holder struct {
 	expiresUnix int64
@@ -109,6 +115,9 @@ func (r *Roster) mergeHolder(told *api.Holder) *holder {
 	if h == nil {
 		h, r.news = new(holder), true
 		r.holders[key] = h
+		if isOccasional(key.identity) {
+			r.occasional[key] = h
+		}
 	}
 	h.expiresUnix, h.lastMs = max(h.expiresUnix, told.ExpiresUnix), max(h.lastMs, told.LastSeenUnixMs)
 	r.mergeStep(told.Step)
@@ -124,6 +133,9 @@ func (r *Roster) mergeStation(told *api.StationStatus) *station {
 	}
 	if s != nil && told.LastReportUnixMs >= s.lastMs {
 		s.lastMs, s.position = told.LastReportUnixMs, cmp.Or(told.Position, s.position)
+	}
+	if s != nil {
+		s.resending = topology.BetterAnswer(s.resending, told.Resending)
 	}
 	return s
 }
@@ -165,7 +177,9 @@ func (r *Roster) Learn(self uint32, cluster *api.ClusterStatus, now time.Time) {
 	}
 	oldest := now.Add(-Memory).UnixMilli()
 	maps.DeleteFunc(r.stations, func(_ uint64, s *station) bool { return s.lastMs < oldest })
-	maps.DeleteFunc(r.holders, func(_ holding, h *holder) bool { return h.lastMs < oldest && h.connections == 0 })
+	for _, some := range []holders{r.holders, r.occasional} {
+		maps.DeleteFunc(some, func(_ holding, h *holder) bool { return h.lastMs < oldest && h.connections == 0 })
+	}
 }
 
 func (r *Roster) merge(node *api.NodeStatus) {
@@ -195,23 +209,26 @@ func (r *Roster) Describe(status *api.NodeStatus, whole bool, now time.Time) {
 		listed[live.Station] = true
 		if s := r.stations[live.Station]; s != nil {
 			live.LastReportUnixMs, live.Position = max(live.LastReportUnixMs, s.lastMs), cmp.Or(live.Position, s.position)
+			live.Resending = topology.BetterAnswer(live.Resending, s.resending)
 		}
 	}
 	status.Stations = append(status.Stations, r.listStations(func(eui uint64, s *station) bool { return !listed[eui] && (whole || !s.elsewhere) })...)
 
 	r.mergeStep(status.Credentials.OwnStep)
 	status.Credentials.NewestStep = r.newestStep
-	status.Credentials.Holders = r.listHolders(now, func(_ string, h *holder) bool { return whole || h.connections > 0 || !h.elsewhere })
+	status.Credentials.Holders = r.holders.list(now, func(h *holder) bool { return whole || h.connections > 0 || !h.elsewhere })
+	sortHolders(status.Credentials.Holders)
 }
 
 // isOccasional is false for a station, which is connected whenever it runs.
-func isOccasional(identity string) bool { return !strings.HasPrefix(identity, string(pki.Station)+":") }
+func isOccasional(identity string) bool { return !pki.RoleIn(identity).OffersReports() }
 
 // Occasional returns the last credential seen of each consumer and admin that has no connection here, such as a nightly job.
 func (r *Roster) Occasional(now time.Time) []*api.Holder {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	all := r.listHolders(now, func(identity string, _ *holder) bool { return isOccasional(identity) })
+	all := r.occasional.list(now, func(*holder) bool { return true })
+	sortHolders(all)
 	slices.SortStableFunc(all, func(a, b *api.Holder) int {
 		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.LastSeenUnixMs, a.LastSeenUnixMs))
 	})
@@ -222,24 +239,28 @@ func (r *Roster) Occasional(now time.Time) []*api.Holder {
 func (r *Roster) listStations(wanted func(uint64, *station) bool) (list []*api.StationStatus) {
 	for eui, s := range r.stations {
 		if wanted(eui, s) {
-			list = append(list, &api.StationStatus{Station: eui, Position: s.position, LastReportUnixMs: s.lastMs})
+			list = append(list, &api.StationStatus{Station: eui, Position: s.position, LastReportUnixMs: s.lastMs, Resending: s.resending})
 		}
 	}
 	slices.SortFunc(list, func(a, b *api.StationStatus) int { return cmp.Compare(a.Station, b.Station) })
 	return list
 }
 
-func (r *Roster) listHolders(now time.Time, wanted func(string, *holder) bool) (list []*api.Holder) {
-	for key, h := range r.holders {
+// list gives them in no order.
+func (hs holders) list(now time.Time, wanted func(*holder) bool) (list []*api.Holder) {
+	for key, h := range hs {
 		if h.connections > 0 {
 			h.lastMs = max(h.lastMs, now.UnixMilli())
 		}
-		if wanted(key.identity, h) {
+		if wanted(h) {
 			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: key.serial, ExpiresUnix: h.expiresUnix, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
 		}
 	}
+	return list
+}
+
+func sortHolders(list []*api.Holder) {
 	slices.SortFunc(list, func(a, b *api.Holder) int {
 		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(a.Step, b.Step), cmp.Compare(a.Serial, b.Serial))
 	})
-	return list
 }

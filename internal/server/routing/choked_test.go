@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
@@ -35,7 +34,7 @@ func TestRequestsGoRoundAChokedLink(t *testing.T) {
 	}
 	meshes[1].SetPeers([]uint32{2})
 	meshes[2].SetPeers([]uint32{1})
-	v := newView(loop.System, 1, oneShard, meshes[1])
+	v := newView(1, oneShard, meshes[1])
 	v.Hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 9}}})
 	way := func() uint32 {
 		v.FindGoBetween([]uint32{2, 3}, map[uint32]*control.Beacon{3: {GoBetween: true}})

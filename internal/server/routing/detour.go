@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -77,6 +78,9 @@ func (r *Router) passOn(q Request, group int) {
 	if r.pauses.Recent(r.cfg.Process, timing.Store) {
 		q.Decline()
 		return
+	}
+	if reports, dating, found := record.CutDating(q.Body); found && q.Kind == Store {
+		q.Body = record.Dating{UnixMs: dating.UnixMs, At: q.DatedAt}.Append(reports)
 	}
 	r.post(group, call{kind: q.Kind, body: q.Body, moved: q.Decline, done: func(reply []byte, ok bool) {
 		if ok {

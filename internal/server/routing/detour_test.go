@@ -5,12 +5,11 @@ import (
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/route"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
 func TestRequestsGoRoundASilentLink(t *testing.T) {
-	v := newView(loop.System, 1, oneShard, mesh.New(mesh.Config{}))
+	v := newView(1, oneShard, mesh.New(mesh.Config{}))
 	v.Hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 9}}})
 	for _, vouches := range []bool{true, false} {
 		if v.FindGoBetween([]uint32{2, 3}, map[uint32]*control.Beacon{3: {GoBetween: vouches}}) {

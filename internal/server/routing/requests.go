@@ -11,16 +11,15 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
-// Store sends reports to their shard, with the time appended, and calls done exactly once.
+// Store sends reports to their shard, and calls done exactly once.
 func (r *Router) Store(number int, reports []byte, done func(intake.Outcome)) {
-	r.send(number, call{kind: Store, body: record.AppendSent(reports, r.cfg.Process.Wall().UnixMilli()), moved: func() { done(intake.Outcome{Moved: true}) }, done: func(reply []byte, ok bool) {
+	r.send(number, call{kind: Store, body: reports, moved: func() { done(intake.Outcome{Moved: true}) }, done: func(reply []byte, ok bool) {
 		if !ok || len(reply) == 0 {
 			done(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE})
 			return
@@ -64,6 +63,10 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
+	if command.GetErase() != nil { // a clock that is ahead must not make it cover later reports
+		earliest, _ := r.mesh.TimesOfDay()
+		command = &control.Command{Op: command.Op, Ticket: command.Ticket, UnixMs: min(command.UnixMs, earliest.UnixMilli())}
+	}
 	var reply []byte
 	served, moved, done := false, false, make(chan struct{})
 	c := call{kind: Execute, body: control.Encode(command), done: func(body []byte, ok bool) {
@@ -92,6 +95,12 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 		return nil, status.Error(codes.Internal, err.Error())
 	}
 	return result, status.Error(codes.Code(result.Code), result.Error)
+}
+
+// LatestUnixMs returns the latest time of day that any node shows.
+func (r *Router) LatestUnixMs() int64 {
+	_, latest := r.mesh.TimesOfDay()
+	return latest.UnixMilli()
 }
 
 // EncodeResult puts a failure in place of a result that the mesh cannot carry.

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -45,6 +46,8 @@ type Config struct {
 	Topology func() *api.Topology
 	// Accept gives a request to this node's replica of a group, and reports false if it cannot.
 	Accept func(r Request, group int) bool
+	// Rerouted, if set, is told when some node gains or loses a group. It must not block.
+	Rerouted func()
 }
 
 // Router is safe for concurrent use.
@@ -72,10 +75,9 @@ type call struct {
 
 // New returns a router that knows of no leader.
 func New(cfg Config) *Router {
-	return &Router{
-		View: newView(cfg.Process, cfg.Self, cfg.Topology, cfg.Mesh), cfg: cfg,
-		core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
-	}
+	view := newView(cfg.Self, cfg.Topology, cfg.Mesh)
+	view.rerouted = cfg.Rerouted
+	return &Router{View: view, cfg: cfg, core: route.NewRouter[call](cfg.Process.Uint64() >> 1)}
 }
 
 func (r *Router) send(group int, c call, timeout time.Duration) (id uint64) {
@@ -109,7 +111,7 @@ func (r *Router) withdraw(id uint64) *route.Request[call] {
 func (r *Router) dispatch(s route.Send[call], late bool) {
 	c := s.Payload
 	if s.To.Node == r.self {
-		r.receive(Request{router: r, From: r.self, id: s.ID, Term: s.To.Term, Kind: c.kind, Body: c.body}, s.Group)
+		r.receive(Request{router: r, From: r.self, id: s.ID, Term: s.To.Term, Kind: c.kind, Body: c.body, DatedAt: record.DatingOf(c.body).At}, s.Group)
 		return
 	}
 	var head [requestHeader]byte
@@ -133,13 +135,14 @@ func (r *Router) HearRequest(from uint32, body []byte) {
 		le := binary.LittleEndian
 		q := Request{router: r, From: from, id: le.Uint64(body), Term: le.Uint64(body[8:]), Kind: Kind(body[20]), Body: body[requestHeader:]}
 		if q.Kind == Store {
-			q.turn = r.owed.add(from)
+			q.turn, q.DatedAt = r.owed.add(from), r.mesh.OwnTime(from, record.DatingOf(q.Body).At)
 		}
 		r.receive(q, int(le.Uint32(body[16:])))
 	}
 }
 
 func (r *Router) receive(q Request, group int) {
+	q.CameAt = r.cfg.Process.Now()
 	switch {
 	case group < 0 || group >= topology.MaxGroups:
 		q.Decline()
@@ -209,6 +212,10 @@ type Request struct {
 	Term uint64
 	Kind Kind
 	Body []byte
+	// DatedAt is the moment of a Store's record.Dating, on this node's clock.
+	DatedAt time.Duration
+	// CameAt is when it reached this node.
+	CameAt time.Duration
 
 	router *Router
 	id     uint64

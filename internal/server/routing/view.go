@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -22,7 +21,6 @@ import (
 // who leads each group. It guides requests and is never relied on for safety.
 type View struct {
 	self    uint32
-	process loop.Process
 	mesh    *mesh.Mesh
 	changed chan struct{}
 
@@ -37,12 +35,12 @@ type View struct {
 	// goBetween is a peer that reaches the leaders that this node does not; or 0.
 	goBetween atomic.Uint32
 	living    atomic.Pointer[[]uint32]
-	rerouted  atomic.Int64 // a time of the process
+	rerouted  func() // may be nil
 }
 
-func newView(p loop.Process, self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
+func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 	v := &View{
-		process: p, self: self, mesh: m, changed: make(chan struct{}, 1), topology: top,
+		self: self, mesh: m, changed: make(chan struct{}, 1), topology: top,
 		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
@@ -125,11 +123,10 @@ func (v *View) reroute() {
 	}
 	v.leaders.Store(new(route.Leaders(topology.MaxGroups, claims)))
 	v.remap()
-	v.rerouted.Store(int64(v.process.Now()))
+	if v.rerouted != nil {
+		v.rerouted()
+	}
 }
-
-// ReroutedAt returns when some node last gained or lost a group.
-func (v *View) ReroutedAt() time.Duration { return time.Duration(v.rerouted.Load()) }
 
 // Hear takes a peer's beacon.
 func (v *View) Hear(from uint32, beacon *control.Beacon) {

@@ -7,7 +7,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
@@ -17,7 +16,7 @@ func TestAChildsLeaderSealsItsParentForGood(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	v := newView(loop.System, 1, func() *api.Topology { return top }, mesh.New(mesh.Config{}))
+	v := newView(1, func() *api.Topology { return top }, mesh.New(mesh.Config{}))
 	expect := func(when string, live ...int) {
 		t.Helper()
 		if got := v.Map().Live(); !slices.Equal(got, live) {

@@ -13,7 +13,7 @@ import (
 func (s *Searcher) Seek(stray *control.Stray) (referred bool) {
 	lengths := s.node.Intake.Lengths()
 	for r := range record.Reports(stray.Report) {
-		for _, addr := range search.Addresses(s.node.Historian.Index, lengths, r.Frame()) {
+		for _, addr := range search.Addresses(s.node.Historian.Index, lengths, r) {
 			stray.Sender = uint32(addr)
 			s.refer(stray)
 			referred = true

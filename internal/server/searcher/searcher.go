@@ -4,7 +4,6 @@ package searcher
 import (
 	"sync/atomic"
 
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
@@ -83,7 +82,7 @@ func (s *Searcher) sendStray(to uint32, stray *control.Stray) {
 // Gather takes another node's stray.
 func (s *Searcher) Gather(from uint32, stray *control.Stray) {
 	for r := range record.Reports(stray.Report) {
-		if l := r.Layout(s.cfg.Format); l != nil && l.Profile() != frame.Plain {
+		if r.Layout(s.cfg.Format) != nil {
 			s.pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: r, Origin: from})
 		}
 	}

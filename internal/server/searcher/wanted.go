@@ -102,7 +102,7 @@ func (s *Searcher) lookUp(copies []wantedCopy) {
 	for i, c := range copies {
 		hashes = arrivals.AppendHashes(hashes, c.report.Frame())
 		if s.node.Historian.Predicts() {
-			queries = search.Queries(queries, index, lengths, c.report.Frame())
+			queries = search.Queries(queries, index, lengths, c.report)
 		}
 		ends[i+1] = len(queries)
 	}

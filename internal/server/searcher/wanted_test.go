@@ -47,7 +47,7 @@ func FuzzWanted(f *testing.F) {
 	index, delivered, format := history.NewIndex(), arrivals.New(), frame.Default()
 	f.Fuzz(func(t *testing.T, list []byte) {
 		for _, c := range parseWanted(list) {
-			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, c.report.Frame()); len(found) > 0 {
+			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, c.report); len(found) > 0 {
 				t.Errorf("an empty index knows %v", found)
 			}
 			if layout := c.report.Layout(format); layout != nil {

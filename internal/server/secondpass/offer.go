@@ -149,7 +149,10 @@ func (r *round) send(ctx context.Context, reports []*control.Unexplained) (refus
 }
 
 // SearchAgain gives this node's leaders the reports of any node's round.
-func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRequest) *control.SearchAgainReply {
+func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRequest) (*control.SearchAgainReply, error) {
+	if err := w.oweSweeps(ctx, request); err != nil {
+		return nil, err
+	}
 	reply, byShard := &control.SearchAgainReply{Start: w.start, Dropped: w.Dropped()}, map[int][]*control.Unexplained{}
 	for _, u := range request.Reports {
 		for r := range record.Reports(u.GetReport()) {
@@ -166,7 +169,7 @@ func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRe
 		}
 		reply.Refused = append(reply.Refused, refused...)
 	}
-	return reply
+	return reply, nil
 }
 
 // offerTo returns the reports that a shard's leader has not taken, which after an error are all.

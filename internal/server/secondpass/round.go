@@ -10,6 +10,8 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -21,8 +23,8 @@ import (
 const (
 	// A round reads passes until it has mostSeeds reports, or for readFor.
 	mostSeeds, readFor = 1 << 15, 10 * time.Second
-	// A copy whose address is damaged may lie in any shard, and nothing but a search ties it to new keys. So those have the
-	// newest verdicts of every shard searched. All of them would take hours. Among the recent ones, siblings are sought whatever their times.
+	// Keys usually come just after their meter's first frames, so they have the newest verdicts of every shard
+	// searched without waiting for a sweep. Among the recent ones, siblings are sought whatever their times.
 	newest, recent = 1 << 10, 1 << 16
 	// At over fewAddrs, strangers' frames show one of a pass's addresses so often that those which look foreign are left out.
 	fewAddrs = 1 << 12
@@ -35,10 +37,11 @@ type round struct {
 	worked time.Duration // all its time but the waits
 
 	isNoise func(record.Report, *frame.Layout) bool
-	// late has the reports that came late, which may lack a sibling, or lie behind their meters' counters. keyed has those that new keys may explain.
-	late, keyed []*control.Unexplained
-	intact      map[*owed][]*control.Unexplained
-	seeds       int
+	// late has the reports that came late, which may lack a sibling, or lie behind their meters' counters. keyed has those that new keys may explain,
+	// and newest those that are searched just for coming shortly before the keys. swept has all others that a sweep has read.
+	late, keyed, newest, swept []*control.Unexplained
+	intact                     map[*owed][]*control.Unexplained
+	seeds                      int
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -65,8 +68,16 @@ func (r *round) workedSince(began time.Duration) { r.worked += r.Process.Now() -
 // read takes a page of each pass in turn.
 func (r *round) read(ctx context.Context) error {
 	r.intact = map[*owed][]*control.Unexplained{}
-	if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.NewKeys && o.Advances == 0 }) {
-		if err := r.inAllShards(ctx, &control.UnexplainedQuery{Wide: newest}, func(u *control.Unexplained) { r.addKeyed(u, false) }); err != nil {
+	if slices.ContainsFunc(r.owed, (*owed).isNews) {
+		err := r.inAllShards(ctx, &control.UnexplainedQuery{Wide: newest}, func(u *control.Unexplained) {
+			if !r.looksForeign(u) {
+				r.newest = append(r.newest, u)
+			}
+		})
+		if err == nil {
+			err = r.callForSweeps(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -91,14 +102,7 @@ func (r *round) readPage(ctx context.Context, o *owed) error {
 	for range o.Up {
 		source, _ = shards.Parent(source)
 	}
-	q := &control.UnexplainedQuery{Shard: uint32(source), To: o.To, Wide: o.Wide, IntactPrefixes: o.dropped}
-	for _, addr := range o.Addrs {
-		q.Addrs = append(q.Addrs, uint32(addr))
-	}
-	if o.Cause == passes.LateCopies {
-		q.Late, q.Within = true, o.To-o.From
-	}
-	page, err := r.page(ctx, q)
+	page, err := r.page(ctx, o.query(source))
 	if err != nil {
 		return err
 	}
@@ -107,13 +111,35 @@ func (r *round) readPage(ctx context.Context, o *owed) error {
 			r.addSeed(o, u)
 		}
 	}
-	o.moved, o.To, o.Wide = true, page.From, o.Wide-min(o.Wide, page.To-page.From)
-	if _, split := shards.Parent(source); page.Last && split && o.Cause == passes.NewKeys {
+	o.moved, o.To = true, page.From
+	if _, split := shards.Parent(source); page.Last && split && o.Cause != passes.LateCopies {
 		o.Up, o.To = o.Up+1, passes.End
 	} else {
 		o.done = page.Last
 	}
 	return nil
+}
+
+// query asks a shard for the pass's next page.
+func (o *owed) query(shard int) *control.UnexplainedQuery {
+	q := &control.UnexplainedQuery{Shard: uint32(shard), To: o.To}
+	if o.ForAll || o.Cause == passes.Sweep {
+		q.Wide = passes.End
+	}
+	if o.Cause == passes.NewKeys {
+		q.Addrs, q.IntactPrefixes = appendAddrs(q.Addrs, o.Addrs), o.dropped
+	}
+	if o.Cause == passes.LateCopies {
+		q.Late, q.Within = true, o.To-o.From
+	}
+	return q
+}
+
+func appendAddrs[To, From ~uint32](dst []To, addrs []From) []To {
+	for _, addr := range addrs {
+		dst = append(dst, To(addr))
+	}
+	return dst
 }
 
 func (w *Worker) shownBy(u *control.Unexplained) (*frame.Layout, frame.NwkAddr) {
@@ -123,20 +149,17 @@ func (w *Worker) shownBy(u *control.Unexplained) (*frame.Layout, frame.NwkAddr) 
 
 func (r *round) addSeed(o *owed, u *control.Unexplained) {
 	r.seeds++
-	switch layout, addr := r.shownBy(u); {
+	layout, addr := r.shownBy(u)
+	switch _, named := slices.BinarySearch(o.Addrs, addr); {
 	case unexplained.IsIntact(u.Report, layout):
 		r.intact[o] = append(r.intact[o], u)
 	case o.Cause == passes.LateCopies:
 		r.late = append(r.late, u)
-	default:
-		_, named := slices.BinarySearch(o.Addrs, addr)
-		r.addKeyed(u, named && len(o.Addrs) <= fewAddrs)
-	}
-}
-
-// addKeyed leaves out a report that looks foreign, unless its address speaks for it.
-func (r *round) addKeyed(u *control.Unexplained, named bool) {
-	if named || !r.looksForeign(u) {
+	case o.Cause == passes.Sweep && !o.ForAll:
+		if !named && !r.looksForeign(u) { // the keys' own pass has those that it names
+			r.swept = append(r.swept, u)
+		}
+	case named && len(o.Addrs) <= fewAddrs || !r.looksForeign(u): // its address may speak for one that looks foreign
 		r.keyed = append(r.keyed, u)
 	}
 }
@@ -147,12 +170,22 @@ func (r *round) looksForeign(u *control.Unexplained) bool {
 	}
 	defer r.workedSince(r.Process.Now())
 	layout, _ := r.shownBy(u)
-	return r.isNoise(u.Report, layout)
+	return r.isNoise(u.Report, layout) && len(r.sendersOf(u)) == 0
+}
+
+// sendersOf returns the addresses of the meters that history expects to have sent a report, the one that it shows included.
+func (w *Worker) sendersOf(u *control.Unexplained) []frame.NwkAddr {
+	queries := search.Queries(make([]history.Query, 0, 32), w.Index, w.Lengths(), u.Report)
+	for i := range queries {
+		queries[i] = queries[i].AtAnyAddress()
+	}
+	return w.Index.Senders(nil, queries)
 }
 
 // join returns the groups that are worth a search, with the siblings that any shard has for them.
 func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
-	seeds := slices.Concat(r.keyed, r.late)
+	older := slices.Concat(r.keyed, r.late, r.swept)
+	seeds := slices.Concat(r.newest, older)
 	if len(seeds) == 0 {
 		return nil, nil
 	}
@@ -160,10 +193,10 @@ func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
 	if err := r.inAllShards(ctx, &control.UnexplainedQuery{Bands: unexplained.SiblingsOf(seeds, 0).Bands, Within: recent}, join.Add); err != nil {
 		return nil, err
 	}
-	if len(r.late) > 0 {
+	if len(older) > 0 {
 		nodes, err := r.survey(ctx)
 		if err == nil {
-			err = r.inAllShards(ctx, unexplained.SiblingsOf(r.late, nodes.skew), join.Add)
+			err = r.inAllShards(ctx, unexplained.SiblingsOf(older, nodes.skew), join.Add)
 		}
 		if err != nil {
 			return nil, err
@@ -173,9 +206,9 @@ func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
 	for _, u := range r.keyed {
 		alone[u] = true
 	}
-	return slices.DeleteFunc(join.Groups(), func(g unexplained.Group) bool {
+	return slices.DeleteFunc(r.sift(ctx, join.Groups()), func(g unexplained.Group) bool {
 		return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return alone[u] || !r.looksForeign(u) })
-	}), nil
+	}), ctx.Err()
 }
 
 // inAllShards visits what a query finds in each, sealed or not.

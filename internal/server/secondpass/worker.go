@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -41,6 +42,10 @@ type Node struct {
 	Peers    *peers.Peers
 	Replicas *hosted.Set
 	Pool     *search.Pool
+	// Index has the senders of this node's replicas.
+	Index *history.Index
+	// Lengths returns the reading lengths in use.
+	Lengths func() frame.Lengths
 	// Searchers is how many workers the search usually has.
 	Searchers int
 	// Decision says how hard the node is driven.
@@ -52,9 +57,10 @@ type Node struct {
 // Worker is one node's.
 type Worker struct {
 	Node
-	start    uint64       // tells this start of the node from others
-	turn     int          // counts the passes that have been read, so that each comes first in some round
-	reach    atomic.Int64 // a time.Duration
+	start    uint64        // tells this start of the node from others
+	turn     int           // counts the passes that have been read, so that each comes first in some round
+	sweepAt  time.Duration // no sweep begins before this
+	reach    atomic.Int64  // a time.Duration
 	searched atomic.Uint64
 }
 
@@ -79,6 +85,9 @@ func (w *Worker) Run(ctx context.Context) {
 		err := r.run(ctx)
 		if err != nil {
 			w.Logger.Debug("a second pass waits", "error", err)
+		}
+		if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.Sweep }) {
+			w.putOffSweeps(r.worked)
 		}
 		if err != nil || !slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done }) {
 			rest += min(restFactor*r.worked, longestRest)
@@ -114,13 +123,19 @@ func (w *Worker) countOwed() (count int) {
 
 // ready returns the passes of the shards that this node leads, unless it is busy with live reports.
 func (w *Worker) ready(ctx context.Context) (all []*owed) {
+	sweep := w.Process.Now() >= w.sweepAt
 	for _, s := range w.Replicas.Live() {
 		if s.SecondPass.Owed() == 0 || !w.hasTime() {
 			continue
 		}
 		var ready []passes.Pass
 		var dropped []byte
-		term, err := s.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) { ready, dropped = l.Ready(w.Process.Now()) })
+		term, err := s.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) {
+			if sweep {
+				l.BeginSweep()
+			}
+			ready, dropped = l.Ready(w.Process.Now())
+		})
 		if err != nil {
 			continue
 		}

@@ -2,7 +2,6 @@ package steering
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -10,19 +9,19 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/absence"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/server/hosted"
 )
 
 // Placer makes this node's replicas and leaderships follow the topology. It never waits for the disk or a peer.
 type Placer struct {
 	Node
-	Watcher   *Watcher
-	DeadAfter time.Duration
+	Watcher  *Watcher
+	Absences *absence.Judge
 	// TopologyChanged is called for each new one.
 	TopologyChanged func()
 
@@ -33,8 +32,7 @@ type Placer struct {
 	chosen  time.Duration       // when that was
 	marking loop.Lock           // held while a node's state is being changed
 
-	without map[uint32]*api.Topology // what top would be if a silent node were dead
-	alerts  atomic.Pointer[[]string]
+	alerts atomic.Pointer[[]string]
 }
 
 // Run places until ctx ends.
@@ -53,12 +51,12 @@ func (p *Placer) Step(ctx context.Context) {
 	}
 	p.top = top
 	if changed {
-		p.without = map[uint32]*api.Topology{}
 		p.meetPeers()
 		p.TopologyChanged()
 		p.Intake.SetBarred(topology.Barred(top))
 	}
-	fit := p.followFitness(ctx, alive)
+	p.followAbsences(ctx, alive)
+	fit := p.followFitness(alive)
 	if len(fit) == 0 && p.Replicas.Disk().Full { // if all are full, they share the work
 		fit = append(slices.Sorted(maps.Keys(alive)), p.ID)
 	}
@@ -91,51 +89,40 @@ func (p *Placer) meetPeers() {
 	p.Mesh.SetPeers(topology.Peers(p.top, p.ID))
 }
 
-// followFitness marks nodes dead or active, and returns those that are fit to lead.
-func (p *Placer) followFitness(ctx context.Context, alive map[uint32]*control.Beacon) (fit []uint32) {
+// followFitness returns the nodes that are fit to lead, and forgets the claims of those that are lost.
+func (p *Placer) followFitness(alive map[uint32]*control.Beacon) (fit []uint32) {
 	a := p.Watcher.Assessment()
-	var alerts []string
 	for _, node := range p.top.Nodes {
-		peer, self := a.Peers[node.Id], node.Id == p.ID
-		if self || alive[node.Id] != nil || peer.Lost() && peer.Estranged == 0 {
-			p.mark(ctx, node, api.NodeState_NODE_STATE_DEAD, api.NodeState_NODE_STATE_ACTIVE)
-		} else if peer.Estranged >= p.DeadAfter {
-			alerts = append(alerts, p.giveUp(ctx, node, alive)...)
-		}
+		peer := a.Peers[node.Id]
 		if peer.Lost() && alive[node.Id] == nil {
 			p.Router.Forget(node.Id)
 		}
-		if peer.Fit || self && a.Unfit == "" {
+		if peer.Fit || node.Id == p.ID && a.Unfit == "" {
 			fit = append(fit, node.Id)
 		}
 	}
-	p.alerts.Store(&alerts)
 	return fit
 }
 
-// giveUp marks a silent node dead, so that its replicas are rebuilt on the others.
-// If they would not fit, it says so instead.
-func (p *Placer) giveUp(ctx context.Context, node *api.Node, alive map[uint32]*control.Beacon) (alerts []string) {
-	if p.Router.Leader(topology.MetadataGroup(p.top)).Node != p.ID {
-		return nil
+// followAbsences marks nodes dead or active, if this node leads the metadata group.
+func (p *Placer) followAbsences(ctx context.Context, alive map[uint32]*control.Beacon) {
+	seen := map[uint32]absence.Sighting{p.ID: {Here: true, Machine: space.Machine{MemoryBytes: p.Memory, MostReplicas: p.MostReplicas()}}}
+	for id, peer := range p.Watcher.Assessment().Peers {
+		machine := space.Machine{MemoryBytes: alive[id].GetMemoryBytes(), MostReplicas: alive[id].GetMostReplicas()}
+		seen[id] = absence.Sighting{Here: alive[id] != nil || peer.Lost() && peer.Estranged == 0, Away: peer.Estranged, Machine: machine}
 	}
-	if p.without[node.Id] == nil {
-		p.without[node.Id] = topology.Mark(p.top, node.Id, api.NodeState_NODE_STATE_DEAD)
+	p.Absences.See(p.top, seen, p.Process.Now())
+	var verdict absence.Verdict
+	if p.Router.Leads(topology.MetadataGroup(p.top)) {
+		verdict = p.Absences.Decide()
 	}
-	overfilled := space.Overfilled(p.top, p.without[node.Id], func(other uint32) uint32 {
-		if other == p.ID {
-			return p.MostReplicas()
-		}
-		return alive[other].GetMostReplicas()
-	})
-	if len(overfilled) > 0 {
-		return []string{fmt.Sprintf("Node %d's replicas are not being rebuilt, because nodes %v lack the memory for them. Start it, or replace it.", node.Id, overfilled)}
+	p.alerts.Store(&verdict.Alerts)
+	if verdict.Mark != nil {
+		p.mark(ctx, verdict.Mark)
 	}
-	p.mark(ctx, node, api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DEAD)
-	return nil
 }
 
-// Alerts says why silent nodes keep their replicas.
+// Alerts says why silent nodes keep their replicas, or returned ones get none.
 func (p *Placer) Alerts() []string {
 	if alerts := p.alerts.Load(); alerts != nil {
 		return *alerts
@@ -143,18 +130,14 @@ func (p *Placer) Alerts() []string {
 	return nil
 }
 
-// mark changes a node's state, if this node leads the metadata group.
-func (p *Placer) mark(ctx context.Context, node *api.Node, from, to api.NodeState) {
-	if node.State != from || p.Router.Leader(topology.MetadataGroup(p.top)).Node != p.ID {
-		return
-	}
+func (p *Placer) mark(ctx context.Context, to *api.Node) {
 	if !loop.Try(p.marking) {
 		return
 	}
 	p.Process.Go(func() {
 		defer p.marking.Release()
-		_, err := p.Router.Execute(ctx, topology.MetadataGroup(p.Layout.Get()), &control.Command{Op: &control.Command_Mark{Mark: &api.Node{Id: node.Id, State: to}}})
-		p.Logger.Warn("marking a node", "peer", node.Id, "state", to.String(), "error", err)
+		_, err := p.Router.Execute(ctx, topology.MetadataGroup(p.Layout.Get()), &control.Command{Op: &control.Command_Mark{Mark: to}})
+		p.Logger.Warn("marking a node", "peer", to.Id, "state", to.State.String(), "error", err)
 	})
 }
 
@@ -174,7 +157,7 @@ func (p *Placer) placeGroup(group int, placement *api.Placement) {
 	if p.keepsLeading(group, h.LedSince()) {
 		preferred = 0
 	}
-	h.Place(hosted.MembersOf(placement), replica.NodeID(preferred))
+	h.Place(placement, replica.NodeID(preferred))
 }
 
 // heirsOf returns who would be asked to lead each group if a node were lost.

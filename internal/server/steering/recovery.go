@@ -17,7 +17,7 @@ func (n Node) RemindOfRecovery(ctx context.Context) {
 		} else if now := n.Process.Now(); now >= due {
 			due = now + time.Minute
 			n.Logger.Warn("the cluster waits for its operator, and the shards that lost data refuse reports meanwhile", "after", topology.Cause(r),
-				"remedy", "run `reweave cluster recovered`, which says what is left to do. A busy station's spool is full in under three hours")
+				"remedy", "run `reweave cluster recovered`, which says what is left to do. A busy station's spool is full in about a day, or in under three hours if it has little disk")
 		}
 	})
 }

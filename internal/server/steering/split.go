@@ -131,7 +131,7 @@ func (s *Splitter) survey(ctx context.Context) (map[uint32]*api.NodeStatus, erro
 	return byID, err
 }
 
-// checkReplicas requires all three to be at home, in step, and aware of the children. Each then gets the children
+// checkReplicas requires all of them to be at home, in step, and aware of the children. Each then gets the children
 // from the entry, and these begin as well off as any group. Safety does not rest on this.
 func (s *Splitter) checkReplicas(top *api.Topology, number int, cluster map[uint32]*api.NodeStatus) error {
 	if s.Replicas.Fosters() { // beside that, the pause would be longer

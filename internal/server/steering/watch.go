@@ -38,6 +38,7 @@ type Node struct {
 	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
 	MostReplicas func() uint32
 	MemoryFull   func() bool
+	Memory       uint64 // the machine's, or 0
 
 	Layout   *layout.Layout
 	Mesh     *mesh.Mesh
@@ -93,6 +94,7 @@ func (w *Watcher) sendBeacon() {
 	w.beacon.Leads = w.Router.Claims()
 	news := proto.CloneOf(&w.beacon)
 	news.Stations, news.FsyncUs, news.RoundTripUs, news.MostReplicas = 0, 0, 0, 0
+	news.LoadPercent, news.BacklogAffordedMs, news.BacklogPackMs = 0, nil, nil
 	w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon), !proto.Equal(news, w.told))
 	w.Mesh.Flush()
 	w.told = news
@@ -109,7 +111,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
 	b.FsyncUs, b.RoundTripUs = uint32(a.Fsync.Microseconds()), uint32(a.RoundTrip.Microseconds())
 	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
-	b.Prefixes, b.MostReplicas, b.MemoryFull = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull()
+	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
 	b.HearsFit, b.HearsUnfit = fitness.Heard(o.Alive)
 
 	b.CloseLots = w.Intake.Decision().CloseLots
@@ -118,6 +120,7 @@ func (w *Watcher) tick(ctx context.Context) {
 		wishes = append(wishes, peer.CloseLots)
 	}
 	w.Intake.CloseLots(admit.AgreeOnLots(wishes))
+	w.giveTurns(timing.Watch+held, o.Alive)
 	w.Intake.SetDoor(a.Door)
 	w.Intake.SetLost(a.Lost)
 	if was.Mustering && !a.Mustering {

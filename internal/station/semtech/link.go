@@ -68,7 +68,7 @@ func Dial(ctx context.Context, lookUp LookUp, log *slog.Logger, listener Listene
 	l.running.Go(func() { l.followName(ctx) })
 	l.running.Go(func() {
 		defer l.close()
-		for pause(ctx, rivalEvery) {
+		for pause(ctx, l.untilRivals()) {
 			l.tryRivals(time.Now())
 		}
 	})
@@ -107,6 +107,16 @@ func (l *Link) followName(ctx context.Context) {
 			l.sendAgain()
 		}
 	}
+}
+
+// untilRivals is long while the server has one address, since a shared agent has thousands of links.
+func (l *Link) untilRivals() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.server.others()) == 0 {
+		return lookUpAfter
+	}
+	return rivalEvery
 }
 
 // tryRivals sends no frame, since two addresses may well be one server's.

@@ -156,3 +156,13 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkParsePush(b *testing.B) {
+	const stock = `{"rxpk":[{"jver":1,"tmst":3512348611,"chan":2,"rfch":1,"freq":868.500000,"mid": 8,"stat":1,"modu":"LORA","datr":"SF7BW125","codr":"4/5",` +
+		`"rssis":-98,"lsnr":9.2,"foff":-2150,"rssi":-97,"size":53,"data":"QAEAACYABwAB3q2+796tvu/erb7v3q2+796tvu/erb7v3q2+796tvu/erb7v3q2+796tvu8="}]}`
+	for json := []byte(stock); b.Loop(); {
+		if push, err := ParsePush(json); err != nil || len(push.Uplinks) != 1 {
+			b.Fatal(push, err)
+		}
+	}
+}

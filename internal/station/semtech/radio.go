@@ -16,37 +16,44 @@ import (
 // An rxpk's members travel in three ways: the report's own fields, api.Radio's
 // fields for those that the stock forwarders write, and JSON for the rest.
 
-// inFields are the members that api.Radio's JSON may not hold.
-var inFields = []string{"tmst", "freq", "stat", "rssi", "lsnr", "size", "data",
-	"chan", "rfch", "mid", "rssis", "foff", "time", "tmms", "ftime", "jver"}
-
 // ofModulation are kept before any other, if not all fit.
 var ofModulation = []string{"modu", "datr", "codr", "hpw"}
 
 // radioOf encodes what an rxpk says beyond the report that was made of it.
-func radioOf(rxpk, snr gjson.Result, r *api.Report) []byte {
+func radioOf(m *rxpkMembers, snr gjson.Result, r *api.Report) []byte {
 	radio := &api.Radio{
-		Chan: uint32(within(rxpk.Get("chan").Float(), 0, math.MaxUint8)), Rfch: uint32(within(rxpk.Get("rfch").Float(), 0, math.MaxUint8)),
-		Mid: number[uint32](rxpk.Get("mid")), Rssis: number[int32](rxpk.Get("rssis")), Foff: number[int32](rxpk.Get("foff")),
-		Tmms: number[uint64](rxpk.Get("tmms")), Ftime: number[uint32](rxpk.Get("ftime")), Jver: number[uint32](rxpk.Get("jver")),
+		Chan: uint32(within(m.channel.Float(), 0, math.MaxUint8)), Rfch: uint32(within(m.rfch.Float(), 0, math.MaxUint8)),
+		Mid: number[uint32](m.mid), Rssis: number[int32](m.rssis), Foff: number[int32](m.foff),
+		Tmms: number[uint64](m.tmms), Ftime: number[uint32](m.ftime), Jver: number[uint32](m.jver),
 		SnrRest: int32(within(snr.Float()*100-float64(r.SnrQuarterDb)*25, -25, 25)),
 	}
-	if at, err := time.Parse(time.RFC3339, rxpk.Get("time").Str); err == nil && at.Unix() > 0 {
-		radio.Time = uint64(at.UnixMicro())
+	if crc := number[uint32](m.crc); crc != nil && *crc <= math.MaxUint16 && r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+		radio.Crc = crc
 	}
-	usual := gjson.Parse("{" + usualModulation(r) + "}")
-	var first, rest []string
-	eachOther(rxpk, func(name, member string, value gjson.Result) {
-		if !slices.Contains(ofModulation, name) {
-			rest = append(rest, member)
-		} else if !strings.EqualFold(usual.Get(name).Raw, value.Raw) {
-			first = append(first, member)
+	if m.time.Exists() {
+		if at, err := time.Parse(time.RFC3339, m.time.Str); err == nil && at.Unix() > 0 {
+			radio.Time = uint64(at.UnixMicro())
 		}
-	})
+	}
+	usual := "{" + usualModulation(r) + "}"
+	var first, rest []string
+	for _, other := range m.others {
+		ofTheModulation := slices.Contains(ofModulation, other.key.Str)
+		if ofTheModulation && strings.EqualFold(gjson.Get(usual, other.key.Str).Raw, other.value.Raw) {
+			continue
+		}
+		switch member := other.String(); {
+		case !isWellFormed(member):
+		case ofTheModulation:
+			first = append(first, member)
+		default:
+			rest = append(rest, member)
+		}
+	}
 	for _, member := range append(first, rest...) {
 		before := radio.Other
 		radio.Other = strings.TrimPrefix(before+","+member, ",")
-		if radio.SizeVT() > api.MaxRadioBytes {
+		if radio.SizeVT() > api.MaxSharedRadioBytes {
 			radio.Other = before
 		}
 	}
@@ -66,10 +73,7 @@ func number[T int32 | uint32 | uint64](value gjson.Result) *T {
 // eachOther visits the well-formed members of an object that have no field.
 func eachOther(object gjson.Result, visit func(name, member string, value gjson.Result)) {
 	object.ForEach(func(key, value gjson.Result) bool {
-		member := key.Raw + ":" + value.Raw
-		// Servers in Go take "DATA" for "data".
-		hasField := slices.ContainsFunc(inFields, func(name string) bool { return strings.EqualFold(name, key.Str) })
-		if !hasField && gjson.Valid("{"+member+"}") && strings.ToValidUTF8(member, "") == member {
+		if member := (member{key, value}).String(); !hasField(key.Str) && isWellFormed(member) {
 			visit(key.Str, member, value)
 		}
 		return true
@@ -91,7 +95,7 @@ func TimeOf(radio *api.Radio) time.Time {
 
 var statByCRC = [...]string{api.RadioCRC_RADIO_CRC_ABSENT: "0", api.RadioCRC_RADIO_CRC_GOOD: "1", api.RadioCRC_RADIO_CRC_BAD: "-1"}
 
-// RXPK writes a report as the JSON object that its packet forwarder sent.
+// RXPK writes a report as the JSON object that its packet forwarder sent, but for the received CRC, which no server reads.
 func RXPK(r *api.Report) string { return RXPKOf(r.Frame, r.Crc, r) }
 
 // RXPKOf is RXPK as if the reception had been of another frame.

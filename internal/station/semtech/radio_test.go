@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"github.com/tidwall/gjson"
 )
 
 func members(t testing.TB, rxpk string) (object map[string]any) {
@@ -72,4 +73,25 @@ func FuzzRadioDetailsCannotChangeTheFrame(f *testing.F) {
 		}
 		ModulationOf(report)
 	})
+}
+
+func TestTheReceivedCRCIsTakenOnlyIfItCanBeOne(t *testing.T) {
+	const none = -1
+	long := `"note":"` + strings.Repeat("x", 235) + `",`
+	for members, want := range map[string]int{
+		`"stat":-1,"crc":48879`: 0xbeef, `"stat":1,"crc":0`: 0, `"stat":-1,"crc":65535`: 0xffff, long + `"stat":-1,"crc":65535`: 0xffff,
+		`"stat":-1`: none, `"stat":0,"crc":7`: none, `"stat":-1,"crc":65536`: none, `"stat":-1,"crc":-1`: none, `"stat":-1,"crc":"beef"`: none, `"stat":1,"crc":true`: none,
+	} {
+		r, err := parseRXPK(gjson.Parse(`{"chan":3,"data":"QAECAwQ=",` + members + `}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := none
+		if crc, found := r.ReceivedCRC(); found {
+			got = int(crc)
+		}
+		if got != want || r.DecodeRadio().Chan != 3 || len(r.Radio) > api.MaxRadioBytes || strings.Contains(RXPK(r), "crc") {
+			t.Errorf("%s gives %d, and goes on as %s", members, got, RXPK(r))
+		}
+	}
 }

@@ -34,9 +34,6 @@ var crcByStat = map[string]api.RadioCRC{
 // mixes in the URL alphabet.
 var toRawBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "")
 
-// The scanner steps over C's "nan" and "inf", but not over this spelling.
-var withoutNaN = strings.NewReplacer(":NaN", ":null", ": NaN", ":null")
-
 var errNoStat = errors.New(`"stat" is not 1, 0 or -1`)
 
 // parseRXPK insists only on what a reading depends on: the bytes, and what the
@@ -45,8 +42,9 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 	if !rxpk.IsObject() || !strings.HasSuffix(rxpk.Raw, "}") {
 		return nil, errors.New("not a whole JSON object")
 	}
-	rxpk = gjson.Parse(withoutNaN.Replace(rxpk.Raw))
-	data := rxpk.Get("data")
+	m := rxpkMembers{others: make([]member, 0, len(ofModulation))}
+	m.read(gjson.Parse(strings.ReplaceAll(strings.ReplaceAll(rxpk.Raw, ":NaN", ":null"), ": NaN", ":null"))) // the scanner steps over only C's "nan" and "inf"
+	data := m.data
 	if data.Type != gjson.String {
 		return nil, errors.New(`"data" is missing or not a string`)
 	}
@@ -57,26 +55,24 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 	if len(frame) == 0 || len(frame) > api.MaxFrameBytes {
 		return nil, fmt.Errorf(`"data" holds %d bytes, not 1 to %d`, len(frame), api.MaxFrameBytes)
 	}
-	crc, known := crcByStat[rxpk.Get("stat").String()]
+	crc, known := crcByStat[m.stat.String()]
 	if !known {
 		return &api.Report{Frame: frame}, errNoStat
 	}
-	rssi, snr := rxpk.Get("rssi"), rxpk.Get("lsnr")
+	rssi, snr := m.rssi, m.lsnr
 	if !rssi.Exists() { // gateways with several antennas list the levels by antenna
-		rssi, snr = rxpk.Get("rsig.0.rssic"), rxpk.Get("rsig.0.lsnr")
+		rssi, snr = m.rsig.Get("0.rssic"), m.rsig.Get("0.lsnr")
 	}
 	report := &api.Report{
 		Frame:        frame,
 		Crc:          crc,
-		FrequencyHz:  uint32(within(rxpk.Get("freq").Float()*1e6, 0, math.MaxUint32)),
-		DataRate:     dataRates[strings.ToUpper(rxpk.Get("datr").Str)],
+		FrequencyHz:  uint32(within(m.freq.Float()*1e6, 0, math.MaxUint32)),
+		DataRate:     dataRates[strings.ToUpper(m.datr.Str)],
 		RssiDbm:      int32(within(rssi.Float(), -255, 255)),
 		SnrQuarterDb: int32(within(snr.Float()*4, -255, 255)),
-		Tmst:         uint32(rxpk.Get("tmst").Int()), // right too if it was printed as signed
+		Tmst:         uint32(m.tmst.Int()), // right too if it was printed as signed
 	}
-	if crc != api.RadioCRC_RADIO_CRC_BAD { // which is never delivered
-		report.Radio = radioOf(rxpk, snr, report)
-	}
+	report.Radio = radioOf(&m, snr, report)
 	return report, nil
 }
 

@@ -4,10 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"time"
+
+	"fernmoor.example/reweave/api"
 )
 
 // LeastJump is the smallest step of the wall clock that is made up for.
@@ -101,23 +102,17 @@ func (c clock) shiftOf(g *segment) time.Duration {
 // mayHaveHad rests on this: a segment's ids are close together, and each run begins at a random one.
 func (g *segment) mayHaveHad(report uint64) bool {
 	id, ok := g.someID()
-	return !ok || max(id, report)-min(id, report) < segmentBytes
+	return !ok || max(id, report)-min(id, report) < idSpan
 }
 
 // someID returns the id of one of the segment's reports, unless its start is unreadable.
 func (g *segment) someID() (id uint64, ok bool) {
-	if !g.made.IsZero() {
-		return g.firstID, true
+	if g.firstID == 0 {
+		if records, _, _, _ := g.load(0, chunkBytes); len(records) > 0 { // each has a checksum
+			g.firstID = records[0].report.Id
+		}
 	}
-	file, err := os.Open(g.path)
-	if err != nil {
-		return 0, false
-	}
-	defer file.Close()
-	head := make([]byte, recordHeader+maxReportBytes)
-	n, _ := io.ReadFull(file, head) // the record has a checksum
-	r, size := parseRecord(head[:n])
-	return r.report.GetId(), size > 0
+	return g.firstID, g.firstID != 0
 }
 
 // ClockJumped has Backlog date reports by the wall clock as it is now, in this run and in later ones.
@@ -178,4 +173,18 @@ func (s *Spool) saveClock() error {
 // unixMs is a time by the wall clock, less any jump that the spool has yet to be told of.
 func (s *Spool) unixMs(at time.Time) int64 {
 	return s.opened.Add(s.jumped + at.Sub(s.opened)).UnixMilli()
+}
+
+// heardAt puts a stored time on the monotonic clock. Within one boot that is
+// exact. Across a reboot only the wall clock is left, and a gateway's may have
+// been unset on either side, so the time is a guess. It follows that clock only
+// where it says that the report is backlog, and no older than 2^32 ms (49.7 days):
+// a wrong clock must never pass an old report off as live.
+func (s *Spool) heardAt(g *segment, unixMs int64) (_ time.Time, exact bool) {
+	ageMs := s.unixMs(s.opened.Add(-g.shift)) - unixMs
+	exact = !g.made.IsZero() || g.number >= s.firstOfBoot && ageMs >= 0
+	if !exact && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32) {
+		ageMs = api.BacklogAfterMs + 1
+	}
+	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond), exact
 }

@@ -3,12 +3,16 @@ package spool
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"fernmoor.example/reweave/api"
 )
 
-// A segment is a file named by its number in 16 hexadecimal digits and the
-// format's version. It holds nothing but records, little-endian:
+// A segment is a file named by its number in 16 hexadecimal digits and the format's version. chunk.go
+// has the present format. The first is still read, and holds nothing but records, little-endian:
 //
 //	+---------+--------+----------------+---------------------+
 //	| CRC-32C | length | heard, Unix ms | api.Report          |
@@ -17,9 +21,9 @@ import (
 //
 // The CRC covers the rest of the record.
 const (
-	segmentSuffix = ".spool1"
-	recordHeader  = 14
-	// MaxFrameBytes is the longest frame field that can be read back.
+	segmentSuffix, firstSuffix = ".spool2", ".spool1"
+	recordHeader               = 14
+	// MaxFrameBytes is the longest frame field that always fits, in a report with nothing else.
 	MaxFrameBytes  = 4000
 	maxReportBytes = MaxFrameBytes + 96
 )
@@ -31,23 +35,10 @@ type record struct {
 	report      *api.Report
 }
 
-func (r record) appendTo(b []byte) []byte {
-	body, _ := r.report.MarshalVT() // a Report has no field that can fail
-	start := len(b)
-	b = append(b, 0, 0, 0, 0)
-	b = binary.LittleEndian.AppendUint16(b, uint16(len(body)))
-	b = binary.LittleEndian.AppendUint64(b, uint64(r.heardUnixMs))
-	b = append(b, body...)
-	binary.LittleEndian.PutUint32(b[start:], crc32.Checksum(b[start+4:], castagnoli))
-	return b
-}
-
-// scan returns a segment's intact records, and how many bytes belong to none.
-// After damage it searches on byte by byte, so that a torn tail or a bad flash
-// page costs only the records that it touches.
-func scan(b []byte) (records []record, damaged int) {
+// scanFirst is scanChunks for the first format. After damage it searches on byte by byte.
+func scanFirst(b []byte) (records []record, damaged int) {
 	for len(b) > 0 {
-		r, size := parseRecord(b)
+		r, size := parseFirst(b)
 		if size == 0 {
 			b, damaged = b[1:], damaged+1
 			continue
@@ -57,8 +48,8 @@ func scan(b []byte) (records []record, damaged int) {
 	return records, damaged
 }
 
-// parseRecord gives size 0 unless b starts with an intact record.
-func parseRecord(b []byte) (r record, size int) {
+// parseFirst gives size 0 unless b starts with an intact record.
+func parseFirst(b []byte) (r record, size int) {
 	if len(b) < recordHeader {
 		return record{}, 0
 	}
@@ -73,4 +64,10 @@ func parseRecord(b []byte) (r record, size int) {
 		return record{}, 0
 	}
 	return r, size
+}
+
+// HasSegments reports whether a directory holds any reports. It takes no lock.
+func HasSegments(dir string) bool {
+	files, _ := os.ReadDir(dir) // one that cannot be read has none to send
+	return slices.ContainsFunc(files, func(file os.DirEntry) bool { return strings.HasPrefix(filepath.Ext(file.Name()), ".spool") })
 }

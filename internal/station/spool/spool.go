@@ -6,7 +6,8 @@
 //  2. A segment is deleted only when each of its reports is settled or damaged.
 //     An error in reading it shows no damage. Settling writes nothing; after a
 //     restart, a surviving segment is offered again whole, which is harmless.
-//     Compacting one drops only what is settled or damaged.
+//     Rewriting one drops only what is settled or damaged, unless the spool is
+//     full. It then gives up parked reports too, and counts each.
 //  3. Only the run that made a segment appends to it, and never after a failed
 //     write, so nothing is ever written behind a torn record.
 //
@@ -17,10 +18,8 @@ package spool
 import (
 	"errors"
 	"fmt"
-	"math/big"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -31,14 +30,12 @@ import (
 )
 
 const (
-	segmentBytes = 128 << 10
-	blockBytes   = 4 << 10 // what even a tiny file takes of a disk
 	// segmentLife and lingering together stay well under the 30 s for which
 	// Linux keeps dirty pages in memory.
 	segmentLife = 15 * time.Second
 	lingering   = 5 * time.Second
-	// A segment rests for longer after each failed read, so that files which always fail leave turns for the others.
-	longestRest = 10 * time.Minute
+	// maxSegments bounds the memory, when a trickle of refused reports leaves a tiny segment each.
+	maxSegments = 48 << 10
 )
 
 var (
@@ -57,54 +54,6 @@ type Entry struct {
 	Handle
 }
 
-// Handle is all that the caller need keep of an entry, to Settle, Park or Defer it once.
-type Handle struct {
-	id       uint64
-	seg      *segment // nil if the report is not on disk
-	backlog  bool     // it is from Backlog
-	deferred bool
-}
-
-// WasDeferred reports whether the entry is from a segment that has had a turn already.
-func (h Handle) WasDeferred() bool { return h.deferred }
-
-type segment struct {
-	number uint64
-	path   string
-	bytes  int64
-	shift  time.Duration // what its times lack, since the wall clock has jumped
-	// It is known to have so many records, and those at firstID plus each set bit are settled.
-	records, settledCount int
-	settled               big.Int
-	// held counts entries that the caller has, and heldBacklog those of them from Backlog. The other
-	// unsettled reports are parked: those at firstID plus each set bit, and if unread, all after the first `read`.
-	held, heldBacklog int
-	unread            bool
-	read              int
-	parked            big.Int
-	firstID           uint64
-
-	deferredAt  time.Time     // zero unless it waits behind the others
-	readAt      time.Time     // after a failed read, when to try again
-	rest        time.Duration // after the next one
-	compactAt   time.Time     // these two are the same for compacting
-	compactRest time.Duration
-
-	made     time.Time // zero if an earlier run made it
-	progress bool      // some report in it has been settled
-	dirty    time.Time // since when it has had unsynced records, or zero
-}
-
-func (g *segment) hasParked() bool { return g.unread || g.parked.Sign() != 0 }
-
-// isIn reports whether a report's bit is set.
-func (g *segment) isIn(set *big.Int, id uint64) bool {
-	return id-g.firstID < segmentBytes && set.Bit(int(id-g.firstID)) == 1
-}
-
-// lingers reports whether a report in it has missed its prompt answer.
-func (g *segment) lingers() bool { return g.hasParked() || g.heldBacklog > 0 }
-
 // Spool is a directory of segments. It is not safe for concurrent use.
 type Spool struct {
 	dir         string
@@ -114,10 +63,17 @@ type Spool struct {
 	jumped      time.Duration // the wall clock, since then
 	segments    []*segment    // oldest first
 	active      *os.File      // the last segment, or nil
-	nextSegment uint64
-	boot        Boot
-	firstOfBoot uint64 // the first segment that was made in it
-	clock       clockState
+	writer      chunkWriter   // the active segment's
+	draining    *segment      // which Backlog read last
+	thinAt      time.Time     // before which there is nothing to give up
+	thinnedFrom int64         // the size at which it gave up reports, less the segments deleted since
+	givenUp     uint64
+	// This run has appended so many reports, and written so many bytes for them.
+	appended, written int64
+	nextSegment       uint64
+	boot              Boot
+	firstOfBoot       uint64 // the first segment that was made in it
+	clock             clockState
 }
 
 // Open takes over dir, which is to hold at most limit bytes.
@@ -135,6 +91,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.firstOfBoot = s.nextSegment
+	s.SetLimit(limit)
 	return s, nil
 }
 
@@ -149,11 +106,11 @@ func (s *Spool) inherit() error {
 		if err != nil || !strings.HasPrefix(suffix, ".spool") {
 			continue
 		}
-		if suffix != segmentSuffix {
+		if suffix != segmentSuffix && suffix != firstSuffix {
 			return fmt.Errorf("%w: %s is in the format of a later version of reweave", ErrNotOurs, path)
 		}
-		// A file that gives errors counts as a full one, and Backlog reports it.
-		g := &segment{number: number, path: path, bytes: segmentBytes + recordHeader + maxReportBytes, unread: true}
+		// A file that gives errors counts as a usual one, and Backlog reports it.
+		g := &segment{number: number, path: path, bytes: leastSegmentBytes, due: allChunks}
 		if info, err := file.Info(); err == nil {
 			g.bytes = info.Size()
 			if s.opened.Sub(info.ModTime()).Abs() < time.Minute {
@@ -167,40 +124,71 @@ func (s *Spool) inherit() error {
 	return nil
 }
 
-func longer(rest time.Duration) time.Duration { return min(2*rest+time.Second, longestRest) }
+func onDisk(bytes int64) int64 { return (bytes + pageBytes - 1) / pageBytes * pageBytes }
 
-func onDisk(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes * blockBytes }
+func (s *Spool) segmentPath(number uint64) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%016x%s", number, segmentSuffix))
+}
 
 // Used is the disk space that the segments take.
 func (s *Spool) Used() int64 { return s.used }
 
+// Limit is the most that they may take.
+func (s *Spool) Limit() int64 { return s.limit }
+
+// SetLimit changes that. It gives up nothing to get below a lower one. So it
+// leaves the room that thinning has made, or each new report would thin another segment.
+func (s *Spool) SetLimit(bytes int64) { s.limit = max(bytes, s.used, s.thinnedFrom) }
+
+// GivenUp returns how many stored reports have made room for others since the last call.
+func (s *Spool) GivenUp() (reports uint64) {
+	reports, s.givenUp = s.givenUp, 0
+	return reports
+}
+
 // Append stores a report, whose id must be above those before it. The handle is
 // good even with an error: the report is then only in memory.
 func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
-	if s.active != nil && report.Id-s.segments[len(s.segments)-1].firstID >= segmentBytes {
-		s.seal() // its bit would be too far off
+	if s.active != nil && report.Id-s.segments[len(s.segments)-1].firstID >= idSpan {
+		s.seal()
 	}
 	g, err := s.write(report, now)
+	if errors.Is(err, ErrFull) && len(s.segments) < maxSegments {
+		if err = s.thin(now); err == nil {
+			g, err = s.write(report, now)
+		}
+	}
 	if err != nil {
 		s.seal()
 		return Handle{}, err
 	}
-	g.held++
-	g.records++
-	if g.bytes >= segmentBytes {
-		s.seal()
+	g.census[worthOf(report)]++
+	if g.bytes >= min(max(s.used/256, leastSegmentBytes), mostSegmentBytes)/pageBytes*pageBytes-usualRecordBytes {
+		s.seal() // before it begins another page
 	}
-	return Handle{id: report.Id, seg: g}, nil
+	return Handle{id: report.Id, seg: g, chunk: uint8((g.bytes - 1) / chunkBytes)}.hold(), nil
 }
 
+// usualRecordBytes is more than most records take.
+const usualRecordBytes = 100
+
+// BytesPerReport is the mean of those that this run has stored, or 0.
+func (s *Spool) BytesPerReport() float64 { return float64(s.written) / float64(max(s.appended, 1)) }
+
 func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
-	g := &segment{number: s.nextSegment, path: filepath.Join(s.dir, fmt.Sprintf("%016x%s", s.nextSegment, segmentSuffix)), firstID: report.Id, made: now}
+	var g *segment
+	writer := s.writer
 	if s.active != nil {
 		g = s.segments[len(s.segments)-1]
+	} else {
+		g, writer = &segment{number: s.nextSegment, path: s.segmentPath(s.nextSegment), firstID: report.Id, counted: allChunks, made: now}, chunkWriter{}
 	}
-	b := record{s.unixMs(now.Add(-g.shift)), report}.appendTo(nil)
+	b, err := writer.append(make([]byte, 0, usualRecordBytes), record{s.unixMs(now.Add(-g.shift)), report})
+	if err != nil {
+		return nil, err
+	}
 	growth := onDisk(g.bytes+int64(len(b))) - onDisk(g.bytes)
-	if s.used+growth > s.limit {
+	if s.used+growth > s.limit || s.active == nil && len(s.segments) >= maxSegments {
 		return nil, ErrFull
 	}
 	if s.active == nil {
@@ -212,12 +200,17 @@ func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
 		}
 		s.active, s.segments = file, append(s.segments, g)
 	}
-	s.used, g.bytes = s.used+growth, g.bytes+int64(len(b))
+	s.used, g.bytes, s.writer = s.used+growth, g.bytes+int64(len(b)), writer
+	s.written, s.appended = s.written+int64(len(b)), s.appended+1
 	if g.dirty.IsZero() {
 		g.dirty = now
 	}
-	_, err := s.active.Write(b)
+	_, err = s.active.Write(b)
 	return g, err
+}
+
+func (s *Spool) appendsTo(g *segment) bool {
+	return s.active != nil && g == s.segments[len(s.segments)-1]
 }
 
 // seal ends appending to the last segment.
@@ -228,114 +221,6 @@ func (s *Spool) seal() {
 	}
 }
 
-func (h Handle) release() {
-	h.seg.held--
-	if h.backlog {
-		h.seg.heldBacklog--
-	}
-}
-
-// Settle says that a report needs no more sending.
-func (s *Spool) Settle(e Handle) {
-	g := e.seg
-	if g == nil {
-		return
-	}
-	e.release()
-	g.progress = true
-	if index := e.id - g.firstID; index < segmentBytes {
-		g.settled.SetBit(&g.settled, int(index), 1)
-		g.settledCount++
-	}
-}
-
-// Park takes back an entry, for Backlog to return later. It gives false if the
-// report is not on disk, and so is lost.
-func (s *Spool) Park(e Handle) bool {
-	g := e.seg
-	if g == nil {
-		return false
-	}
-	e.release()
-	if index := e.id - g.firstID; index < segmentBytes {
-		g.parked.SetBit(&g.parked, int(index), 1)
-	} else { // Append writes no such file, but one may be inherited
-		g.unread, g.read = true, 0
-	}
-	return true
-}
-
-// Defer parks an entry from Backlog, and puts its segment behind all the others.
-func (s *Spool) Defer(e Handle, now time.Time) {
-	s.Park(e)
-	e.seg.deferredAt = now
-}
-
-// HasBacklog reports whether any report is parked.
-func (s *Spool) HasBacklog() bool { return slices.ContainsFunc(s.segments, (*segment).hasParked) }
-
-// nextInLine is the oldest segment with parked reports, or else the one that was deferred first.
-func (s *Spool) nextInLine(now time.Time) (next *segment) {
-	for _, g := range s.segments {
-		dated := !s.clock.unread || !g.made.IsZero()
-		if g.hasParked() && dated && !now.Before(g.readAt) && (next == nil || g.deferredAt.Before(next.deferredAt)) {
-			next = g
-		}
-	}
-	return next
-}
-
-// Backlog returns the parked reports of the segment that is next in line. An
-// error names what could not be read, and may come with entries. What a failed
-// read did not reach stays parked.
-func (s *Spool) Backlog(now time.Time) ([]Entry, error) {
-	g := s.nextInLine(now)
-	if g == nil {
-		return nil, nil
-	}
-	data, err := os.ReadFile(g.path)
-	records, damaged := scan(data)
-	if g.made.IsZero() && g.held == 0 && g.parked.Sign() == 0 && len(records) > 0 {
-		g.firstID, g.settled = records[0].report.Id, big.Int{}
-	}
-	var entries []Entry
-	for i, r := range records {
-		parked := g.isIn(&g.parked, r.report.Id)
-		if parked {
-			g.parked.SetBit(&g.parked, int(r.report.Id-g.firstID), 0)
-		}
-		if parked || g.unread && i >= g.read {
-			heard, exact := s.heardAt(g, r.heardUnixMs)
-			entries = append(entries, Entry{r.report, heard, !exact, Handle{r.report.Id, g, true, !g.deferredAt.IsZero()}})
-		}
-	}
-	g.held, g.heldBacklog, g.read = g.held+len(entries), g.heldBacklog+len(entries), max(g.read, len(records))
-	g.records = max(g.records, len(records))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		g.readAt, g.rest = now.Add(g.rest), longer(g.rest)
-		return entries, err
-	}
-	g.unread, g.parked, g.deferredAt, g.rest = false, big.Int{}, time.Time{}, 0
-	if err == nil && damaged > 0 {
-		err = fmt.Errorf("%s: %d bytes are torn or damaged", g.path, damaged)
-	}
-	return entries, err
-}
-
-// heardAt puts a stored time on the monotonic clock. Within one boot that is
-// exact. Across a reboot only the wall clock is left, and a gateway's may have
-// been unset on either side, so the time is a guess. It follows that clock only
-// where it says that the report is backlog, and no older than 2^32 ms (49.7 days):
-// a wrong clock must never pass an old report off as live.
-func (s *Spool) heardAt(g *segment, unixMs int64) (_ time.Time, exact bool) {
-	ageMs := s.unixMs(s.opened.Add(-g.shift)) - unixMs
-	exact = !g.made.IsZero() || g.number >= s.firstOfBoot && ageMs >= 0
-	if !exact && (ageMs <= api.BacklogAfterMs || ageMs >= 1<<32) {
-		ageMs = api.BacklogAfterMs + 1
-	}
-	return s.opened.Add(-time.Duration(ageMs) * time.Millisecond), exact
-}
-
 // Tidy deletes the segments that are done with, and returns the paths that the
 // caller should now Sync. Call it at least once a second.
 func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
@@ -344,13 +229,13 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 		s.seal()
 	}
 	kept := s.segments[:0]
-	for i, g := range s.segments {
-		switch appending := s.active != nil && i == len(s.segments)-1; {
-		case g.held == 0 && !g.hasParked() && !appending:
+	for _, g := range s.segments {
+		switch {
+		case g.heldCount == 0 && !g.hasParked() && !s.appendsTo(g):
 			if failed := os.Remove(g.path); !errors.Is(failed, os.ErrNotExist) {
 				err = errors.Join(err, failed)
 			}
-			s.used -= onDisk(g.bytes)
+			s.used, s.thinnedFrom = s.used-onDisk(g.bytes), max(s.thinnedFrom-onDisk(g.bytes), 0)
 			continue
 		case g.lingers() && !g.dirty.IsZero() && now.Sub(g.dirty) >= lingering:
 			g.dirty = time.Time{}

@@ -88,8 +88,9 @@ type Feed struct {
 	writeErr     error  // why it is stuck, if it is
 	oldest       uint64 // the first offset of block oldestOf-1, as last read
 	oldestOf     uint64
-	sending      int  // images on their way out, and a segment being packed, which Trim must not outrun
-	inherited    bool // another feed has begun from this one, and no later image has been saved
+	oldestRead   *oldestRead // nil unless one is under way
+	sending      int         // images on their way out, and a segment being packed, which Trim must not outrun
+	inherited    bool        // another feed has begun from this one, and no later image has been saved
 	closed       bool
 	toMend       map[uint64]mendingStage // the first blocks of the segments that Mend should check
 	lostBefore   uint64                  // the end of the newest damaged segment that no replica has
@@ -305,7 +306,7 @@ func (f *Feed) Reset() error {
 
 // moveTo replaces the feed's position. The writer must be idle.
 func (f *Feed) moveTo(first, written uint64, open block) {
-	f.first, f.written, f.sealed, f.wanted, f.oldestOf = first, written, written, 0, 0
+	f.first, f.written, f.sealed, f.wanted, f.oldestOf, f.oldestRead = first, written, written, 0, 0, nil
 	f.tail, f.open, f.filling, f.unpublished = nil, &page{block: open}, open, 0
 	f.end.Store(open.end())
 }

@@ -6,7 +6,8 @@ import (
 	"io"
 	"iter"
 	"math"
-	"sync"
+
+	"fernmoor.example/reweave/internal/scratch"
 )
 
 // A pack's filter tells Search which keys it lacks, in one small read. It is a Bloom
@@ -48,10 +49,10 @@ type filterSpace struct {
 	seen [1 << 12]uint64 // a bit for each key, to count those that come again once
 }
 
-var filterSpaces = sync.Pool{New: func() any { return new(filterSpace) }}
+var filterSpaces scratch.Pool[filterSpace]
 
 func appendFilter(dst []byte, keyed Keyed, records iter.Seq[[]byte]) []byte {
-	space := filterSpaces.Get().(*filterSpace)
+	space := filterSpaces.Get()
 	defer filterSpaces.Put(space)
 	clear(space.seen[:])
 	space.keys = space.keys[:0]

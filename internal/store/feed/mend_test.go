@@ -166,7 +166,8 @@ func TestAConsumerIsNotHeldByADiskThatHangs(t *testing.T) {
 	must(t, errors.Join(err, pipe.Close()))
 }
 
-func TestAFeedThatWasTrimmedPastItsCheckpointRestarts(t *testing.T) {
+// trimmedPastItsCheckpoint returns a feed that has since restarted, and had its records again.
+func trimmedPastItsCheckpoint(t *testing.T) *Feed {
 	dir := t.TempDir()
 	f := New(dir, Options{})
 	fill(f, 100)
@@ -180,11 +181,33 @@ func TestAFeedThatWasTrimmedPastItsCheckpointRestarts(t *testing.T) {
 	f.Close()
 
 	f = New(dir, Options{})
-	defer f.Close()
+	t.Cleanup(func() { f.Close() })
 	must(t, f.Load(bytes.NewReader(saved)))
 	must(t, f.RemoveLeftovers())
 	fill(f, someSegments-100)
+	must(t, f.awaitWritten(f.Have()))
+	return f
+}
+
+func TestAFeedThatWasTrimmedPastItsCheckpointRestarts(t *testing.T) {
+	f := trimmedPastItsCheckpoint(t)
 	checkpoint(t, f)
+	must(t, f.Trim(Retention{Needed: 2000}))
+	expect(t, f, 2000, someSegments)
+	if f.Damaged() {
+		t.Error("it is still damaged")
+	}
+}
+
+func TestHistoryThatEveryReplicaHasTrimmedWaitsForNoCheckpoint(t *testing.T) {
+	f := trimmedPastItsCheckpoint(t)
+	if err := f.Mend(func(uint64, int) ([]byte, error) { return nil, ErrExpired }); !errors.Is(err, ErrExpired) {
+		t.Fatalf("mending gave %v", err)
+	}
+	must(t, f.Trim(Retention{Needed: 100}))
+	if !f.Damaged() {
+		t.Error("it gave up a segment with records that are needed")
+	}
 	must(t, f.Trim(Retention{Needed: 2000}))
 	expect(t, f, 2000, someSegments)
 	if f.Damaged() {

@@ -8,8 +8,8 @@ import (
 	"io"
 	"iter"
 	"os"
-	"sync"
 
+	"fernmoor.example/reweave/internal/scratch"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -88,11 +88,11 @@ func (d files) appendPack(dst []byte, number uint64, blocks []block) ([]byte, bo
 	return append(dst, make([]byte, -len(dst)&(vfs.Align-1))...), true
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var buffers scratch.Pool[[]byte]
 
 // borrow returns an aligned buffer, to be given back to buffers.
 func borrow(size int) *[]byte {
-	buf := buffers.Get().(*[]byte)
+	buf := buffers.Get()
 	if cap(*buf) < size {
 		*buf = vfs.Buffer(size)
 	}

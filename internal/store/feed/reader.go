@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -28,6 +29,7 @@ type Reader struct {
 	window   *window       // nil while it reads from memory
 	resets   uint64        // the feed's, at the last read
 	next     uint64        // the block after the last one read
+	nextAt   uint64        // its first offset, if that read was from the disk
 
 	page *page // in which the last run lay, if in memory
 	// The record at offset resume starts resumeAt bytes into the records of the block that begins at resumeIn.
@@ -87,7 +89,7 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 		case err != nil:
 			return Run{}, err
 		default:
-			r.next = number + 1
+			r.next, r.nextAt = number+1, b.end()
 			return b.records().from(offset), nil
 		}
 	}
@@ -190,7 +192,6 @@ func (r *Reader) block(number uint64) (block, error) {
 	return nil, err
 }
 
-// read leaves a read that outlasts the reader's patience to end by itself.
 func (r *Reader) read(number uint64) (block, error) {
 	if r.noteResets(); r.window == nil {
 		r.window = new(window)
@@ -202,27 +203,37 @@ func (r *Reader) read(number uint64) (block, error) {
 	r.feed.mu.Lock()
 	written := r.feed.written
 	r.feed.mu.Unlock()
-	began := r.feed.reads.Begin(r.feed.Process)
 	var err error
-	load := func() {
-		defer r.feed.reads.End(began)
+	if stuck := r.awaitDisk(func() {
 		err = files.read(number, w)
 		w.endAt(max(written, number+1)) // the rest of a pack may be from before a crash
+	}); stuck != nil {
+		return nil, stuck
+	}
+	return w.block(number), err
+}
+
+// awaitDisk leaves a read that outlasts the reader's patience to end by itself, with the window.
+func (r *Reader) awaitDisk(read func()) error {
+	began := r.feed.reads.Begin(r.feed.Process)
+	timed := func() {
+		defer r.feed.reads.End(began)
+		read()
 	}
 	if r.patience == 0 {
-		load()
-		return w.block(number), err
+		timed()
+		return nil
 	}
 	done := make(chan struct{})
 	r.feed.Process.Go(func() {
-		load()
+		timed()
 		close(done)
 	})
 	if !r.feed.Process.Wait(context.Background(), done, r.patience) {
 		r.window = nil
-		return nil, ErrStuck
+		return ErrStuck
 	}
-	return w.block(number), err
+	return nil
 }
 
 // Oldest returns the first offset that is kept.
@@ -241,15 +252,43 @@ func (f *Feed) Oldest() (uint64, error) {
 		if !onDisk {
 			return oldest, nil
 		}
-		b, err := f.impatientReader().block(first)
+		oldest, err := f.readOldest(first)
 		if err == nil {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.oldest, f.oldestOf = b.first(), first+1
-			return b.first(), nil
+			return oldest, nil
 		}
 		if !errors.Is(err, ErrExpired) {
 			return 0, err
 		}
 	}
+}
+
+// oldestRead is a read of the first offset of a block. Its results may be used once done is closed.
+type oldestRead struct {
+	block, offset uint64
+	err           error
+	done          chan struct{}
+}
+
+// readOldest shares one read among all who ask meanwhile. Each would otherwise unpack a megabyte, outside any budget of memory or cores.
+func (f *Feed) readOldest(first uint64) (uint64, error) {
+	f.mu.Lock()
+	if r := f.oldestRead; r != nil && r.block == first {
+		f.mu.Unlock()
+		loop.Await(f.Process, r.done)
+		return r.offset, r.err
+	}
+	r := &oldestRead{block: first, done: make(chan struct{})}
+	f.oldestRead = r
+	f.mu.Unlock()
+	defer close(r.done)
+	b, err := f.impatientReader().block(first)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.err = err; err == nil {
+		r.offset, f.oldest, f.oldestOf = b.first(), b.first(), first+1
+	}
+	if f.oldestRead == r {
+		f.oldestRead = nil
+	}
+	return r.offset, r.err
 }

@@ -72,7 +72,8 @@ func (f *Feed) spared(keep Retention) uint64 {
 	if keep.PastCheckpoint {
 		return f.written
 	}
-	return f.checkpointed
+	// A restart would find damage that nobody can mend either way, and an idle shard makes no next checkpoint.
+	return max(f.checkpointed, min(f.lostBefore, f.written))
 }
 
 // outlived reports whether keep lets go of the full segment that begins at block first, of a feed of so many bytes.

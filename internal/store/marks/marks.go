@@ -89,7 +89,7 @@ func sweep(dir string) {
 	}
 }
 
-// renewedLately goes by the machine's uptime, which a step of the time of day leaves alone. The last release does not note it.
+// renewedLately goes by the machine's uptime, which a step of the time of day leaves alone. A mark of release 0.4 lacks it.
 func renewedLately(path string) bool {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {

@@ -98,6 +98,23 @@ func (f Forks) Shares(cursor, end uint64) bool {
 	return known && position <= end+maxLost
 }
 
+// Around returns the offsets that a cursor's history may have given in its era, for a cursor that the feed does not share.
+// It leaves out those that the feed does share.
+func (f Forks) Around(cursor, end uint64) (from, to uint64) {
+	from, to = Behind(cursor), min(cursor+maxLost+1, Base(cursor>>api.EraShift+1, 0))
+	for _, fork := range f {
+		if fork.Base > cursor {
+			to = min(to, fork.Base)
+		} else {
+			from = max(from, fork.Base)
+		}
+	}
+	if f.Shares(from, end) {
+		from = BaseNear(cursor)
+	}
+	return from, to
+}
+
 // Continues reports whether an offset follows a feed's end so closely that it cannot be under another base.
 func Continues(end, offset uint64) bool { return offset >= end && offset-end < 1<<(saltShift-1) }
 

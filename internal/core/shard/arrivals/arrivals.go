@@ -71,9 +71,6 @@ type Batch struct {
 
 // Add notes a frame.
 func (b *Batch) Add(layout *frame.Layout, data []byte) {
-	if layout.Profile() == frame.Plain {
-		return
-	}
 	b.hashes = AppendHashes(b.hashes, data)
 	for addr := layout.NwkAddr(data); len(b.addrs) < len(b.hashes); {
 		b.addrs = append(b.addrs, addr)
@@ -93,7 +90,7 @@ func (a *Table) Take(b *Batch) {
 
 // Sender returns the address of the frame that a copy is of, if the copy shows another.
 func (a *Table) Sender(layout *frame.Layout, data []byte) (frame.NwkAddr, bool) {
-	if a == nil || layout.Profile() == frame.Plain {
+	if a == nil {
 		return 0, false
 	}
 	for _, hash := range AppendHashes(make([]uint64, 0, 2), data) {

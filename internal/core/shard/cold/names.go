@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/store/archive"
 )
 
-// name is | key (4) | kind (1) | id (8) |. A meter appears only as a hash of its EUI.
+// name is | key (4) | kind (1) | id (8) |. A meter appears only as a hash of its EUI, unless it has an external id.
 //
 //	kind      key          id                        value
 //	keys      address      session id                a control.ColdKeys
@@ -19,6 +19,9 @@ import (
 //	offer     address      short session id          that of the session beside which it was pending (4)
 //	pointer   meter's (4)  meter's (4), address (4)  1 (1)
 //	erasure   meter's (4)  meter's (8)               when, in Unix ms (8) and on the shard's clock (8)
+//	id        see idName   EUI                       the external id
+//	bearer    an IDHash    EUI                       1 (1)
+//	borne     meter's (4)  meter's (4), IDHash (4)   1 (1)
 type name archive.Name
 
 type kind byte
@@ -29,6 +32,9 @@ const (
 	offerKind
 	pointerKind
 	erasureKind
+	idKind
+	bearerKind
+	borneKind
 )
 
 func nameOf(key uint32, k kind, id uint64) (n name) {
@@ -45,13 +51,22 @@ func (n name) addr() (_ frame.DevAddr, has bool) {
 	if n.kind() == pointerKind {
 		return frame.DevAddr(n.id() >> 32), true
 	}
-	return frame.DevAddr(n.key()), n.kind() != erasureKind
+	return frame.DevAddr(n.key()), n.kind() < pointerKind
 }
 
 // Belongs reports whether the shard with some range needs a record.
 func Belongs(own codec.Range, r archive.Record) bool {
-	addr, has := name(r.Name()).addr()
-	return !has || own.Has(uint64(addr.NwkAddr()))
+	switch n := name(r.Name()); n.kind() {
+	case idKind:
+		return own.Has(n.id())
+	case bearerKind:
+		return own.Has(uint64(n.key()))
+	case borneKind:
+		return own.Has(n.id() >> 32)
+	default:
+		addr, has := n.addr()
+		return !has || own.Has(uint64(addr.NwkAddr()))
+	}
 }
 
 // meter stands for an EUI.
@@ -67,6 +82,10 @@ func meterOf(eui uint64) meter {
 
 func (m meter) pointer(addr frame.DevAddr) name {
 	return nameOf(m.key, pointerKind, uint64(addr)<<32|uint64(uint32(m.rest)))
+}
+
+func (m meter) borne(hash IDHash) name {
+	return nameOf(m.key, borneKind, uint64(hash)<<32|uint64(uint32(m.rest)))
 }
 
 func (m meter) erasure() name { return nameOf(m.key, erasureKind, m.rest) }
@@ -128,8 +147,12 @@ func (s *Store) Destroy(eui uint64, addr frame.DevAddr, clock time.Duration) {
 			s.set(keysName(keys), nil, clock)
 		}
 	}
-	s.set(meterOf(eui).pointer(addr), nil, clock)
 	s.purging = true
+}
+
+// ForgetAddress takes one off a meter's Addresses. Destroy must come with it.
+func (s *Store) ForgetAddress(eui uint64, addr frame.DevAddr, clock time.Duration) {
+	s.set(meterOf(eui).pointer(addr), nil, clock)
 }
 
 // Pair names an address and a network key, by the key's print.

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -15,6 +16,8 @@ type Sought struct {
 	Addrs []frame.DevAddr
 	// SessionsOf are the meters whose pointers are followed, and ErasuresOf those whose erasures are wanted.
 	SessionsOf, ErasuresOf []uint64
+	// IDs are only for Recalls.
+	IDs *control.ReadIDs
 }
 
 // Search finds records as they were when it was made. It shares nothing with its View that may change.
@@ -26,12 +29,13 @@ type Search struct {
 	addrs    []uint32
 	followed []meter
 	erasures []meter
+	ids      *control.ReadIDs
 	stored   []archive.Record // those of records that came from the archive, as it has them
 }
 
 // Search is for the shard with some range.
 func (v *View) Search(own codec.Range, sought Sought) *Search {
-	q := &Search{records: records{}, archive: v.archive, secrets: v.secrets, own: own}
+	q := &Search{records: records{}, archive: v.archive, secrets: v.secrets, own: own, ids: sought.IDs}
 	// What was recalled is read again, since a spill may drop it before the command's turn, and add no batch that would show that.
 	take := func(key uint32) {
 		if all := v.records[key]; all != nil {
@@ -67,7 +71,7 @@ func (q *Search) Run() error {
 	for _, m := range slices.Concat(q.followed, q.erasures) {
 		meters = append(meters, m.key)
 	}
-	if err := q.read(meters); err != nil {
+	if err := errors.Join(q.read(meters, isOfSessions), q.readIDs()); err != nil {
 		return err
 	}
 	for _, m := range q.followed {
@@ -75,15 +79,31 @@ func (q *Search) Run() error {
 			q.addrs = append(q.addrs, uint32(addr))
 		}
 	}
-	return q.read(q.addrs)
+	return q.read(q.addrs, isOfSessions)
 }
 
-func (q *Search) read(keys []uint32) error {
+func isOfSessions(n name) bool { return n.kind() < idKind }
+
+func (q *Search) readIDs() error {
+	keys, asked := slices.Clone(q.ids.GetHashes()), map[name]bool{}
+	for _, eui := range q.ids.GetDevEuis() {
+		keys, asked[idName(eui)] = append(keys, idName(eui).key()), true
+	}
+	for _, eui := range q.ids.GetBearers() {
+		keys = append(keys, meterOf(eui).key)
+	}
+	return q.read(keys, func(n name) bool { return asked[n] || n.kind() == bearerKind || n.kind() == borneKind })
+}
+
+func (q *Search) read(keys []uint32, wanted func(name) bool) error {
 	if len(keys) == 0 || q.Batches() == 0 {
 		return nil
 	}
 	last := map[archive.Name]archive.Record{}
 	err := q.archive.Find(q.Batches(), slices.Compact(slices.Sorted(slices.Values(keys))), func(r archive.Record) {
+		if !wanted(name(r.Name())) {
+			return
+		}
 		if other := last[r.Name()]; r.Batch() < q.Batches() && (other == nil || other.Batch() < r.Batch()) && Belongs(q.own, r) {
 			last[r.Name()] = slices.Clone(r)
 		}

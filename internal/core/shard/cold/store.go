@@ -1,5 +1,5 @@
 // Package cold has what a shard remembers, on disk, of the sessions that have left its memory: their keys
-// and settings, the counters that they left open, and a few marks.
+// and settings, the counters that they left open, and a few marks. It has the external ids of all meters too.
 //
 // Changes gather in memory, and every replica moves them to its archive at the same entry. Apply never
 // reads the archive. The leader does, and recalls what a command needs into memory, through the log. These must stay true:
@@ -8,7 +8,7 @@
 //  2. No key reaches the archive unencrypted. Each batch has a secret of its own, which only a shard's head
 //     holds. So whatever protects a checkpoint, a snapshot or a backup protects the archive too.
 //  3. Keys are stored only for a session that is not live, and counters only for an address and network key that no live session has.
-//  4. A meter that has had keys here keeps a pointer to their address until it is removed, which purges the archive.
+//  4. A meter that has had keys here keeps a pointer to their address until a removal ends all its sessions there, and purges the archive.
 package cold
 
 import (
@@ -31,6 +31,7 @@ const SpillAfter = 12 * time.Hour
 // Archive is an archive.Map.
 type Archive interface {
 	Add([]archive.Record)
+	Page(batches uint64, after archive.Record) ([]byte, error)
 	Find(batches uint64, keys []uint32, visit func(archive.Record)) error
 }
 
@@ -57,6 +58,8 @@ type View struct {
 	prefixes    [1 << frame.PrefixBits / 64]uint64
 	anyErasure  bool
 	lastErasure time.Duration
+
+	anyID bool
 }
 
 // Store holds a shard's cold records.
@@ -70,6 +73,19 @@ func (s *Store) ArchiveInto(a Archive) { s.archive = a }
 
 // PurgeBefore returns what archive.Image needs.
 func (v *View) PurgeBefore() uint64 { return v.purgeBefore }
+
+// Deleted returns the names whose values the archive may still have, although they have been deleted since the last spill.
+func (v *View) Deleted() map[archive.Name]bool {
+	names := map[archive.Name]bool{}
+	for _, all := range v.records {
+		for _, r := range all {
+			if len(r.Value()) == 0 {
+				names[r.Name()] = true
+			}
+		}
+	}
+	return names
+}
 
 // Unspilled reports whether a spill will be due some time.
 func (v *View) Unspilled() bool { return v.dueAt != 0 }
@@ -139,7 +155,7 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 	all := s.inOrder()
 	for side, half := range [...]*Store{codec.Lower: lower, codec.Upper: upper} {
 		half.secrets, half.prefixes, half.anyErasure, half.lastErasure = s.secrets, s.prefixes, s.anyErasure, s.lastErasure
-		half.dueAt, half.purgeBefore, half.purging = s.dueAt, s.purgeBefore, s.purging || s.Batches() > 0
+		half.dueAt, half.purgeBefore, half.purging, half.anyID = s.dueAt, s.purgeBefore, s.purging || s.Batches() > 0, s.anyID
 		if half.purging {
 			half.spillBy(clock + SpillAfter)
 		}
@@ -158,7 +174,7 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 //
 // The secrets are a counted list, each | key (32) | end of its batches (8) |.
 func (s *Store) AppendHead(head []byte) []byte {
-	if s.prefixes == [len(s.prefixes)]uint64{} && !s.anyErasure {
+	if s.prefixes == [len(s.prefixes)]uint64{} && !s.anyErasure && !s.anyID {
 		return head
 	}
 	var flags uint64
@@ -178,7 +194,7 @@ func (s *Store) AppendHead(head []byte) []byte {
 	return head
 }
 
-func (s *Store) flags() []*bool { return []*bool{&s.purging, &s.anyErasure} }
+func (s *Store) flags() []*bool { return []*bool{&s.purging, &s.anyErasure, &s.anyID} }
 
 // ReadHead reads what AppendHead wrote.
 func (s *Store) ReadHead(c *codec.Cursor) {

@@ -43,6 +43,10 @@ type consumer struct {
 	// These two are set only from the fourth level on.
 	provisional bool // other shards may lack the name
 	unused      bool // confirmed is still where it began
+	// These only from the fifth.
+	reused bool // the name may have had an earlier registration
+	// withheld has its sparse spans, in order. They may overlap those of inDoubt.
+	withheld []span
 }
 
 // Registry has a shard's consumers.
@@ -53,16 +57,26 @@ type Registry struct {
 	holders    uint64 // how many holder numbers have been given out
 	restoredAt uint64 // the feed's end at the last restore
 	hold       Hold
+
+	Removed  Removed
+	Withheld Withheld
 }
 
 // New returns an empty registry for a feed.
-func New(end func() uint64) *Registry { return &Registry{end: end} }
+func New(end func() uint64) *Registry {
+	s := &Registry{end: end}
+	s.Withheld.of = s
+	return s
+}
 
 func (c *consumer) oldestNeeded() uint64 {
-	if len(c.inDoubt) > 0 {
-		return c.inDoubt[0].from
+	oldest := c.confirmed
+	for _, list := range [][]span{c.inDoubt, c.withheld} {
+		if len(list) > 0 {
+			oldest = min(oldest, list[0].from)
+		}
 	}
-	return c.confirmed
+	return oldest
 }
 
 func (s *Registry) consumer(name string) *consumer {
@@ -84,6 +98,7 @@ func (s *Registry) withConsumer(name string, change func(*consumer) *control.Res
 			return failed
 		}
 		c.unused = c.unused && c.confirmed == was
+		s.Withheld.list(c, was)
 	}
 	invariant.Assert(c.confirmed <= c.sent, "a consumer has confirmed more than it was sent")
 	s.raiseNeeded()
@@ -91,6 +106,7 @@ func (s *Registry) withConsumer(name string, change func(*consumer) *control.Res
 	for _, doubt := range c.inDoubt {
 		result.InDoubt = append(result.InDoubt, &api.Span{From: doubt.from, To: doubt.to})
 	}
+	result.InDoubt = append(result.InDoubt, s.Withheld.sparseSpans(c)...)
 	return result
 }
 
@@ -106,6 +122,7 @@ func (s *Registry) raiseNeeded() {
 	for _, c := range s.consumers {
 		s.needed = min(s.needed, c.oldestNeeded())
 	}
+	s.Withheld.dropSpent()
 }
 
 // HolderTieBits are the low bits of a holder number. A node fills them at
@@ -133,7 +150,7 @@ func (s *Registry) register(name string, most int) *control.Result {
 		if why := s.noRoomFor(name, most); why != "" {
 			return control.Failure(codes.ResourceExhausted, why)
 		}
-		s.consumers = append(s.consumers, &consumer{name: name, confirmed: s.needed, sent: s.needed})
+		s.consumers = append(s.consumers, &consumer{name: name, confirmed: s.needed, sent: s.needed, reused: s.Removed.mayHave(name)})
 	}
 	s.holders++
 	result := s.withConsumer(name, nil)
@@ -241,25 +258,32 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 // Settle takes spans off the list of those in doubt.
 func (s *Registry) Settle(settle *control.Settle) *control.Result {
 	return s.withConsumer(settle.Name, func(c *consumer) *control.Result {
-		left := c.inDoubt
+		plain, sparse := c.inDoubt, c.withheld
 		for _, done := range settle.Spans {
-			var rest []span
-			for _, doubt := range left {
-				if before := min(doubt.to, done.From); doubt.from < before {
-					rest = append(rest, span{doubt.from, before})
-				}
-				if after := max(doubt.from, done.To, done.From); after < doubt.to {
-					rest = append(rest, span{after, doubt.to})
-				}
+			if done.Sparse {
+				sparse = without(sparse, done)
+			} else {
+				plain = without(plain, done)
 			}
-			left = rest
-			if len(left) > 2*maxInDoubt {
+			if max(len(plain), len(sparse)) > 2*maxInDoubt {
 				return control.Failure(codes.ResourceExhausted, "too many separate spans would be in doubt: settle whole ones")
 			}
 		}
-		c.inDoubt = left
+		c.inDoubt, c.withheld = plain, slices.DeleteFunc(sparse, func(sp span) bool { return s.Withheld.count(sp) == 0 })
 		return nil
 	})
+}
+
+func without(spans []span, done *api.Span) (rest []span) {
+	for _, doubt := range spans {
+		if before := min(doubt.to, done.From); doubt.from < before {
+			rest = append(rest, span{doubt.from, before})
+		}
+		if after := max(doubt.from, done.To, done.From); after < doubt.to {
+			rest = append(rest, span{after, doubt.to})
+		}
+	}
+	return rest
 }
 
 // Needed returns the offset from which readings must be kept.
@@ -275,6 +299,9 @@ func (s *Registry) Lags() []*api.ConsumerLag {
 		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed}
 		for _, doubt := range c.inDoubt {
 			lags[i].InDoubt += doubt.to - doubt.from
+		}
+		for _, doubt := range c.withheld {
+			lags[i].InDoubt += s.Withheld.count(doubt)
 		}
 	}
 	return lags

@@ -37,7 +37,7 @@ func (s *Registry) ReadHead(c *codec.Cursor) {
 	})
 }
 
-const provisionalBit, unusedBit = 1, 2
+const provisionalBit, unusedBit, reusedBit = 1, 2, 4
 
 // AppendMarks appends a word of those bits for each consumer, in the order of AppendHead, and then the position of the last restore, and the hold.
 func (s *Registry) AppendMarks(head []byte) []byte {
@@ -49,6 +49,9 @@ func (s *Registry) AppendMarks(head []byte) []byte {
 		if c.unused {
 			marks |= unusedBit
 		}
+		if c.reused {
+			marks |= reusedBit
+		}
 		head = codec.AppendWords(head, marks)
 	}
 	return codec.AppendWords(head, s.restoredAt, uint64(s.hold))
@@ -58,7 +61,7 @@ func (s *Registry) AppendMarks(head []byte) []byte {
 func (s *Registry) ReadMarks(from *codec.Cursor) {
 	for _, c := range s.consumers {
 		marks := from.U64()
-		c.provisional, c.unused = marks&provisionalBit != 0, marks&unusedBit != 0
+		c.provisional, c.unused, c.reused = marks&provisionalBit != 0, marks&unusedBit != 0, marks&reusedBit != 0
 	}
 	s.restoredAt, s.hold = from.U64(), Hold(from.U64())
 }
@@ -69,6 +72,11 @@ func (s *Registry) Check() error {
 		return fmt.Errorf("readings are held from %d, which is not between the needed position and the end", from)
 	}
 	for _, c := range s.consumers {
+		for i, sp := range c.withheld {
+			if sp.from < s.needed || sp.to > s.end() || s.Withheld.count(sp) == 0 || i > 0 && c.withheld[i-1].to > sp.from {
+				return fmt.Errorf("consumer %q's sparse spans are empty or out of order: %v", c.name, c.withheld)
+			}
+		}
 		places := []uint64{s.needed}
 		for _, doubt := range c.inDoubt {
 			places = append(places, doubt.from, doubt.to)

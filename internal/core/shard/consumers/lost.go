@@ -27,6 +27,7 @@ func (s *Registry) Reinstate(claim *control.Claim, fork uint64) {
 	if c == nil || claim.Handled == nil || claim.Holder <= c.holder || max(*claim.Handled, c.sent) > fork {
 		return
 	}
+	defer s.Withheld.list(c, c.confirmed)
 	if handled := *claim.Handled; c.confirmed < handled {
 		c.doubt(span{c.confirmed, handled})
 		c.confirmed, c.sent = handled, max(c.sent, handled)

@@ -20,6 +20,7 @@ package counters
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -93,11 +94,33 @@ func (s *Sets) edit(r table.Row) window { return window{s.rows.EditVolatile(r)} 
 
 // State returns the state of a session's counter.
 func (v *View) State(r table.Row, fcnt uint32) State {
+	return v.state(r, fcnt, func() bool { return v.gaps.isOpen(r, fcnt) })
+}
+
+// StatesBack yields the states of so many counters below a session's next, highest first. State would
+// look through all of the session's gaps for each counter, and this does so once for each gap.
+func (v *View) StatesBack(r table.Row, count uint32) iter.Seq2[uint32, State] {
+	return func(yield func(uint32, State) bool) {
+		next := v.at(r).Next()
+		_, g := v.gaps.below(r, next)
+		for back := range min(next, count) {
+			fcnt := next - 1 - back
+			if g != nil && fcnt < g.first() {
+				_, g = v.gaps.below(r, fcnt)
+			}
+			if !yield(fcnt, v.state(r, fcnt, func() bool { return g != nil && g.isOpen(fcnt) })) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) state(r table.Row, fcnt uint32, inGap func() bool) State {
 	w := v.at(r)
 	if state, known := w.state(fcnt); known {
 		return state
 	}
-	if fcnt < w.preludeBelow() || v.holes.isOpen(r, w, fcnt) || v.gaps.isOpen(r, fcnt) {
+	if fcnt < w.preludeBelow() || v.holes.isOpen(r, w, fcnt) || inGap() {
 		return Open
 	}
 	if state, known := v.keptOnlyOf(r).state(fcnt); known {
@@ -243,7 +266,7 @@ func (s *Sets) TakeBackRecovery(r table.Row) {
 
 // Free must come before a row is freed. It drops all that is kept by the row, which a new session may get.
 func (s *Sets) Free(r table.Row) {
-	s.holes.drop(r)
+	s.holes.Free(r)
 	s.gaps.drop(r)
 	clear(s.digests.Edit(r))
 }
@@ -251,7 +274,9 @@ func (s *Sets) Free(r table.Row) {
 // Move follows a session that has been copied to another row.
 func (s *Sets) Move(from, to table.Row) {
 	copy(s.digests.Edit(to), s.digests.At(from))
-	s.holes.move(from, to)
+	if s.holes.has(from) {
+		s.holes.Move(from, to)
+	}
 	s.gaps.Rekey(uint32(from), uint32(to))
 	table.MoveKey(s.keptOnly, from, to)
 }
@@ -261,6 +286,12 @@ func (s *Sets) FollowRows() {
 	s.holes.Truncate(s.rows.Rows())
 	s.digests.follow(s.rows, s.limits.Digests)
 }
+
+// ByRow is the part of the sets that goes by a session's row.
+type ByRow struct{ *Sets }
+
+// Truncate follows a session table that has been cut short.
+func (s ByRow) Truncate(int) { s.FollowRows() }
 
 // Prefetch adds the places that Take will need.
 func (v *View) Prefetch(p *table.Prefetch, r table.Row) { p.AddRow(v.digests.Table, r) }

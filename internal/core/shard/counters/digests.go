@@ -10,7 +10,7 @@ import (
 )
 
 // digests tell a further copy of a delivered frame from another frame with its counter, as a
-// meter sends after it restarts. They are a cache that chooses a verdict's reason. No delivery depends on them.
+// meter sends after it restarts. They are a cache that chooses a verdict's reason. No counter's state depends on them.
 type digests struct {
 	// The table has a row for each session's row, with 8 bytes for each of its
 	// last `depth` counters, at the counter modulo depth. Zero stands for none.
@@ -89,6 +89,15 @@ func (d *digests) compare(r table.Row, w window, fcnt uint32, digest uint64) (sa
 	at, mark := d.inLatest(w, fcnt, digest)
 	same = len(d.latest) > 0 && le.Uint64(d.latest[at:]) == mark
 	return same, same
+}
+
+// UsedByOther reports whether a counter is known to have been delivered with another standard frame than phy.
+func (v *View) UsedByOther(r table.Row, fcnt uint32, phy []byte) bool {
+	if int(r) >= v.digests.Rows() { // the first level keeps none
+		return false
+	}
+	same, known := v.digests.compare(r, v.at(r), fcnt, digestOf(phy))
+	return known && !same
 }
 
 // follow gives each session a row, and makes the rows shorter if the shard has outgrown them.

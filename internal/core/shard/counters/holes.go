@@ -58,16 +58,13 @@ func ringFloor(next uint32) uint32 {
 }
 
 // holes has the rings. It ends after the last session that has needed one.
-type holes struct{ *table.Table }
+type holes struct{ table.Sparse }
 
-func newHoles() holes { return holes{table.NewSparse(ringBytes)} }
+func newHoles() holes { return holes{table.NewSparse(ringBytes, ringCode{})} }
 
 func (hs holes) has(r table.Row) bool { return int(r) < hs.Rows() }
 
-func (hs holes) edit(r table.Row) ring {
-	hs.Extend(int(r) + 1)
-	return hs.Edit(r)
-}
+func (hs holes) edit(r table.Row) ring { return hs.Edit(r) }
 
 // isOpen is for a counter below a session's window.
 func (hs holes) isOpen(r table.Row, w window, fcnt uint32) bool {
@@ -84,20 +81,6 @@ func (hs holes) open(r table.Row, counters run) {
 
 func (hs holes) fill(r table.Row, fcnt uint32) {
 	hs.edit(r).word(fcnt / blockCounters)[fcnt%blockCounters/8] &^= 1 << (fcnt % 8)
-}
-
-// drop closes all of a session's.
-func (hs holes) drop(r table.Row) {
-	if hs.has(r) && !table.IsFree(hs.At(r)) {
-		clear(hs.Edit(r))
-	}
-}
-
-func (hs holes) move(from, to table.Row) {
-	if hs.has(from) {
-		copy(hs.edit(to), hs.At(from))
-		hs.drop(from)
-	}
 }
 
 // runs returns a session's open counters.
@@ -126,7 +109,7 @@ func (s *Sets) keepOpen(r table.Row, next uint32, taken bool, clock time.Duratio
 	if !s.fourthLevel {
 		Legacy{s}.legacyKeepGaps(r, next, clock)
 		return
-	} else if next <= w.Next() {
+	} else if next <= w.Next() || taken && next == w.Next()+1 && next%blockCounters != 0 && s.edit(r).slideByOne() {
 		return
 	}
 	slide := newSliding(s, r, next, clock)
@@ -234,7 +217,7 @@ func (s *sliding) store(counters run) {
 func (s *Sets) reopen(r table.Row, open runs, clock time.Duration) {
 	w := s.at(r)
 	s.gaps.drop(r)
-	s.holes.drop(r)
+	s.holes.Free(r)
 	if len(open) > 0 || w.hasOpen() {
 		s.holes.edit(r).pass(ringFloor(w.Next())/blockCounters, w.Next(), clock)
 	}

@@ -157,7 +157,7 @@ func BenchmarkTenDays(b *testing.B) {
 			closed := len(slices.DeleteFunc(slices.Clone(lost), func(r table.Row) bool { return w.State(r, first(r)+rounds-week) == Open }))
 			const indexBytes = 6
 			b.ReportMetric(float64(b.Elapsed())/(0.9*meters*rounds), "ns/frame")
-			b.ReportMetric(float64(w.holes.Rows()*ringBytes+w.gaps.Rows()*(gapBytes+indexBytes))/meters, "B/session")
+			b.ReportMetric(float64(w.holes.Bytes()+w.gaps.Rows()*(gapBytes+indexBytes))/meters, "B/session")
 			b.ReportMetric(100*float64(closed)/float64(len(lost)), "%closed")
 		})
 	}

@@ -66,3 +66,6 @@ func (s *Sets) ThirdLevelFields() []*uint64 { return []*uint64{&s.forgotten} }
 func (v *View) HasRowForEach() bool {
 	return v.digests.Rows() == v.rows.Rows() && v.holes.Rows() <= v.rows.Rows()
 }
+
+// StoreShortRings takes the images from the fourth level to the fifth.
+func (s ByRow) StoreShortRings() { s.holes.StoreShort() }

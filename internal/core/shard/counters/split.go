@@ -14,7 +14,7 @@ func (s *Sets) Split(sessions table.Division, lower, upper *Sets) {
 		half.pace = s.pace // either may get all the gaps
 	}
 	sessions.Split(s.digests.Table, lower.digests.Table, upper.digests.Table)
-	sessions.Split(s.holes.Table, lower.holes.Table, upper.holes.Table)
+	sessions.SplitSparse(s.holes.Sparse, lower.holes.Sparse, upper.holes.Sparse)
 	sessions.SplitOwned(s.gaps.Table, 0, lower.gaps.Table, upper.gaps.Table)
 	table.SplitMap(s.keptOnly, sessions, lower.keptOnly, upper.keptOnly)
 	s.keptOnly, s.digests.latest, s.gaps.hand = map[table.Row]keptOnly{}, nil, 0

@@ -156,3 +156,19 @@ func (w window) closeAs(other window) {
 	otherLo, otherHi := other.Window()
 	w.setBits(lo|otherLo, hi|otherHi)
 }
+
+// slideByOne is keepOpen for nearly every reading, which has the next counter and ends no block. It reports
+// false, and does nothing, unless the counter that leaves the window has its reading or joins the prelude.
+func (w window) slideByOne() bool {
+	accounted, hasPrelude := le.Uint16(w.Session[record.AccountedAt:]), w.preludeBelow() > 0
+	switch _, hi := w.Window(); {
+	case w.Tracked() < record.WindowBits:
+		return false
+	case hi>>63 == 0:
+		return hasPrelude && accounted == 0
+	case accounted == math.MaxUint16:
+		return !hasPrelude
+	}
+	le.PutUint16(w.Session[record.AccountedAt:], accounted+1)
+	return true
+}

@@ -60,10 +60,14 @@ const (
 	DeliverAgain
 	// KeepAgain keeps a frame whose reports have: Number, 1 if a meter has been erased since they came (8) | Report.
 	KeepAgain
+	// NoteSweep says that keys have come to some shard: Data, their addresses, from passes.AppendAddrs.
+	NoteSweep
+	// BeginSweep begins the pass for those.
+	BeginSweep
 )
 
 // OfSecondPass reports whether it is one of those.
-func (c StepCode) OfSecondPass() bool { return c >= NoteDropped && c <= KeepAgain }
+func (c StepCode) OfSecondPass() bool { return c >= NoteDropped && c <= BeginSweep }
 
 // Follows is what is due once a frame has been kept.
 type Follows uint8
@@ -129,7 +133,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
 	case LegacyProlong:
 		s.Proof.Session = table.Row(c.U32())
-	case DropFrame, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses:
+	case DropFrame, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep:
 	default:
 		c.Fail()
 	}

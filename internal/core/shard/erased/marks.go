@@ -2,6 +2,7 @@ package erased
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"time"
 
@@ -16,8 +17,8 @@ var le = binary.LittleEndian
 
 // Mark stays for good at each address of an erased meter, for the reports that were heard before the erasure and come after it.
 //
-// Two clocks must agree that a report is one of those. The leader flags it if its wait at the station reaches back past the erasure on
-// the shard's clock, which stands still during an outage. The shard then compares the times of day, which may be wrong on any node.
+// Every clock must agree that a report is one of those. The leader flags it if its wait reaches back past the erasure on the shard's
+// clock, which stands still during an outage, and by each node's time of day, which may be wrong. The shard then finds the marks that it precedes.
 type Mark struct {
 	Addr frame.NwkAddr
 	// Print is that of the network key, or 0 if it is no longer known.
@@ -68,12 +69,11 @@ func (ms Marks) Any(addr frame.NwkAddr, test func(Mark) bool) bool {
 	return false
 }
 
-// Last returns the clock of the last one at an address, or otherwise if there is none.
-func (ms Marks) Last(addr frame.NwkAddr, otherwise time.Duration) (last time.Duration) {
-	for r := range ms.Find(uint64(addr)) {
-		last, otherwise = max(last, ms.at(r).Clock), 0
+// Times yields the UnixMs and the Clock of each one at an address.
+func (ms Marks) Times(addr frame.NwkAddr) iter.Seq2[int64, time.Duration] {
+	return func(yield func(int64, time.Duration) bool) {
+		ms.Any(addr, func(m Mark) bool { return !yield(m.UnixMs, m.Clock) })
 	}
-	return max(last, otherwise)
 }
 
 // Split moves them into two new tables.

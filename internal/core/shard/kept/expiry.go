@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// StretchTime and stretchFrames bound a stretch, whose frames expire, and count against the disk, together.
+	// StretchTime and stretchFrames bound a stretch, whose frames expire together.
 	StretchTime   = 5 * time.Minute
 	stretchFrames = 4096
 	// AtMost is how long one can wait while no address is due.

@@ -114,8 +114,8 @@ func (s *Store) Check() error {
 		return fmt.Errorf("the floor of kept frames, %d, is not at the first that waits", s.first)
 	case len(s.stretches) > 0 && (s.stretches[0].offset > s.first || s.endOf(0) <= s.first):
 		return fmt.Errorf("kept frame %d is not in the first stretch, and would never expire", s.first)
-	case shares > s.Bytes():
-		return fmt.Errorf("stations have %d of %d bytes of kept frames", shares, s.Bytes())
+	case shares > s.stretchBytes():
+		return fmt.Errorf("stations have %d of %d bytes of kept frames", shares, s.stretchBytes())
 	}
 	return nil
 }

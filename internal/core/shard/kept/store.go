@@ -12,7 +12,6 @@ package kept
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -113,23 +112,6 @@ func (v *View) Gone() Offsets { return v.gone.clone() }
 
 // MovedSince reports whether any frame has changed its offset since End returned end.
 func (v *View) MovedSince(end uint64) bool { return v.movedEnd > end }
-
-// Bytes returns the size of the feed from Floor on.
-func (v *View) Bytes() uint64 {
-	if len(v.stretches) == 0 {
-		return 0
-	}
-	return v.appended - v.stretches[0].appended
-}
-
-// BytesOf returns about one station's part of Bytes.
-func (v *View) BytesOf(station uint64) uint64 { return v.byStation[station] }
-
-// SizeOf returns what a frame adds to Bytes, beside its sources.
-func SizeOf(r record.Report) uint64 {
-	const lengthAndAddress = 2 + 4
-	return lengthAndAddress + uint64(len(r))
-}
 
 // Parse reads a record of the feed.
 func Parse(stored []byte) (frame.DevAddr, record.Report) {
@@ -249,16 +231,15 @@ func (s *Store) raiseFloor() {
 	}
 	s.gone.forgetBefore(s.first)
 	s.rebuilt.forgetBefore(s.first)
-	before := s.Bytes()
+	before := s.stretchBytes()
 	for len(s.stretches) > 0 && s.endOf(0) <= s.first {
 		s.stretches = s.stretches[1:]
 	}
-	if s.Bytes() == before {
+	if s.stretchBytes() == before {
 		return
 	}
 	for station, bytes := range s.byStation {
-		hi, lo := bits.Mul64(bytes, s.Bytes())
-		s.byStation[station], _ = bits.Div64(hi, lo, before)
+		s.byStation[station] = shareOf(bytes, s.stretchBytes(), before)
 		if s.byStation[station] == 0 {
 			delete(s.byStation, station)
 		}

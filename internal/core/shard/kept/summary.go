@@ -15,6 +15,8 @@ type Summary struct {
 	Oldest time.Duration
 	// Behind is how long some keys have been owed a try, if that is longer than Overtime.
 	Behind time.Duration
+	// Tries counts those that the longest owed keys have had, each of which called for another.
+	Tries int
 	// Heaviest is the station with the largest part of Bytes, which is HeaviestBytes.
 	Heaviest, HeaviestBytes uint64
 }
@@ -25,6 +27,7 @@ func (s Summary) Claimed() uint64 { return s.Bytes + s.HeaviestBytes }
 // Summary returns how the kept frames stand.
 func (v *View) Summary(clock time.Duration) Summary {
 	all := Summary{Counts: v.counts, Expiry: v.expiry(clock), First: v.Floor(), End: v.end, Bytes: v.Bytes(), Behind: clock - v.Clock(clock)}
+	all.Tries = int(v.owed & allHandings / handedOn)
 	for i, one := range v.stretches {
 		if clock-one.at > all.Oldest && v.waitingIn(i) > 0 {
 			all.Oldest = clock - one.at
@@ -35,6 +38,7 @@ func (v *View) Summary(clock time.Duration) Summary {
 			all.Heaviest, all.HeaviestBytes = station, bytes
 		}
 	}
+	all.HeaviestBytes = v.BytesOf(all.Heaviest)
 	return all
 }
 

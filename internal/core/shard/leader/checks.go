@@ -15,7 +15,8 @@ import (
 // checks tries the tags of stations' reports, and of the search's candidates.
 type checks struct {
 	*term
-	keeper *keeper
+	keeper   *keeper
+	glimpses *glimpses
 
 	// Scratch for one batch.
 	unknown     []unknown
@@ -34,6 +35,7 @@ type unknown struct {
 	counter   verify.Counter
 	likeliest record.Session // of those at addr, if any
 	row       table.Row      // of likeliest
+	next      uint32         // the counter that the frame likeliest follows there
 }
 
 // shown is a report, with the address that it shows if it has a layout.
@@ -115,9 +117,14 @@ func (c *checks) sort(s *shown) api.RefusalReason {
 		return taken
 	}
 	if sound && layout.Intact(data) {
+		if f, ok := c.misheard(s); ok {
+			c.log.Judged(r, &f)
+			return taken
+		}
 		addr, low := layout.AddrAndCounter(data)
 		c.unknown = append(c.unknown, unknown{index: s.index, report: r, layout: layout, addr: addr, counter: verify.CounterIn(layout, low)})
 		c.addrs = append(c.addrs, uint64(addr))
+		c.glimpses.noteIntact(nwkAddr)
 		return taken
 	}
 	if r.CRC() == api.RadioCRC_RADIO_CRC_GOOD { // as it was sent, and no data uplink
@@ -141,7 +148,9 @@ func (c *checks) sort(s *shown) api.RefusalReason {
 func (c *checks) holdUnexplained() {
 	c.warmMeters(len(c.unexplained), func(i int) frame.NwkAddr { return c.unexplained[i].addr })
 	for _, u := range c.unexplained {
-		c.hold(u.report, c.whyUnexplained(u))
+		reason := c.whyUnexplained(u)
+		c.hold(c.forSecondPass(u.report), reason)
+		c.glimpses.noteDamaged(u, reason)
 	}
 	clear(c.unexplained)
 	c.unexplained = c.unexplained[:0]
@@ -149,7 +158,7 @@ func (c *checks) holdUnexplained() {
 
 // whyUnexplained returns the reason for a damaged copy, if nothing explains it.
 func (c *checks) whyUnexplained(u shown) api.Reason {
-	if c.shard.Sessions.AnyAtNwkAddr(u.addr) && (u.layout.Profile() == frame.Plain || c.isSparse() || !c.Noise(u.report, u.layout)) {
+	if c.shard.Sessions.AnyAtNwkAddr(u.addr) && (!u.layout.HasChecks() || c.isSparse() || !c.Noise(u.report, u.layout)) {
 		return c.whyUnrepaired(u)
 	}
 	return api.Reason_REASON_NOISE
@@ -167,15 +176,15 @@ func (c *checks) choose(u *unknown, onlyExpected bool) {
 				continue
 			}
 		}
-		if u.likeliest == nil || u.counter.Distance(m.Next()) < u.counter.Distance(u.likeliest.Next()) {
-			u.likeliest, u.row = m, r
+		if next := c.likeliestNext(r, m, u.counter); u.likeliest == nil || u.counter.Distance(next) < u.counter.Distance(u.next) {
+			u.likeliest, u.row, u.next = m, r, next
 		}
 	}
 }
 
 // firstWay settles the session that a frame is tried with first, and returns how. It reports false if none expects such a frame.
 func (c *checks) firstWay(u *unknown) (header record.Usual, ok bool) {
-	if u.likeliest == nil || u.layout.Profile() == frame.Plain {
+	if u.likeliest == nil || u.layout.HasOnlyMIC() {
 		return header, false
 	}
 	ways := c.shard.Sessions.Ways()
@@ -192,7 +201,7 @@ func (c *checks) firstWay(u *unknown) (header record.Usual, ok bool) {
 func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() && !c.hasLapsed(u) {
 		c.keys = append(c.keys[:0], u.likeliest.Keys(header))
-		if result := c.Budget.FirstCheck(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
+		if result := c.Budget.FirstCheck(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.next}); result.OK {
 			c.log.Clean(entry.Proof{Session: u.row, FCnt: result.FCnt, Usual: header}, u.report)
 			c.heardAt(u.row, u.report.Station())
 			return taken
@@ -201,32 +210,28 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	switch result := c.tryIntact(now, u.report, u.layout, u.addr); {
 	case result.OK:
 		if reason := c.whyTooLate(c.proof(result), u.report); reason != api.Reason_REASON_UNSPECIFIED {
-			return c.unverified(now, u.report, reason, entry.FollowsNothing)
+			return c.unverified(now, u.report, reason, entry.FollowsNothing, 0)
 		}
 		c.log.Clean(c.proof(result), u.report)
 		c.heardAt(c.proof(result).Session, u.report.Station())
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
-	case result.Unconfirmed && u.layout.Profile() == frame.Plain:
-		return c.unverified(now, u.report, api.Reason_REASON_UNCONFIRMED, entry.FollowsRetry)
+	case result.Unconfirmed && u.layout.HasOnlyMIC():
+		return c.unverified(now, u.report, c.whyUndelivered(u, result), entry.FollowsRetry, result.Receipt)
 	case len(c.meters) > 0:
-		reason := c.whyUnverified(u)
-		if result.Unconfirmed {
-			reason = api.Reason_REASON_UNCONFIRMED
-		}
-		refusal := c.unverified(now, u.report, reason, entry.FollowsSearch)
+		refusal := c.unverified(now, u.report, c.whyUndelivered(u, result), entry.FollowsSearch, result.Receipt)
 		switch {
 		case refusal != taken || c.KeptRoom == 0:
 		case result.Behind:
 			c.keeper.queue.LookSoon(u.addr)
-		case u.layout.Profile() == frame.Plain:
+		case u.layout.HasOnlyMIC():
 			// A match would have set off a look, so a failure sets off the same one, in which it pays.
 			// That must not depend on what has matched before, or a free trial could deliver.
 			c.keeper.queue.Look(u.addr)
 		}
 		return refusal
 	default:
-		return c.unverified(now, u.report, c.whyUnverified(u), entry.FollowsNothing)
+		return c.unverified(now, u.report, c.whyUnverified(u), entry.FollowsNothing, 0)
 	}
 	return taken
 }
@@ -234,8 +239,12 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 // unverified keeps an intact frame that delivered nothing, or refuses it for want of room. It is also held, so that
 // its verdict is clean if it is delivered in time, unless that room is short: other
 // networks' frames must not cost a damaged copy its place.
-func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reason, next entry.Follows) api.RefusalReason {
-	outcome := c.keeper.keep(now, r, next)
+func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reason, next entry.Follows, receipt verify.Receipt) api.RefusalReason {
+	toKeep := r
+	if receipt != 0 {
+		toKeep = r.WithReceipt(uint16(receipt))
+	}
+	outcome := c.keeper.keep(now, toKeep, next)
 	switch {
 	case outcome == noRoom:
 		return api.RefusalReason_REFUSAL_REASON_DISK_FULL
@@ -282,6 +291,10 @@ func lastOf(reports []byte) (last record.Report) {
 // try writes the first candidate whose tag holds, if there is one. Otherwise it may keep the best.
 func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 	newest := lastOf(request.Reports)
+	if newest != nil && c.layoutOf(newest) != nil && c.layoutOf(newest).HasOnlyMIC() {
+		return c.tryPlain(now, request)
+	}
+	scope := c.scopeOfCandidates(request)
 	c.addrs, c.lows = c.addrs[:0], c.lows[:0]
 	for i, candidate := range request.Candidates {
 		layout := record.RebuiltLayout(c.shard.Format, candidate.Frame, request.Reports)
@@ -295,40 +308,42 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			}
 			c.shard.Sessions.Warm(c.addrs[i:])
 		}
-		counter := verify.CounterIn(layout, c.lows[i])
-		var meters []verify.Meter
-		if request.Again {
-			meters = c.metersBehind(layout, frame.DevAddr(c.addrs[i]), c.lows[i], candidate.Likely)
-		} else {
-			meters = c.metersAt(layout, frame.DevAddr(c.addrs[i]), func(next uint32) bool { return candidate.Likely || counter.IsNear(next) })
-		}
+		meters := c.metersFor(request, scope, layout, frame.DevAddr(c.addrs[i]), c.lows[i], candidate.Likely)
 		if len(meters) == 0 {
 			continue
 		}
 		expectExplicit(meters, layout, candidate.Frame)
-		if result := c.Budget.Candidate(now, newest.Station(), layout, candidate.Frame, meters, candidate.Likely, i); result.OK {
-			if request.AfterErasure && c.wasErased(c.proof(result).Session) {
-				return false
-			}
-			// A prediction is its meter's data, and the search may have taken another at the address for the sender.
-			expected, m := request.Expected, c.shard.Sessions.At(c.proof(result).Session)
-			if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
-				expected = nil
-			}
-			sources := c.sourcesUnder(c.proof(result), layout, candidate.Frame, request.Reports)
-			if c.whyTooLate(c.proof(result), sources) != api.Reason_REASON_UNSPECIFIED {
-				c.keeper.keepCandidate(now, candidate, request)
-			}
-			c.log.Recovered(c.proof(result), candidate.Frame, sources, expected)
-			c.heardAt(c.proof(result).Session, lastOf(sources).Station())
-			c.passOnHearings()
-			return true
+		if result := c.Budget.Candidate(now, newest.Payer(), layout, candidate.Frame, meters, candidate.Likely, i); result.OK {
+			return c.recover(now, request, candidate, layout, c.proof(result))
 		}
 	}
 	if best := c.worthKeeping(request); best != nil {
 		c.keeper.keepCandidate(now, best, request)
 	}
 	return false
+}
+
+// recover writes a candidate whose tag has held, unless its meter has been erased.
+func (c *checks) recover(now time.Duration, request *control.Candidates, candidate *control.Candidate, layout *frame.Layout, proof entry.Proof) bool {
+	if request.AfterErasure && c.wasErased(proof.Session) {
+		return false
+	}
+	// A prediction is its meter's data, and the search may have taken another at the address for the sender.
+	expected, m := request.Expected, c.shard.Sessions.At(proof.Session)
+	if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
+		expected = nil
+	}
+	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
+	if c.whyTooLate(proof, sources) != api.Reason_REASON_UNSPECIFIED {
+		c.keeper.keepCandidate(now, candidate, request)
+	}
+	if request.Again { // the entry does not tell otherwise that no meter waits for this reading
+		record.Report(sources).MarkLate()
+	}
+	c.log.Recovered(proof, candidate.Frame, sources, expected)
+	c.heardAt(proof.Session, lastOf(sources).Station())
+	c.passOnHearings()
+	return true
 }
 
 // sourcesUnder is sourcesOf for a rebuilt frame whose tag has held.

@@ -63,6 +63,8 @@ type Sent struct {
 	PHY []byte
 	// Reports are its clean copy, or those that it was rebuilt from.
 	Reports []byte
+	// Lead is how far its counter lay above the session's next.
+	Lead int32
 }
 
 func (s Sent) original(data []byte) repair.Original {
@@ -112,12 +114,12 @@ func (t *term) sibling(addr frame.NwkAddr, r record.Report) (record.Finding, boo
 	return f, found
 }
 
-// hasOwnKeyStream reports whether a session is the only one with its address and AppSKey.
+// hasOwnKeyStream reports whether a session is known to be the only one with its address and AppSKey.
 func (t *term) hasOwnKeyStream(addr frame.NwkAddr, session uint64) bool {
 	for row := range t.shard.Sessions.FindNwkAddr(addr) {
 		if m := t.shard.Sessions.At(row); m.ID() == session {
 			for other := range t.shard.Sessions.Find(m.Addr()) {
-				if other != row && t.shard.Sessions.At(other).AppSKey() == m.AppSKey() {
+				if o := t.shard.Sessions.At(other); other != row && (o.AppSKey() == m.AppSKey() || record.LacksAppSKey(o) || record.LacksAppSKey(m)) {
 					return false
 				}
 			}

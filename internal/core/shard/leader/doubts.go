@@ -2,19 +2,18 @@ package leader
 
 import (
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-// doubtsKey reports whether an intact frame that delivered nothing is of a session whose AppSKey is wrong, or
-// which is suspended, and then has the status name its meter. That chooses no trial and no refusal, so it carries no risk.
-func (c *checks) doubtsKey(u *unknown) bool {
+// doubtKey has the status name a meter, if an intact frame that delivered nothing is of a session whose AppSKey is
+// wrong, or which is suspended. That chooses no trial, refusal or verdict, and only an admin reads it, so it carries no risk.
+func (c *checks) doubtKey(u *unknown) {
 	for r := range c.shard.Sessions.Find(u.addr) {
 		m := c.shard.Sessions.At(r)
-		if m.Is(record.Ended|record.KeyConflict) || u.layout.Profile() == frame.Plain && !m.Suspended() {
+		if m.Is(record.Ended|record.KeyConflict) || u.layout.HasOnlyMIC() && !m.Suspended() {
 			continue
 		}
 		var space [sessions.MostWays]sessions.Way
@@ -26,26 +25,19 @@ func (c *checks) doubtsKey(u *unknown) bool {
 			fcnt, sent := verify.FindMIC(u.layout, u.report.Frame(), verify.Meter{Session: &keys, Next: m.Next(), Odds: w.Odds})
 			if sent && (m.Suspended() || verify.NeedsOtherAppSKey(u.layout, u.report.Frame(), keys, fcnt)) {
 				c.nameDoubted(m, fcnt, u.report)
-				return true
+				return
 			}
 		}
 	}
-	return false
 }
 
-// NoteMIC is doubtsKey for a kept frame. A search of far counters makes so many trials that a MIC matches by chance, so there it takes two frames.
+// NoteMIC is doubtKey for a kept frame. A search of far counters makes so many trials that a MIC matches by chance, so there it takes two frames.
 func (f forRetries) NoteMIC(p entry.Proof, r record.Report) {
 	m, seen := f.t.shard.Sessions.At(p.Session), &f.t.troubled.farMatches
 	if !verify.NeedsOtherAppSKey(f.t.layoutOf(r), r.Frame(), m.Keys(p.Usual), p.FCnt) {
 		return
 	}
-	const once, twice = 0, 1 // a put clears the name, and its search then finds only the same frames
-	further := seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), once)
-	if further {
-		seen.Add(nil, m.ID(), twice)
-	}
-	cleared := seen.Has(nil, m.ID(), twice) && !f.t.troubled.names(m.EUI(), api.Reason_REASON_KEY_IN_DOUBT)
-	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || further || cleared {
+	if near := max(p.FCnt, m.Next())-min(p.FCnt, m.Next()) <= verify.Behind; near || seen.Add(r.Frame(), m.ID(), 0) && !seen.Add(nil, m.ID(), 0) {
 		f.t.nameDoubted(m, p.FCnt, r)
 	}
 }

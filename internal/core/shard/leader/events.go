@@ -31,6 +31,7 @@ const (
 type event struct {
 	kind      eventKind
 	delivered bool
+	lead      int16
 	addr      frame.NwkAddr
 	held      *held.Copy
 	result    *control.Result
@@ -52,7 +53,7 @@ func (e *Events) Reset() {
 // Verified says that a tag has held. confirmed is the standard form of the frame, if its meter waits for an acknowledgement.
 func (e *Events) Verified(addr frame.NwkAddr, f *record.Finding, sent Sent, confirmed []byte, delivered bool) {
 	if e != nil {
-		e.list = append(e.list, event{kind: eventVerified, addr: addr, finding: e.copyFinding(f), seen: sent.sighting(f.Frame), confirmed: e.copyOf(confirmed), delivered: delivered})
+		e.list = append(e.list, event{kind: eventVerified, addr: addr, finding: e.copyFinding(f), seen: sent.sighting(f.Frame), confirmed: e.copyOf(confirmed), delivered: delivered, lead: int16(max(min(sent.Lead, furthest+1), -furthest-1))})
 	}
 }
 

@@ -28,7 +28,10 @@ func (l *Leader) Inquire(encoded []byte) *Inquiry {
 		return nil
 	}
 	q := &Inquiry{command: encoded, tombstones: l.shard.Sessions.Inquire(&command, spills)}
-	sought := cold.Sought{SessionsOf: slices.Concat(command.GetDestroyKeys().GetDevEuis(), command.GetErase().GetDevEuis())}
+	sought := cold.Sought{SessionsOf: slices.Concat(command.GetDestroyKeys().GetDevEuis(), command.GetErase().GetDevEuis()), IDs: command.GetReadIds()}
+	if erase := command.GetErase(); erase.GetAtUnixMs() != 0 {
+		sought.ErasuresOf = slices.Clone(erase.DevEuis)
+	}
 	for _, m := range q.tombstones.Starting {
 		sought.Addrs, sought.ErasuresOf = append(sought.Addrs, frame.DevAddr(m.DevAddr)), append(sought.ErasuresOf, m.DevEui)
 	}

@@ -25,6 +25,8 @@ type KeepSettings struct {
 	InFleet func(frame.DevAddr) bool
 	// RetryRate is the work that kept frames may take, in tag trials a second.
 	RetryRate float64
+	// LostHistories, if set, counts the restores and accepted losses that have led to the cluster.
+	LostHistories func() int
 }
 
 // keeper keeps the frames that no session verifies. Its queue tries them again.
@@ -36,15 +38,17 @@ type keeper struct {
 	ownHeld   uint64      // the first copy that was held in this term
 	// unkeptBefore is past the number of each intact frame that this term has held and not kept.
 	unkeptBefore uint64
+	tendedAt     time.Duration // the last tendRefunds
 }
 
 func (k *keeper) resume(t *term, now time.Duration) {
 	shard := retry.Shard{Cold: t.shard.Cold, Range: t.shard.Range(), Format: t.shard.Format, Sessions: t.shard.Sessions, Counters: t.shard.Counters, Kept: t.shard.Kept}
 	*k = keeper{term: t, queue: retry.New(shard, forRetries{t}, t.limits.Limits, now), ownHeld: t.shard.Held.End()}
-	t.riskSavedAt = now - time.Second
+	t.riskDueAt = now
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {
 		t.Budget.RestorePlain(risk, now, now+t.skew-at)
 	}
+	t.tendRefunds()
 }
 
 func (k *keeper) addrOf(r record.Report) frame.DevAddr { return k.layoutOf(r).Addr(r.Frame()) }
@@ -73,7 +77,7 @@ const othersPart = 4
 // copyKey returns what tells a copy from others of its frame. Whether a plain frame is believed
 // depends on its station, so each station's copy is new if any meter could be its sender.
 func (t *term) copyKey(r record.Report) uint64 {
-	if t.layoutOf(r).Profile() == frame.Plain && t.shard.Sessions.AnyAt(t.layoutOf(r).Addr(r.Frame())) {
+	if t.layoutOf(r).HasOnlyMIC() && t.shard.Sessions.AnyAt(t.layoutOf(r).Addr(r.Frame())) {
 		return r.Station()
 	}
 	return 0
@@ -164,7 +168,7 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 			k.queue.Search(addr, h.Report)
 		}
 	case keptBefore:
-		if k.queue.Found(data) {
+		if k.queue.Found(data) && !layout.HasOnlyMIC() { // see whyUndelivered
 			k.resolve(h, &record.Finding{Reason: api.Reason_REASON_UNCONFIRMED})
 		}
 	default:
@@ -185,6 +189,10 @@ func (t *term) hadRoomForAny() bool {
 func (k *keeper) tick(now time.Duration) {
 	if k.KeptRoom == 0 {
 		return
+	}
+	if now-k.tendedAt >= time.Second {
+		k.tendedAt = now
+		k.tendRefunds()
 	}
 	if round := k.queue.Tick(now, k.RetryRate); round != nil {
 		k.out.Retry = round

@@ -4,12 +4,13 @@
 // the shard through a View, and changes it only by entries. So what it sees is always behind
 // its own entries that are on their way, and every entry must be right whatever those do.
 //
-// Four types share the work: checks tries tags, searches looks after the held
+// Five types share the work: checks tries tags, glimpses rebuilds the easy frames, searches looks after the held
 // copies, keeper after the kept frames, and sweeps goes round the sessions.
 package leader
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/bookmarks"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -41,23 +43,22 @@ import (
 
 // View is what a Leader may read of its shard, as of the last entry that was applied.
 type View struct {
-	Format   *frame.Format
-	Sessions *sessions.View
-	Counters *counters.View
-	Cold     *cold.View
-	Kept     *kept.View
-	Held     *held.View
-	Passes   *passes.View
-	Traces   *stats.TraceView
-	Arrivals *arrivals.Table // may be nil
+	Format    *frame.Format
+	Sessions  *sessions.View
+	Counters  *counters.View
+	Cold      *cold.View
+	Kept      *kept.View
+	Held      *held.View
+	Passes    *passes.View
+	Traces    *stats.TraceView
+	Bookmarks *bookmarks.View
+	Arrivals  *arrivals.Table // may be nil
 
 	Level func() levels.Level
 	Clock func() time.Duration
 	Range func() codec.Range
 	// Sealed reports whether the shard has been split. The rest is then empty.
 	Sealed func() bool
-	// Trouble fills in how well a session is served.
-	Trouble func(table.Row, *api.MeterTrouble) *api.MeterTrouble
 	// Horizon returns the counter from which on a session's readings were expected.
 	Horizon func(table.Row) uint32
 	// RescueDue reports whether the accounts wait for an entry.
@@ -66,8 +67,8 @@ type View struct {
 	ErasedSince func(eui uint64, clock time.Duration) bool
 	// AnyErasedSince is the same for any meter.
 	AnyErasedSince func(clock time.Duration) bool
-	// LastMark returns the time of the last erasure at an address, or otherwise if it has had none.
-	LastMark func(addr frame.NwkAddr, otherwise time.Duration) time.Duration
+	// Marks yields the time of day and the clock of each erasure at an address.
+	Marks func(frame.NwkAddr) iter.Seq2[int64, time.Duration]
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
 	Archived, ForkBase func() uint64
 }
@@ -89,6 +90,9 @@ type Settings struct {
 	Models *history.Models
 	// Earshot, if it is set, learns which stations hear the same meters, and weighs those at a copy's address.
 	Earshot *earshot.Map
+	// IgnoreDrift has it take no hint from other meters' counters. It is for tests that need each address to be
+	// independent of the others, and costs most of a backlog's repairs: see journal/backlogs.md.
+	IgnoreDrift bool
 	// Pace, if it is set, returns what the search asks for now.
 	Pace func() Pace
 	// UnixMs returns the time of day. Without it, the shard's clock is taken for that.
@@ -113,6 +117,7 @@ const MaxCommand = 2 << 20
 type Leader struct {
 	*term
 	checks   checks
+	glimpses glimpses
 	searches searches
 	keeper   keeper
 	sweeps   sweeps
@@ -137,7 +142,8 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 	}
 	l := &Leader{term: t, sweeps: sweeps{term: t, at: now + t.skew}}
 	l.keeper.resume(t, now)
-	l.checks = checks{term: t, keeper: &l.keeper}
+	l.checks = checks{term: t, keeper: &l.keeper, glimpses: &l.glimpses}
+	l.glimpses = glimpses{term: t, newest: map[frame.NwkAddr]int32{}}
 	l.searches.resume(t, &l.keeper, now)
 	if shard.Sealed() {
 		l.seal()
@@ -150,6 +156,7 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 func (l *Leader) Raise(level levels.Level) {
 	if level > l.level() {
 		l.raisedTo = level
+		l.tendRefunds()
 		l.nudge()
 	}
 }
@@ -234,23 +241,23 @@ func (l *Leader) isErased(addr frame.NwkAddr, f *record.Finding) bool {
 // that transmission is known, and otherwise the meters that may have sent it.
 func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding, []infer.Sender) {
 	layout := l.layoutOf(r)
-	if layout == nil || layout.Profile() == frame.Plain {
+	if layout == nil || !searchable(layout, l.level()) {
 		return nil, nil
 	}
 	if f, ok := l.sibling(addr, r); ok && !l.isErased(addr, &f) {
 		return &f, nil
 	}
-	return nil, l.searches.sendersAt(addr, len(r.Frame()))
+	return nil, l.searches.sendersAt(addr, r, l.scopeOf(r, false), false)
 }
-
-// Worst surveys some more sessions, and returns the worst-served that it knows of, in order.
-func (l *Leader) Worst() []*api.MeterTrouble { return l.sweeps.worstServed() }
 
 // Troubled returns the meters whose frames give no readings, as api.MostTroubled does.
 func (l *Leader) Troubled() []*api.TroubledMeter { return l.troubled.list() }
 
 // Retrying reports whether kept frames need Tick to be called soon.
 func (l *Leader) Retrying() bool { return l.keeper.queue.Busy() }
+
+// RetriesBehind reports whether they have more work than one Tick may do.
+func (l *Leader) RetriesBehind() bool { return l.keeper.queue.Behind() }
 
 // UnreadKept returns how many kept frames wait in blocks that this replica cannot read.
 func (l *Leader) UnreadKept() int { return l.keeper.queue.Unread() }
@@ -262,6 +269,7 @@ func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
 // It is due every timing.ShardTick, and sooner while Retrying or Postponing.
 func (l *Leader) Tick(now time.Duration) {
 	clock := now + l.skew
+	l.glimpses.run(func(request *control.Candidates) { l.Try(now, Nobody, request) })
 	l.keeper.tick(now)
 	l.searches.passOn(clock)
 	l.searches.giveUp(clock)
@@ -310,6 +318,7 @@ func (l *Leader) Applied(events *Events) {
 			hear(l, &batch[i])
 		}
 	}
+	l.searches.passOn(l.shard.Clock())
 	l.stepBytes -= events.stepBytes
 	l.keeper.unapplied -= events.keptBytes
 	for _, a := range pop(&l.inFlight) {
@@ -325,8 +334,13 @@ func (l *Leader) hear(e *event) {
 	case eventVerified:
 		l.searches.verified(e.addr, e.finding, &e.seen, e.confirmed, e.delivered)
 		l.restarts.hear(e, &l.troubled)
+		if e.delivered && !l.IgnoreDrift {
+			l.drift.hear(int32(e.lead), func() time.Duration { return ageAt(l.nowMs(), e.seen.heardMs) })
+		}
 	case eventRecovered:
-		l.answer(Answer{To: pop(&l.recoveries), Finding: e.finding.Append(nil)})
+		if id := pop(&l.recoveries); id != Nobody {
+			l.answer(Answer{To: id, Finding: e.finding.Append(nil)})
+		}
 	case eventHeld:
 		l.searches.watch(e.held)
 	case eventReleased:

@@ -13,12 +13,20 @@ import (
 
 func (c *checks) isSparse() bool { return c.shard.Sessions.Live() < c.SparseBelow }
 
+// whyUndelivered returns the reason for an intact frame that was tried in vain. It must not show whether
+// 32 bits matched in a trial that nobody paid for, or a reader of verdicts could guess at a MIC without limit.
+func (c *checks) whyUndelivered(u *unknown, result verify.Result) api.Reason {
+	reason := c.whyUnverified(u)
+	if result.Undecided && reason == api.Reason_REASON_BAD_TAG || result.Unconfirmed && !u.layout.HasOnlyMIC() {
+		return api.Reason_REASON_UNCONFIRMED
+	}
+	return reason
+}
+
 // whyUnverified returns the reason for an intact frame that no session verified.
 // Its tag trials only choose that word, so they carry no risk. The order of the sessions, which differs between replicas, does not.
 func (c *checks) whyUnverified(u *unknown) api.Reason {
-	if c.doubtsKey(u) {
-		return api.Reason_REASON_KEY_IN_DOUBT
-	}
+	c.doubtKey(u)
 	var live, ofLength, ofProfile, shared, suspended bool
 	for r := range c.shard.Sessions.Find(u.addr) {
 		m := c.shard.Sessions.At(r)
@@ -26,7 +34,7 @@ func (c *checks) whyUnverified(u *unknown) api.Reason {
 			continue
 		}
 		live, shared, suspended = true, shared || m.Is(record.KeyConflict), suspended || m.Suspended()
-		if !m.Usable() || u.layout.Profile() == frame.Plain {
+		if !m.Usable() || u.layout.IsStandard() {
 			continue
 		}
 		header, hasLength := c.shard.Sessions.Ways().HeaderFor(m, u.layout.ReadingLen())
@@ -46,7 +54,7 @@ func (c *checks) whyUnverified(u *unknown) api.Reason {
 		return api.Reason_REASON_SHARED_KEYS
 	case suspended:
 		return api.Reason_REASON_KEY_IN_DOUBT
-	case u.layout.Profile() == frame.Plain:
+	case u.layout.IsStandard():
 	case !ofLength:
 		return api.Reason_REASON_WRONG_LENGTH
 	case !ofProfile:

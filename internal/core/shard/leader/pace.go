@@ -45,12 +45,8 @@ const (
 	postponedAsFaint
 )
 
-// want has a copy searched, now or later.
+// want has a copy searched, unless the rest of its entry explains it.
 func (s *searches) want(r *SearchRequest, faint bool) {
-	if !s.pressed() {
-		s.search(r, nil)
-		return
-	}
 	r.postponed, s.postponed = postponedForSiblings, append(s.postponed, r)
 	if faint {
 		r.postponed = postponedAsFaint
@@ -65,6 +61,9 @@ func (s *searches) passOn(clock time.Duration) {
 			s.warmRequests(s.postponed[:min(table.WarmBatch, len(s.postponed))], pace)
 		}
 		first := pop(&s.postponed)
+		if first.postponed != notPostponed && first.Finding() != nil && pace.Wait == 0 {
+			s.out.Searches = append(s.out.Searches, first) // to learn from, or the search would see only the worst damage
+		}
 		if !first.goesAlone(pace) {
 			continue
 		}
@@ -117,13 +116,14 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 	if r.Reason == api.Reason_REASON_NOISE {
 		r.Foreign = s.shard.Sessions.AnyAtNwkAddr(r.addr) || s.Noise(r.Report, layout) // if registered, it has failed the test already
 	}
-	if neighbour != nil && neighbour.Senders != nil && len(neighbour.Report.Frame()) == size {
+	scope := s.scopeOf(r.Report, r.Number >= held.Again)
+	if neighbour != nil && neighbour.Senders != nil && len(neighbour.Report.Frame()) == size && s.layoutOf(neighbour.Report).IsStandard() == layout.IsStandard() && scope.isUsual() {
 		r.Senders = neighbour.Senders
 	} else {
-		r.Senders = s.sendersAt(r.addr, size)
+		r.Senders = s.sendersAt(r.addr, r.Report, scope, r.Foreign)
 	}
-	if !r.Foreign {
-		r.Counters = s.countersAt(layout, r.addr, r.Report.Station(), r.Number >= held.Again)
+	if !r.Foreign && layout.HasChecks() {
+		r.Counters = s.countersAt(layout, r.addr, r.Report.Station(), scope)
 	} else if !s.shard.Sessions.AnyAtNwkAddr(r.addr) {
 		r.Counters = repair.NoMeters()
 	}
@@ -133,7 +133,8 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 // none either, it is hopeless, as most noise is. It is held all the same, since a few
 // real copies are too, and their siblings may explain them.
 func (s *searches) isFaint(h *held.Copy, layout *frame.Layout) bool {
-	if h.Reason != api.Reason_REASON_NOISE {
+	// A plain frame has its prefix beside its address, so one burst often spoils both.
+	if h.Reason != api.Reason_REASON_NOISE || layout.IsStandard() {
 		return false
 	}
 	// Only damage at a frame's end can change these bits of its prefix.

@@ -44,7 +44,9 @@ func (r *SearchRequest) Finding() []byte {
 }
 
 // Explain sets what Finding returns.
-func (r *SearchRequest) Explain(f *record.Finding) { r.finding.Store(new(f.Append(nil))) }
+func (r *SearchRequest) Explain(f *record.Finding) {
+	r.finding.Store(new(f.Append(make([]byte, 0, 32+len(f.Frame)))))
+}
 
 // searches sees to it that each held copy gets its verdict in time: that of a sibling, of
 // the search, or at last the one that it was stored with.
@@ -65,6 +67,7 @@ func (s *searches) resume(t *term, keeper *keeper, now time.Duration) {
 		t.room.Charge(h.Report.Station())
 		s.watch(h)
 	}
+	s.passOn(t.shard.Clock())
 }
 
 // watch explains a copy that has just been stored, or starts looking.
@@ -76,7 +79,7 @@ func (s *searches) watch(h *held.Copy) {
 		s.resolve(h, &f)
 		return
 	}
-	repairable := layout.Profile() != frame.Plain && !h.Intact()
+	repairable := searchable(layout, s.level()) && !h.Intact()
 	faint := repairable && s.pressed() && s.isFaint(h, layout)
 	if faint && !s.shard.Sessions.AnyAtNwkAddr(addr) {
 		return

@@ -36,6 +36,27 @@ func (s SecondPass) Ready(now time.Duration) (ready []passes.Pass, dropped []byt
 	return s.l.searches.passes.ready(shard.Passes, shard.Held.First(), now), shard.Passes.DroppedPrefixes(shard.Clock())
 }
 
+// OweSweep notes that keys have come for some addresses, or for all if none is given. It returns a mark for Stored.
+func (s SecondPass) OweSweep(addrs []frame.NwkAddr) (mark uint64) {
+	if s.l.level().Has(levels.SecondPass) && !s.l.shard.Sealed() {
+		s.l.step(entry.Step{Code: entry.NoteSweep, Data: passes.AppendAddrs(nil, addrs)})
+		return s.l.stepsWritten
+	}
+	return math.MaxUint64
+}
+
+// Stored reports whether that has been applied, in the same term. A seal may have come first, and then the children must be told.
+func (s SecondPass) Stored(mark uint64) bool {
+	return s.l.stepsWritten-s.l.stepBytes >= mark && !s.l.shard.Sealed()
+}
+
+// BeginSweep begins the one that is owed, unless another is under way.
+func (s SecondPass) BeginSweep() {
+	if s.l.shard.Passes.MaySweep() {
+		s.l.step(entry.Step{Code: entry.BeginSweep})
+	}
+}
+
 // Advance says that a pass has had all its reports searched, back to a cursor.
 func (s SecondPass) Advance(id uint64, to passes.Cursor) {
 	s.l.step(entry.Step{Code: entry.AdvancePass, Number: id, Data: to.Append(nil)})
@@ -59,7 +80,7 @@ func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Du
 	case layout == nil:
 	case r.CRC() != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame()):
 		return s.offerIntact(now, h, layout)
-	case layout.Profile() != frame.Plain:
+	case searchable(layout, l.level()):
 		addr := layout.NwkAddr(r.Frame())
 		h.Reason = l.checks.whyUnexplained(shown{report: r, layout: layout, addr: addr})
 		l.searches.search(&SearchRequest{Copy: h, addr: addr}, nil)
@@ -178,5 +199,8 @@ func (s *passUpkeep) endStale(t *term, led time.Duration) {
 	}
 	if s.lookedAt, s.begun = led, t.shard.Passes.LastID(); t.shard.Passes.MayBegin() {
 		t.step(entry.Step{Code: entry.BeginPasses})
+	}
+	if t.shard.Passes.MaySweep() {
+		t.step(entry.Step{Code: entry.BeginSweep})
 	}
 }

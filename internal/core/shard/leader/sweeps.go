@@ -2,10 +2,8 @@ package leader
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -27,7 +25,7 @@ func (r Sweeping) OrUsual() Sweeping {
 	return Sweeping{cmp.Or(r.After, sessions.KeepEnded), cmp.Or(r.Sweep, 10*time.Minute), cmp.Or(r.ArchiveAt, 1<<15), r.Spare}
 }
 
-// sweeps goes round the session table twice: for rows to give back, and for the worst-served meters.
+// sweeps goes round the session table for rows to give back.
 type sweeps struct {
 	*term
 	next table.Row
@@ -35,8 +33,6 @@ type sweeps struct {
 
 	spilledAt time.Duration // when it last asked for that
 
-	worst []table.Row
-	hand  table.Row
 }
 
 // freeRows is the leader's work, and not Apply's, because a proof names a row. The leader
@@ -79,40 +75,4 @@ func (s *sweeps) spillCold(clock time.Duration) {
 		s.spilledAt = clock
 		s.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{SpillCold: true}}}))
 	}
-}
-
-const (
-	// WorstListed is how many of the worst-served meters a shard or a node names. Each
-	// cuts by api.WorstFirst, so as many of the cluster's worst are among them.
-	WorstListed = 20
-	// SurveyCalls of Worst go round a shard of any size. With 27M meters in 48 shards, each takes about a millisecond.
-	SurveyCalls = 10
-	// leastSurveyed sessions are looked at in each call.
-	leastSurveyed = 1 << 14
-)
-
-func (s *sweeps) worstServed() (meters []*api.MeterTrouble) {
-	all, one, known := s.shard.Sessions, new(api.MeterTrouble), s.worst
-	s.worst = nil
-	consider := func(r table.Row) {
-		m := all.At(r)
-		s.shard.Trouble(r, one)
-		if one.Lost+one.Recovered == 0 || !sessions.IsCurrent(m) || len(meters) == WorstListed && api.WorstFirst(one, meters[WorstListed-1]) > 0 {
-			return
-		}
-		if i, _ := slices.BinarySearchFunc(meters, one, api.WorstFirst); !slices.Contains(s.worst, r) {
-			listed := min(len(meters)+1, WorstListed)
-			meters, s.worst = slices.Insert(meters, i, s.shard.Trouble(r, new(api.MeterTrouble)))[:listed], slices.Insert(s.worst, i, r)[:listed]
-		}
-	}
-	for _, r := range known {
-		if int(r) < all.Rows() {
-			consider(r)
-		}
-	}
-	for range min(max(leastSurveyed, all.Rows()/SurveyCalls+1), all.Rows()) {
-		s.hand = (s.hand + 1) % table.Row(all.Rows())
-		consider(s.hand)
-	}
-	return meters
 }

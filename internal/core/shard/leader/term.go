@@ -15,7 +15,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -38,13 +37,14 @@ type term struct {
 	commandsWritten, sealedBy uint64
 	// stepBytes is the size of the kept frames' steps that are not applied yet, and stepsWritten of all.
 	stepBytes, stepsWritten uint64
-	riskSavedAt             time.Duration
+	riskDueAt               time.Duration // when plain's buckets may next be saved whole
 
 	// room charges a damaged copy for as long as it could be held, however soon it is explained.
 	// Otherwise a station could tell from what is refused whether its copies had matched their meters' history.
 	room     admit.Window
 	recent   recent
 	homes    homes
+	drift    drift
 	troubled troubled
 	hearings []earshot.Hearing // of which Earshot has yet to learn
 
@@ -156,13 +156,19 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 	if len(meters) == 0 {
 		return verify.Result{}
 	}
-	if layout.Profile() == frame.Plain && t.shard.Level() > levels.First { // which kept no time of hearing
-		for i := range meters {
-			row := table.Row(meters[i].ID)
-			meters[i].Overdue = retry.IsOverdue(t.shard.Sessions.At(row), now+t.skew, func() uint32 { return t.shard.Horizon(row) })
-		}
+	if layout.HasOnlyMIC() && t.shard.Level() > levels.First { // which kept no time of hearing
+		t.shard.noteSilences(meters, now+t.skew)
 	}
-	result := t.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)
+	for i := 0; i < len(meters) && !layout.HasOnlyMIC(); i++ {
+		row := table.Row(meters[i].ID)
+		meters[i].Shift = int32(t.likeliestNext(row, t.shard.Sessions.At(row), verify.CounterOf(layout, r.Frame())) - meters[i].Next)
+	}
+	var result verify.Result
+	if layout.HasOnlyMIC() {
+		result = t.Budget.CleanPlain(now, verify.Frame{Layout: layout, Data: r.Frame(), Station: r.Payer(), Meters: meters, Waited: r.WaitedBy(t.nowMs())})
+	} else {
+		result = t.Budget.Clean(now, r.Payer(), layout, r.Frame(), meters)
+	}
 	t.saveRisk(now)
 	return result
 }
@@ -170,10 +176,12 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 // saveRisk must follow plain's trials at once. Their price then stands in the log
 // where a match's delivery would have, and no election loses the one and keeps the other.
 func (t *term) saveRisk(now time.Duration) {
+	const bytesEachSecond = 16 << 10 // with many marks, the whole is saved less often
 	switch {
-	case now-t.riskSavedAt >= time.Second && (t.Budget.PlainChanged() || t.Budget.PlainRefilled()):
-		t.step(entry.Step{Code: entry.SetPlainRisk, Data: t.Budget.AppendPlain(nil, now)})
-		t.riskSavedAt = now
+	case now >= t.riskDueAt && (t.Budget.PlainChanged() || t.Budget.PlainRefilled()):
+		whole := t.Budget.AppendPlain(nil, now)
+		t.step(entry.Step{Code: entry.SetPlainRisk, Data: whole})
+		t.riskDueAt = now + time.Duration(1+len(whole)/bytesEachSecond)*time.Second
 	case t.Budget.PlainChanged():
 		t.step(entry.Step{Code: entry.AddPlainRisk, Data: t.Budget.AppendCharges(nil)})
 	}
@@ -188,6 +196,10 @@ func (o openCounters) Open(meter, fcnt uint32) bool {
 
 func (o openCounters) Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32 {
 	return o.shard.Counters.Matching(table.Row(meter), l.Counter(data), 1<<l.CounterBits(), limit, false)
+}
+
+func (o openCounters) UsedByOther(meter, fcnt uint32, data []byte) bool {
+	return o.shard.Counters.UsedByOther(table.Row(meter), fcnt, data)
 }
 
 func (o openCounters) Unconfirmed(meter uint32) (uint32, bool) {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -33,26 +34,23 @@ type trouble struct {
 	standing standing
 }
 
-// standing sums up a meter's sessions at one address. It changes when one has a new reading, begins, is replaced or ends.
+// standing has a meter's live sessions at one address, by their IDs.
 type standing struct {
-	current, replaced int
-	next              uint64
-	erased            bool
+	sessions map[uint64]progress
+	erased   bool
+}
+
+type progress struct {
+	next     uint32
+	replaced bool
 }
 
 func (v View) standingOf(addr frame.NwkAddr, eui uint64, since time.Duration) standing {
-	s := standing{erased: v.ErasedSince(eui, since)}
+	s := standing{map[uint64]progress{}, v.ErasedSince(eui, since)}
 	for r := range v.Sessions.FindNwkAddr(addr) {
-		m := v.Sessions.At(r)
-		switch {
-		case m.EUI() != eui || !m.Live():
-			continue
-		case m.Is(record.Superseded):
-			s.replaced++
-		default:
-			s.current++
+		if m := v.Sessions.At(r); m.EUI() == eui && m.Live() {
+			s.sessions[m.ID()] = progress{m.Next(), m.Is(record.Superseded)}
 		}
-		s.next += uint64(m.Next())
 	}
 	return s
 }
@@ -81,17 +79,22 @@ func (t *troubled) note(addr frame.NwkAddr, f *record.Finding, heardMs int64) {
 	m.standing = t.standingOf(addr, f.EUI, m.noted)
 }
 
-func (t *troubled) names(eui uint64, reason api.Reason) bool {
-	m := t.meters[reason][eui]
-	return m != nil && !t.isOver(eui, m)
-}
-
 func (t *troubled) isOver(eui uint64, m *trouble) bool {
 	now := t.standingOf(m.addr, eui, m.noted)
-	if moved := m.standing.current - now.current; moved > 0 && m.reason == api.Reason_REASON_KEY_IN_DOUBT {
-		now.current, now.replaced = now.current+moved, now.replaced-moved // a replaced session's frames still wait for their key
+	if now.erased || t.clock()-m.noted > kept.AtMost {
+		return true
 	}
-	return now != m.standing || now.erased || t.clock()-m.noted > kept.AtMost
+	if m.reason != api.Reason_REASON_KEY_IN_DOUBT {
+		return !maps.Equal(now.sessions, m.standing.sessions)
+	}
+	// Its frames wait for their key even if another session begins, and replaces theirs.
+	for id, before := range m.standing.sessions {
+		if since, live := now.sessions[id]; !live || since.next != before.next {
+			return true
+		}
+	}
+	m.standing = now
+	return false
 }
 
 // list forgets the troubles that are over, and returns the greatest of the rest.

@@ -28,11 +28,13 @@ func (r *troubledRig) doubt(eui uint64, fcnt uint32, heardMs int64) {
 
 func TestATroubledMeterIsNamedUntilItsTroubleIsOver(t *testing.T) {
 	for name, end := range map[string]func(*troubledRig){
-		"a reading":  func(r *troubledRig) { r.standings[7] = standing{next: 1} },
-		"an erasure": func(r *troubledRig) { r.standings[7] = standing{erased: true} },
+		"a reading":  func(r *troubledRig) { r.standings[7] = standing{sessions: map[uint64]progress{1: {next: 1}}} },
+		"its end":    func(r *troubledRig) { r.standings[7] = standing{} },
+		"an erasure": func(r *troubledRig) { r.standings[7] = standing{r.standings[7].sessions, true} },
 		"silence":    func(r *troubledRig) { r.now += kept.AtMost + 1 },
 	} {
 		r := newTroubledRig()
+		r.standings[7] = standing{sessions: map[uint64]progress{1: {}}}
 		r.doubt(7, 5, 2000)
 		r.doubt(7, 5, 2001) // another station's copy
 		r.doubt(7, 4, 1000)

@@ -4,9 +4,9 @@ package pack
 import (
 	"encoding/binary"
 	"iter"
-	"sync"
 
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/scratch"
 	"fernmoor.example/reweave/internal/store/column"
 )
 
@@ -16,12 +16,12 @@ var le = binary.LittleEndian
 //
 // The stored form is a column.Set, so the order of the columns, and what goes
 // into each, may change only with the version of feed's packs.
-type Packing struct{ packers sync.Pool }
+type Packing struct{ packers scratch.Pool[packer] }
 
 // The packings of the two feeds.
 var (
-	ReadingPacking = &Packing{sync.Pool{New: func() any { return newPacker(new(readingColumns)) }}}
-	VerdictPacking = &Packing{sync.Pool{New: func() any { return newPacker(new(verdictColumns)) }}}
+	ReadingPacking = &Packing{scratch.Pool[packer]{New: func() *packer { return newPacker(new(readingColumns)) }}}
+	VerdictPacking = &Packing{scratch.Pool[packer]{New: func() *packer { return newPacker(new(verdictColumns)) }}}
 )
 
 // recordColumns hold one feed's records.
@@ -45,7 +45,7 @@ func newPacker(columns recordColumns) *packer {
 
 // get empties the packer only now, which brings its indexes into the cache.
 func (p *Packing) get() *packer {
-	packer := p.packers.Get().(*packer)
+	packer := p.packers.Get()
 	packer.reset()
 	packer.set.Reset()
 	return packer

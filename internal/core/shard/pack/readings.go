@@ -40,7 +40,7 @@ func (p *readingColumns) add(stored []byte) bool {
 	c := codec.Cursor{Data: stored}
 	identity, addr, profile, flags, port := c.Take(record.IdentityBytes), c.U32(), c.U8(), c.U8(), c.U8()
 	payload, phy, rebuilt := c.Small(), c.Small(), c.Small()
-	expected, fingerprint, pause := record.FlaggedFields(&c, flags)
+	expected, fingerprint, pause, storedBy := record.FlaggedFields(&c, flags)
 	if len(phy) <= phyStart {
 		return false
 	}
@@ -58,6 +58,7 @@ func (p *readingColumns) add(stored []byte) bool {
 	p.frames.add(expected, payload)
 	p.frames.raw.Add(fingerprint)
 	p.frames.raw.Add(pause)
+	p.frames.raw.Add(storedBy)
 	var count uint64
 	for ; len(c.Data) > 0; count++ {
 		p.reports.add(record.NextReport(&c), rebuilt, true)
@@ -92,6 +93,9 @@ func (p *readingColumns) appendNext(dst []byte) []byte {
 	}
 	if flags&record.ReadingAfterPause != 0 {
 		dst = append(dst, p.frames.raw.Next(record.PauseBytes)...)
+	}
+	if flags&record.ReadingInDoubt != 0 {
+		dst = append(dst, p.frames.raw.Next(1)...)
 	}
 	for range min(p.counts.Next(), maxReports) {
 		dst = p.reports.appendNext(dst, rebuilt, true)

@@ -13,7 +13,7 @@ var le = binary.LittleEndian
 // AppendHead appends nothing for a Queue that was never used. Otherwise, with words of 8 bytes and a count before each list:
 //
 //	| last ID | dropped: prefix (1), hour (4) | the open pass of each Cause | begun passes |
-//	pass: | ID | cause | from | held | advances | up | to | wide | addresses (4 each) |
+//	pass: | ID | cause | from | held | advances | for all | up | to | addresses (4 each) |
 func (q *Queue) AppendHead(head []byte) []byte {
 	dropped := q.DroppedPrefixes(0)
 	if q.lastID == 0 && q.Owed() == 0 && dropped == nil {
@@ -34,12 +34,26 @@ func (q *Queue) AppendHead(head []byte) []byte {
 }
 
 func (p *Pass) appendPass(head []byte) []byte {
-	head = p.Append(codec.AppendWords(slices.Grow(head, 4*len(p.Addrs)), p.ID, uint64(p.Cause), p.From, p.Held, p.Advances))
-	head = codec.AppendWords(head, uint64(len(p.Addrs)))
-	for _, addr := range p.Addrs {
-		head = le.AppendUint32(head, uint32(addr))
+	var forAll uint64
+	if p.ForAll {
+		forAll = 1
 	}
-	return head
+	return AppendAddrs(p.Append(codec.AppendWords(head, p.ID, uint64(p.Cause), p.From, p.Held, p.Advances, forAll)), p.Addrs)
+}
+
+// AppendAddrs appends | count (8) | addresses (4 each) |.
+func AppendAddrs(dst []byte, addrs []frame.NwkAddr) []byte {
+	dst = slices.Grow(codec.AppendWords(dst, uint64(len(addrs))), 4*len(addrs))
+	for _, addr := range addrs {
+		dst = le.AppendUint32(dst, uint32(addr))
+	}
+	return dst
+}
+
+// ReadAddrs reads what AppendAddrs wrote.
+func ReadAddrs(c *codec.Cursor) (addrs []frame.NwkAddr) {
+	c.Counted(func() { addrs = append(addrs, frame.NwkAddr(c.U32())) })
+	return addrs
 }
 
 // ReadHead reads what AppendHead wrote.
@@ -59,13 +73,11 @@ func (q *Queue) ReadHead(c *codec.Cursor) {
 }
 
 func readPass(c *codec.Cursor) Pass {
-	p := Pass{ID: c.U64(), Cause: Cause(c.U64()), From: c.U64(), Held: c.U64(), Advances: c.U64(), Cursor: ReadCursor(c)}
-	c.Counted(func() { p.Addrs = append(p.Addrs, frame.NwkAddr(c.U32())) })
-	return p
+	return Pass{ID: c.U64(), Cause: Cause(c.U64()), From: c.U64(), Held: c.U64(), Advances: c.U64(), ForAll: c.U64() != 0, Cursor: ReadCursor(c), Addrs: ReadAddrs(c)}
 }
 
-// Append appends | up | to | wide |, in words (8).
-func (c Cursor) Append(dst []byte) []byte { return codec.AppendWords(dst, c.Up, c.To, c.Wide) }
+// Append appends | up | to |, in words (8).
+func (c Cursor) Append(dst []byte) []byte { return codec.AppendWords(dst, c.Up, c.To) }
 
 // ReadCursor reads what Append wrote.
-func ReadCursor(c *codec.Cursor) Cursor { return Cursor{c.U64(), c.U64(), c.U64()} }
+func ReadCursor(c *codec.Cursor) Cursor { return Cursor{c.U64(), c.U64()} }

@@ -24,31 +24,33 @@ const Reach = 72 * time.Hour
 // End stands for the end of a feed, and for all of its verdicts.
 const End = math.MaxUint64
 
-const (
-	// mostAddrs is a tenth of a shard's addresses, in a cluster of 48. A pass for more is for all.
-	mostAddrs = 1 << 16
-	// wideEach verdicts are searched for each changed session, whatever their addresses, since those may be damaged.
-	wideEach = 256
-	// mostBegun passes of a Cause run side by side, so that a long one does not hold up the next.
-	mostBegun = 2
-)
+// MostAddrs is a tenth of a shard's addresses, in a cluster of 48. A pass for more is for all.
+const MostAddrs = 1 << 16
+
+// mostBegun passes of a Cause run side by side, so that a long one does not hold up the next. All sweeps are long.
+var mostBegun = [causes]int{NewKeys: 2, LateCopies: 2, Sweep: 1}
 
 // Cause says why a pass is owed.
 type Cause uint8
 
-// Sessions have been added or changed, or reports have come late and stayed unexplained.
 const (
+	// NewKeys is for sessions of the shard's that have been added or changed.
 	NewKeys Cause = iota + 1
+	// LateCopies is for reports that have come late and stayed unexplained.
 	LateCopies
+	// Sweep is for the new keys of any shard, since a copy whose address is damaged lies where its meter does not.
+	Sweep
 	causes
 )
 
-// Pass is one reading of a shard's verdicts, and for NewKeys then of those of the shards that it was split from.
+// Pass is one reading of a shard's verdicts, and unless it is for LateCopies then of those of the shards that it was split from.
 type Pass struct {
 	ID    uint64 // from 1, once it has begun
 	Cause Cause
-	// Addrs are those of the NewKeys, and sorted once it has begun. They never change after that.
+	// Addrs are those of the new keys, and sorted once it has begun. They never change after that.
 	Addrs []frame.NwkAddr
+	// ForAll says that there were too many to list.
+	ForAll bool
 	// From is the position of the first of the LateCopies.
 	From uint64
 	// Held is the number before which all held copies must have their verdicts before it reads any. Those
@@ -63,8 +65,6 @@ type Pass struct {
 type Cursor struct {
 	// Up counts the splits between the shard and the one whose verdicts it is at, and To is the position before which those lie.
 	Up, To uint64
-	// Wide of them are wanted whatever their addresses.
-	Wide uint64
 }
 
 // View reads a shard's passes.
@@ -103,6 +103,9 @@ func (v *View) LastID() uint64 { return v.lastID }
 // MayBegin reports whether Begin has work.
 func (v *View) MayBegin() bool { return v.mayBegin(NewKeys) || v.mayBegin(LateCopies) }
 
+// MaySweep reports whether BeginSweep has.
+func (v *View) MaySweep() bool { return v.mayBegin(Sweep) }
+
 func (v *View) mayBegin(cause Cause) bool {
 	running := 0
 	for _, p := range v.begun {
@@ -110,7 +113,7 @@ func (v *View) mayBegin(cause Cause) bool {
 			running++
 		}
 	}
-	return v.open[cause].owed() && running < mostBegun
+	return v.open[cause].owed() && running < mostBegun[cause]
 }
 
 // DroppedPrefixes lists those of which intact frames have lately found no room.
@@ -131,12 +134,24 @@ func (q *Queue) NoteDropped(addr frame.DevAddr, clock time.Duration) {
 // NoteKeys says that a session may now verify frames that it did not.
 func (q *Queue) NoteKeys(addr frame.NwkAddr) {
 	p := &q.open[NewKeys]
-	switch p.Cause, p.Held, p.Up, p.To = NewKeys, justNoted, 0, End; {
-	case p.Wide == End:
-	case len(p.Addrs) == mostAddrs:
-		p.Addrs, p.Wide = nil, End
-	default:
-		p.Addrs, p.Wide = append(p.Addrs, addr), p.Wide+wideEach
+	p.reopen(NewKeys, append(p.Addrs, addr))
+}
+
+// NoteSweep says so of sessions in any shard. No addresses stand for all. It may be told of the same ones again.
+func (q *Queue) NoteSweep(addrs []frame.NwkAddr) {
+	p := &q.open[Sweep]
+	if len(addrs) > 0 {
+		addrs = slices.Concat(p.Addrs, addrs)
+		slices.Sort(addrs)
+	}
+	p.reopen(Sweep, slices.Compact(addrs))
+}
+
+// reopen has a pass that has not begun read all the verdicts so far, for some addresses.
+func (p *Pass) reopen(cause Cause, addrs []frame.NwkAddr) {
+	p.Cause, p.Held, p.Up, p.To, p.Addrs = cause, justNoted, 0, End, addrs
+	if p.ForAll || len(addrs) == 0 || len(addrs) > MostAddrs {
+		p.Addrs, p.ForAll = nil, true
 	}
 }
 
@@ -150,16 +165,19 @@ func (q *Queue) NoteLate(position uint64) {
 // Ends are the position of a shard's next verdict, and the numbers of its oldest held copy and of its next.
 type Ends struct{ Verdicts, OldestHeld, Held uint64 }
 
-func (p *Pass) unbounded() bool { return p.Cause == NewKeys && p.Up == 0 && p.To == End }
+func (p *Pass) unbounded() bool {
+	return (p.Cause == NewKeys || p.Cause == Sweep) && p.Up == 0 && p.To == End
+}
 
 // Unbounded reports whether Bound may have work.
 func (v *View) Unbounded() bool {
-	return v.open[NewKeys].unbounded() || slices.ContainsFunc(v.begun, func(p Pass) bool { return p.unbounded() })
+	return v.open[NewKeys].unbounded() || v.open[Sweep].unbounded() || slices.ContainsFunc(v.begun, func(p Pass) bool { return p.unbounded() })
 }
 
 // Bound spares the passes the reports that come after their keys, however long they wait to be read.
 func (q *Queue) Bound(now Ends) {
 	q.open[NewKeys].bound(now)
+	q.open[Sweep].bound(now)
 	for i := range q.begun {
 		q.begun[i].bound(now)
 	}
@@ -194,6 +212,13 @@ func (q *Queue) Begin(verdicts uint64) {
 	}
 }
 
+// BeginSweep begins that pass, if it has room.
+func (q *Queue) BeginSweep() {
+	if q.MaySweep() {
+		q.begin(Sweep)
+	}
+}
+
 func (q *Queue) begin(cause Cause) {
 	q.lastID++
 	p := q.open[cause]
@@ -225,10 +250,13 @@ func (q *Queue) Split(whole codec.Range, verdicts uint64, lower, upper *Queue) {
 			if p.owed() && p.To != End { // or it may be for held copies, whose verdicts the child gives
 				p.Up++
 			}
-			p.Addrs = slices.DeleteFunc(slices.Clone(p.Addrs), func(addr frame.NwkAddr) bool { return whole.SideOf(uint64(addr)) != codec.Side(side) })
+			p.Addrs = slices.DeleteFunc(slices.Clone(p.Addrs), func(addr frame.NwkAddr) bool {
+				return p.Cause == NewKeys && whole.SideOf(uint64(addr)) != codec.Side(side)
+			})
 			return p
 		}
-		child.open[NewKeys], child.lastID, child.droppedUntil = half(q.open[NewKeys]), q.lastID, q.droppedUntil
+		child.open[NewKeys], child.open[Sweep] = half(q.open[NewKeys]), half(q.open[Sweep])
+		child.lastID, child.droppedUntil = q.lastID, q.droppedUntil
 		for _, p := range q.begun {
 			child.begun = append(child.begun, half(p))
 		}

@@ -18,8 +18,8 @@ type debt struct {
 }
 
 func (d debt) isPaidBy(p Pass, depth uint64) bool {
-	if d.cause == NewKeys {
-		return p.Cause == NewKeys && slices.Contains(p.Addrs, frame.NwkAddr(d.addr)) && (d.depth < depth-p.Up || d.depth == depth-p.Up && d.at < p.To)
+	if d.cause != LateCopies {
+		return p.Cause == d.cause && slices.Contains(p.Addrs, frame.NwkAddr(d.addr)) && (d.depth < depth-p.Up || d.depth == depth-p.Up && d.at < p.To)
 	}
 	return p.Cause == LateCopies && depth-p.Up == d.depth && p.From <= d.at && d.at < p.To
 }
@@ -42,11 +42,17 @@ func TestAllThatIsNotedGetsAPassThroughImagesAndSplits(t *testing.T) {
 					debts, verdicts = append(debts, debt{NewKeys, addr, verdicts, depth}), verdicts+1
 				}
 			},
+			"keys in any shard": func(t *rapid.T) {
+				addr := rapid.Uint64Range(0, 20).Draw(t, "address")
+				q.NoteSweep([]frame.NwkAddr{frame.NwkAddr(addr)})
+				debts, verdicts = append(debts, debt{Sweep, addr, verdicts, depth}), verdicts+1
+			},
 			"late": func(*rapid.T) {
 				q.NoteLate(verdicts)
 				debts, verdicts = append(debts, debt{LateCopies, 0, verdicts, depth}), verdicts+3
 			},
 			"begin":  func(*rapid.T) { q.Begin(verdicts) },
+			"sweep":  func(*rapid.T) { q.BeginSweep() },
 			"bound":  func(*rapid.T) { q.Bound(Ends{Verdicts: verdicts}) },
 			"finish": finishOne,
 			"restart": func(t *rapid.T) {
@@ -70,6 +76,7 @@ func TestAllThatIsNotedGetsAPassThroughImagesAndSplits(t *testing.T) {
 		for q.Owed() > 0 {
 			q.Bound(Ends{Verdicts: verdicts})
 			q.Begin(verdicts)
+			q.BeginSweep()
 			finishOne(t)
 		}
 		if len(debts) > 0 {
@@ -88,7 +95,7 @@ func TestALargeImportTakesLittleRoomAndLeavesOutNoAddress(t *testing.T) {
 			}
 		}
 	}
-	if q.open[NewKeys].Wide != End {
+	if !q.open[NewKeys].ForAll {
 		t.Error("the last pass is not for all addresses")
 	}
 }

@@ -11,7 +11,7 @@ func BlankReading(record []byte) {
 	for range 3 { // the payload, the standard frame and the rebuilt one
 		clear(c.Small())
 	}
-	expected, _, _ := FlaggedFields(&c, flags)
+	expected, _, _, _ := FlaggedFields(&c, flags)
 	clear(expected)
 	for r := range Reports(c.Data) {
 		clear(r.Frame())

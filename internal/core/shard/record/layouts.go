@@ -122,7 +122,7 @@ func (k Kind) AppendReport(dst []byte, r *api.Report, station uint64, unixMs int
 // which is that of the first, or nil if it has none.
 func RebuiltLayout(f *frame.Format, rebuilt, reports []byte) *frame.Layout {
 	for first := range Reports(reports) {
-		if l := first.Layout(f); l != nil && l.Profile() != frame.Plain && l.Size() == len(rebuilt) {
+		if l := first.Layout(f); l != nil && (l.IsStandard() && l.Intact(rebuilt) || !l.IsStandard() && l.Size() == len(rebuilt)) {
 			return l
 		}
 		break

@@ -78,7 +78,8 @@ func (m message) report(field byte, r Report) message {
 	m = m.varint(1, r.ID()).bytes(2, r.Frame()).varint(3, uint64(r.Marks())).varint(4, uint64(r.CRC()))
 	m = m.fixed32(5, r.Frequency()).varint(6, uint64(r.dataRate()))
 	m = m.varint(7, protowire.EncodeZigZag(int64(r.RSSI()))).varint(8, protowire.EncodeZigZag(int64(r.SNRQuarters())))
-	return m.fixed32(9, r.tmst()).bytes(10, r.Radio()).close(start)
+	_, radio := r.cutAgent()
+	return m.fixed32(9, r.Tmst()).bytes(10, radio).close(start)
 }
 
 // recordsField is where api.ReadingBatch and api.VerdictBatch have their records.
@@ -109,12 +110,13 @@ func AppendErasedVerdict(batch []byte, offset uint64) []byte {
 func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	c := codec.Cursor{Data: record}
 	eui, id, fcnt, addr, profile, flags, port := c.U64(), c.U64(), c.U32(), c.U32(), c.U8(), c.U8(), c.U8()
+	inDoubt := protowire.EncodeBool(flags&ReadingInDoubt != 0)
 	if flags&readingErased != 0 {
 		m, start := message(batch).open(recordsField)
-		return m.varint(1, offset).varint(24, 1).close(start), nil
+		return m.varint(1, offset).varint(24, 1).varint(40, inDoubt).close(start), nil
 	}
 	payload, phy, rebuilt := c.Small(), c.Small(), c.Small()
-	expected, fingerprint, pause := FlaggedFields(&c, flags)
+	expected, fingerprint, pause, _ := FlaggedFields(&c, flags)
 	relayed, relayedPayload := port == frame.RelayPort, []byte(nil)
 	if relayed {
 		if fingerprint != nil { // or else it was decrypted with the wrong key
@@ -122,7 +124,8 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 		}
 		payload, expected = nil, nil
 	}
-	if frame.UsesNwkSKey(port) {
+	undecrypted := len(payload) == 0 && !frame.UsesNwkSKey(port) && string(fingerprint) == "\x00\x00\x00"
+	if frame.UsesNwkSKey(port) || undecrypted {
 		fingerprint = nil
 	}
 
@@ -151,7 +154,7 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 		inner, start := m.open(31)
 		m = inner.varint(1, uint64(p.SinceUnix)).varint(2, uint64(p.IntervalS)).close(start)
 	}
-	return m.close(start), c.Err()
+	return m.varint(40, inDoubt).varint(41, protowire.EncodeBool(undecrypted)).close(start), c.Err()
 }
 
 // Decoder collects records as clients see them.

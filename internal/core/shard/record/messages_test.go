@@ -20,7 +20,9 @@ func drawReception(t *rapid.T) *api.Reception {
 		Id: rapid.Uint64().Draw(t, "id"), Frame: drawBytes(t, 1), Marks: uint32(rapid.Uint16().Draw(t, "marks")),
 		Crc: api.RadioCRC(rapid.IntRange(0, 2).Draw(t, "crc")), FrequencyHz: rapid.Uint32().Draw(t, "frequency"),
 		DataRate: uint32(rapid.Byte().Draw(t, "rate")), Tmst: rapid.Uint32().Draw(t, "tmst"),
-		RssiDbm: int32(rapid.Int16().Draw(t, "rssi")), SnrQuarterDb: int32(rapid.Int16().Draw(t, "snr")), Radio: drawBytes(t, 0),
+		RssiDbm: int32(rapid.Int16().Draw(t, "rssi")), SnrQuarterDb: int32(rapid.Int16().Draw(t, "snr")),
+		Radio: bytes.TrimLeft(drawBytes(t, 0), string(rune(agentTag))), // as Sign requires
+
 	}}
 }
 
@@ -103,12 +105,22 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			r.Pause = &api.Pause{SinceUnix: rapid.Uint32().Draw(t, "since"), IntervalS: rapid.Uint32().Draw(t, "interval")}
 			pause = NewPause(1000*int64(r.Pause.SinceUnix), 1000*int64(r.Pause.IntervalS))
 		}
-		got, err := AppendReading(nil, r.Offset, (&Reading{m, profile, &uplink, pause, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil))
+		var doubt Doubt
+		if r.InDoubt = rapid.Bool().Draw(t, "in doubt"); r.InDoubt {
+			doubt = Doubt{true, Stores(rapid.Byte().Draw(t, "stores"))}
+		}
+		stored := (&Reading{m, profile, &uplink, pause, doubt, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil)
+		if DoubtOf(stored) != doubt {
+			t.Fatalf("the doubt %v is read as %v", doubt, DoubtOf(stored))
+		}
+		got, err := AppendReading(nil, r.Offset, stored)
 		switch {
 		case r.GetFport() == frame.RelayPort && fingerprint != nil:
 			r.Relayed, r.RelayedPayload, r.Payload, r.ExpectedPayload = true, r.Payload, nil, nil
 		case r.GetFport() == frame.RelayPort:
 			r.Relayed, r.Payload, r.ExpectedPayload = true, nil, nil
+		case r.GetFport() != 0 && len(r.Payload) == 0 && bytes.Equal(fingerprint, []byte{0, 0, 0}):
+			r.NoAppSKey = true
 		case r.GetFport() != 0:
 			r.AppSKeyFingerprint = fingerprint
 		}

@@ -13,9 +13,6 @@ import (
 // OfAddr returns the shard, of n, that holds the sessions at an address.
 func OfAddr(addr frame.NwkAddr, n int) int { return codec.Spread(uint64(addr), n) }
 
-// Home returns the shard, of n, that lists a meter's sessions.
-func Home(eui uint64, n int) int { return codec.Spread(eui, n) }
-
 // SessionID names a meter's address and network key.
 func SessionID(m *api.Meter) uint64 {
 	var buf [28]byte

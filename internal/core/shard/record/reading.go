@@ -10,16 +10,19 @@ import (
 //
 //	| EUI (8) | session (8) | counter (4) | address (4) | profile (1) | flags (1) | port (1) |
 //	| payload | standard frame | rebuilt frame | expected payload, if flagged |
-//	| the AppSKey's fingerprint (3), if flagged | a Pause, if flagged | reports, to the end |
+//	| the AppSKey's fingerprint (3), if flagged | a Pause, if flagged |
+//	| the Stores that have it (1), if it is in doubt | reports, to the end |
 //
 // The fields of bytes each follow their length (1). A clean reading has
 // no rebuilt frame, and one report, whose own frame is left out.
 // Every record of the third level has a fingerprint, which is zero if the network key was used.
+// On any other port, a zero fingerprint and an empty payload say that the reading was not decrypted.
 type Reading struct {
 	Session Session
 	Profile frame.Profile
 	Uplink  *frame.Uplink // decrypted
 	Pause   Pause
+	Doubt   Doubt
 
 	PHY, Rebuilt, Expected, Fingerprint, Reports []byte
 }
@@ -31,6 +34,7 @@ const (
 	ReadingFingerprint = 16
 	readingErased      = 32
 	ReadingAfterPause  = 64
+	ReadingInDoubt     = 128
 )
 
 // ErasedReading stands in for the record of a reading that is withheld. It must not be changed.
@@ -57,12 +61,18 @@ func (r *Reading) Append(dst []byte) []byte {
 	if len(r.Pause) > 0 {
 		flags |= ReadingAfterPause
 	}
+	if r.Doubt.Is {
+		flags |= ReadingInDoubt
+	}
 	dst = append(dst, byte(r.Profile), flags, u.Header.Port)
 	dst = codec.AppendSmall(codec.AppendSmall(codec.AppendSmall(dst, u.Payload), r.PHY), r.Rebuilt)
 	if len(r.Expected) > 0 {
 		dst = codec.AppendSmall(dst, r.Expected)
 	}
 	dst = append(append(dst, r.Fingerprint...), r.Pause...)
+	if r.Doubt.Is {
+		dst = append(dst, byte(r.Doubt.StoredBy))
+	}
 	if r.Rebuilt == nil {
 		return Report(r.Reports).appendWithoutFrame(dst)
 	}
@@ -70,7 +80,7 @@ func (r *Reading) Append(dst []byte) []byte {
 }
 
 // FlaggedFields reads those fields of a reading that only some have.
-func FlaggedFields(c *codec.Cursor, flags byte) (expected, fingerprint []byte, pause Pause) {
+func FlaggedFields(c *codec.Cursor, flags byte) (expected, fingerprint []byte, pause Pause, storedBy []byte) {
 	if flags&ReadingExpected != 0 {
 		expected = c.Small()
 	}
@@ -80,7 +90,10 @@ func FlaggedFields(c *codec.Cursor, flags byte) (expected, fingerprint []byte, p
 	if flags&ReadingAfterPause != 0 {
 		pause = c.Take(PauseBytes)
 	}
-	return expected, fingerprint, pause
+	if flags&ReadingInDoubt != 0 {
+		storedBy = c.Take(1)
+	}
+	return expected, fingerprint, pause, storedBy
 }
 
 // OriginOf returns that of a record of the reading feed.
@@ -131,6 +144,6 @@ func readingEnd(record []byte) (_ Pause, reports []byte) {
 	c.Small()
 	c.Small()
 	c.Small()
-	_, _, pause := FlaggedFields(&c, flags)
+	_, _, pause, _ := FlaggedFields(&c, flags)
 	return pause, c.Data
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -131,7 +132,8 @@ func (r Report) CRC() api.RadioCRC {
 // SNRQuarters returns the signal-to-noise ratio in 1/4 dB.
 func (r Report) SNRQuarters() int16 { return int16(le.Uint16(r[7:])) }
 
-func (r Report) tmst() uint32 { return le.Uint32(r[13:]) }
+// Tmst is the concentrator's counter of microseconds.
+func (r Report) Tmst() uint32 { return le.Uint32(r[13:]) }
 
 // UnixMs returns when it was heard: a node's time of day, less its wait at the station.
 func (r Report) UnixMs() int64 { return StoredTime(r) << 1 >> 1 }
@@ -145,16 +147,48 @@ func (r Report) MayPrecedeErasure() bool { return StoredTime(r) != r.UnixMs() }
 // FlagForErasure sets that, in place.
 func (r Report) FlagForErasure() { le.PutUint64(r[33:], uint64(r.UnixMs())^1<<63) }
 
-// AppendSent ends some reports with their node's time of day. A reader that does not expect it takes it for one that is cut short, and stops.
-func AppendSent(reports []byte, unixMs int64) []byte { return le.AppendUint64(reports, uint64(unixMs)) }
+// Dating ends a request's reports. It says that the clock which dated them showed UnixMs when the sender's monotonic clock showed At.
+// A reader that does not expect it takes it for a report that is cut short, and stops.
+type Dating struct {
+	UnixMs int64
+	At     time.Duration
+}
 
-// SentAt returns what AppendSent was given.
-func SentAt(reports []byte) int64 {
-	return int64((&codec.Cursor{Data: reports[max(0, len(reports)-8):]}).U64())
+const datingBytes = 16
+
+// Append puts it after some reports.
+func (d Dating) Append(reports []byte) []byte {
+	return codec.AppendWords(reports, uint64(d.UnixMs), uint64(d.At))
+}
+
+// CutDating undoes Append. A node of level 4 appends none.
+func CutDating(body []byte) (reports []byte, _ Dating, found bool) {
+	rest := body
+	for size := reportSize(rest); size <= len(rest); size = reportSize(rest) {
+		rest = rest[size:]
+	}
+	if len(rest) != datingBytes {
+		return body, Dating{}, false
+	}
+	return body[:len(body)-datingBytes], DatingOf(body), true
+}
+
+// DatingOf is quicker, but gives nonsense if there is none.
+func DatingOf(body []byte) Dating {
+	c := codec.Cursor{Data: body[max(0, len(body)-datingBytes):]}
+	return Dating{int64(c.U64()), time.Duration(c.U64())}
 }
 
 // TimeUncertain reports whether UnixMs is only a guess, which may be early or late by any amount.
 func (r Report) TimeUncertain() bool { return r[1]&timeUncertain != 0 }
+
+// WaitedBy returns how long before some time it may have been heard.
+func (r Report) WaitedBy(unixMs int64) time.Duration {
+	if r.TimeUncertain() {
+		return math.MaxInt64
+	}
+	return time.UnixMilli(unixMs).Sub(time.UnixMilli(r.UnixMs()))
+}
 
 // Redated returns a copy that was heard at another time.
 func (r Report) Redated(unixMs int64) Report {
@@ -168,7 +202,8 @@ func (r Report) DoubtTime() { r[1] |= timeUncertain }
 
 func (r Report) dataRate() uint8 { return r[2] }
 
-// Late reports whether it is damaged, and has waited at its station for so long that it may miss its siblings.
+// Late reports whether it is damaged, and has waited at its station for so long that it may miss its siblings. A leader
+// marks others so too, to give them a second pass, and the first source of what such a pass has rebuilt.
 func (r Report) Late() bool { return r[1]&late != 0 }
 
 // MarkLate makes it so.
@@ -212,7 +247,7 @@ type Drift struct {
 }
 
 // DriftOf needs only a report's header.
-func DriftOf(r Report) Drift { return Drift{r.ID(), r.tmst() - uint32(r.UnixMs()*1000)} }
+func DriftOf(r Report) Drift { return Drift{r.ID(), r.Tmst() - uint32(r.UnixMs()*1000)} }
 
 // TmstAt returns the station's counter in a report of some time.
 func (d Drift) TmstAt(unixMs int64) uint32 { return d.Micros + uint32(unixMs*1000) }

@@ -115,6 +115,9 @@ func (s Session) SetRekeyed() { s.setKindBits(rekeyedBit, rekeyedBit) }
 // NwkSKey returns the network key of one that has not ended.
 func (s Session) NwkSKey() []byte { return s[NwkSKeyAt:AppSKeyAt] }
 
+// LacksAppSKey reports whether a session has only a stand-in for one. It then has no trace, and its readings have no payload.
+func LacksAppSKey(s Session) bool { return (*frame.Key)(s[AppSKeyAt:]).IsWithheld() }
+
 // AppSKey returns the application key of one that has not ended.
 func (s Session) AppSKey() frame.Key { return frame.Key(s[AppSKeyAt:]) }
 

@@ -42,8 +42,12 @@ func (k *rounds) newAttempt(r *Round) *attempt {
 	a.frames, r.frames = r.frames[:count], r.frames[count:]
 	frames := make([]verify.Frame, count)
 	a.meters = make([]metersCopy, count)
+	beganMs := k.leader.ClockBeganMs(k.now)
 	for i, f := range a.frames {
-		frames[i] = verify.Frame{Layout: k.layoutOf(f.report), Data: f.report.Frame(), Station: f.report.Station()}
+		frames[i] = verify.Frame{
+			Layout: k.layoutOf(f.report), Data: f.report.Frame(), Station: f.report.Payer(), Receipt: verify.Receipt(f.report.Receipt()),
+			Waited: f.report.WaitedBy(beganMs + k.shard.Kept.AddedAt(f.offset).Milliseconds()),
+		}
 		if alike := slices.IndexFunc(frames[:i], func(other verify.Frame) bool { return other.Layout == frames[i].Layout }); alike >= 0 {
 			a.meters[i] = a.meters[alike]
 		} else {
@@ -98,10 +102,13 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 		if len(f.sources) > 0 {
 			f.sources = k.leader.Sources(p, k.layoutOf(f.report), f.report.Frame(), f.sources)
 		}
+		if k.layoutOf(f.report).HasOnlyMIC() && f.report.Receipt() != 0 {
+			f.report = f.report.WithReceipt(0)
+		}
 		k.leader.Write(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report, Data: f.sources})
 		// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
 		if !k.third() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
-			progress, plain = true, plain || k.layoutOf(f.report).Profile() == frame.Plain
+			progress, plain = true, plain || k.layoutOf(f.report).HasOnlyMIC()
 		} else {
 			k.savings.noteSpent(nameOf(f.report))
 		}

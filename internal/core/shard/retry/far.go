@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -122,8 +121,8 @@ const (
 )
 
 func (s *farSearches) begin(j *job, r record.Report, cause searchCause) {
-	station, name, ofRound := r.Station(), nameOf(r), cause != onArrival
-	if cause == afterSaving && (s.layoutOf(r).Profile() == frame.Plain || s.savings.spent[name]) {
+	station, name, ofRound := r.Payer(), nameOf(r), cause != onArrival
+	if cause == afterSaving && (s.layoutOf(r).HasOnlyMIC() || s.savings.spent[name]) {
 		return
 	}
 	if j.far == nil {
@@ -296,7 +295,7 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 		if f.FromSavings && !paid {
 			s.savings.noteStopped(j, name, before)
 		}
-		if layout.Profile() != frame.Plain && !paid && !f.unpaid { // whatever the step has found
+		if !layout.HasOnlyMIC() && !paid && !f.unpaid { // whatever the step has found
 			f.unpaid = true
 			delete(s.savings.spent, name)
 			s.savings.queue(j.addr, leastWanted+2*f.failed)

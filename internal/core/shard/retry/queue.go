@@ -129,6 +129,9 @@ func (q *Queue) Busy() bool {
 	return r.current != nil && r.current.reviews == 0 || r.taken < q.dueEnd() || r.unsorted() || len(q.far.turns) > 0
 }
 
+// Behind reports whether the last Tick left work undone for want of time, so that more of them would get through it sooner.
+func (q *Queue) Behind() bool { return q.work < 1 && q.Busy() }
+
 // Tick does the work that the time since the last call has earned, at some trials a second.
 // It may return a Round, which must be passed to Index.Gather, on any goroutine.
 func (q *Queue) Tick(now time.Duration, rate float64) *Round {

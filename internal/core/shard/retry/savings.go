@@ -102,7 +102,7 @@ func (s *savings) reviewFrames(r *Round) {
 	v := &s.review
 	v.running, v.at = r.failed || len(r.frames) == r.reviews, s.now+briefPause
 	for _, f := range r.frames {
-		if v.from = f.offset + 1; len(f.sources) == 0 && s.layoutOf(f.report).Profile() != frame.Plain && s.shard.Sessions.AnyAt(f.addr) {
+		if v.from = f.offset + 1; len(f.sources) == 0 && !s.layoutOf(f.report).HasOnlyMIC() && s.shard.Sessions.AnyAt(f.addr) {
 			s.queue(f.addr, 0)
 		}
 	}

@@ -68,10 +68,7 @@ func (t *thaws) find(frames []keptFrame, waiting map[frame.DevAddr]int) {
 }
 
 func (t *thaws) lapseOf(keys *control.ColdKeys) sessions.Lapse {
-	if at, ok := keys.Lapsed.(*control.ColdKeys_Clock); ok {
-		return sessions.Lapse{UnixMs: t.unixMs + time.Duration(at.Clock).Milliseconds()}
-	}
-	return sessions.Lapse{UnixMs: keys.GetUnixMs()}
+	return sessions.LapseOf(keys, t.unixMs)
 }
 
 // findAt looks at the sessions that lapsed nearest to the first of an address's frames, before it and after it.

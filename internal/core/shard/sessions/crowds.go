@@ -11,13 +11,16 @@ import (
 // LargestCrowd is how many meters the fourth level lets share an address. Each put and each frame there looks at them all.
 const LargestCrowd = 1024
 
-// CrowdedOut reports whether a new session's address has no room for its meter. One that has a row there can always get new keys.
-func CrowdedOut(s *Store, o record.Origin, most int) bool {
+// CrowdedOut reports whether a session's address has no room for its meter. One that has a live session there can always get
+// new keys. One that has only a row there has the limit for those that return.
+func CrowdedOut(s *Store, o record.Origin, most, mostOnReturn int) bool {
 	others := map[uint64]bool{}
 	for r := range s.Find(o.Addr) {
 		switch m := s.At(r); {
-		case m.EUI() == o.EUI:
+		case m.EUI() == o.EUI && m.Live():
 			return false
+		case m.EUI() == o.EUI:
+			most = mostOnReturn
 		case m.Live():
 			others[m.EUI()] = true
 		}

@@ -24,7 +24,7 @@ const (
 
 // Directory lists the sessions of the meters whose home a shard is.
 type Directory struct {
-	rows *table.Table
+	rows table.Packed
 	// firstLevel says that there are no pending sessions, and that all struck ones stay listed.
 	firstLevel bool
 	// keepsStruck says that a struck session stays listed until its row is freed, since an erasure needs its address.
@@ -38,11 +38,11 @@ type Directory struct {
 
 // NewDirectory returns an empty one, at the first level.
 func NewDirectory() *Directory {
-	return &Directory{rows: table.New(listingBytes, table.First8Bytes), firstLevel: true}
+	return &Directory{rows: table.NewPacked(listingBytes, table.First8Bytes), firstLevel: true}
 }
 
 // Table returns the one that an image holds.
-func (s *Directory) Table() *table.Table { return s.rows }
+func (s *Directory) Table() *table.Table { return s.rows.Table }
 
 // Check returns an error unless each meter's struck listings come first, and it has at most one divider.
 func (s *Directory) Check() error {
@@ -169,7 +169,7 @@ func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
 	}
 	result := &control.Result{Standings: make([]control.Standing, len(refs))}
 	for i, ref := range refs {
-		table.WarmAhead(s.rows, refs, i, (*control.SessionRef).GetDevEui)
+		table.WarmAhead(s.rows.Table, refs, i, (*control.SessionRef).GetDevEui)
 		r := s.rollOf(ref.DevEui)
 		standing, replaced := r.enter(listingOf(ref), ref.Pending && !s.firstLevel)
 		result.Standings[i] = standing
@@ -278,10 +278,12 @@ func (s *Directory) Struck(part, parts int) (refs []*control.SessionRef) {
 
 // List returns the meters' sessions, and may strike them.
 func (s *Directory) List(euis []uint64, strike bool) *control.Result {
-	result := &control.Result{}
-	for _, eui := range euis {
+	result := &control.Result{Refs: make([]*control.SessionRef, 0, len(euis))}
+	var all []listing
+	for at, eui := range euis {
+		table.WarmAhead(s.rows.Table, euis, at, func(eui uint64) uint64 { return eui })
 		r := s.rollOf(eui)
-		all := slices.Concat(r.struck, r.confirmed, r.pending)
+		all = append(append(append(all[:0], r.struck...), r.confirmed...), r.pending...)
 		for i, l := range all {
 			ref := l.ref()
 			ref.Pending = i >= len(all)-len(r.pending)

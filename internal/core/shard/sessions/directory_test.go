@@ -70,7 +70,7 @@ func TestTheDirectoryOrdersSessionsLikeAList(t *testing.T) {
 			"restart": func(t *rapid.T) {
 				var stored bytes.Buffer
 				loaded := NewDirectory()
-				if err := errors.Join(table.Tables{s.rows}.Write(&stored), table.Tables{loaded.rows}.Read(&stored), loaded.Check()); err != nil {
+				if err := errors.Join(table.Tables{s.rows.Table}.Write(&stored), table.Tables{loaded.rows.Table}.Read(&stored), loaded.Check()); err != nil {
 					t.Fatal(err)
 				}
 				s = loaded

@@ -35,7 +35,18 @@ const (
 	Thawed
 	// Disabled is Thawed for a session whose meter is disabled.
 	Disabled
+	// Removed means that its meter was removed after a backup, and stations have yet to send what they had heard by then.
+	// Its keys may have leaked, so nothing lifts this lapse or moves it later, and they never go cold.
+	Removed
 )
+
+// LapseOf returns a cold session's, given the time of day at which the shard's clock began.
+func LapseOf(keys *control.ColdKeys, beganMs int64) Lapse {
+	if at, ok := keys.Lapsed.(*control.ColdKeys_Clock); ok {
+		return Lapse{UnixMs: beganMs + time.Duration(at.Clock).Milliseconds()}
+	}
+	return Lapse{UnixMs: keys.GetUnixMs()}
+}
 
 // Covers reports whether one of a frame's reports was surely heard in time.
 func (l Lapse) Covers(reports []byte) bool {
@@ -61,7 +72,7 @@ func (ls Lapses) WhyNot(r table.Row, reports []byte, keptAt uint64) api.Reason {
 	switch l, has := ls[r]; {
 	case !has || keptAt < l.KeptBefore || l.Covers(reports):
 		return api.Reason_REASON_UNSPECIFIED
-	case l.Cause == Disabled:
+	case l.Cause >= Disabled:
 		return api.Reason_REASON_UNKNOWN_METER
 	}
 	return api.Reason_REASON_KEY_IN_DOUBT
@@ -69,6 +80,9 @@ func (ls Lapses) WhyNot(r table.Row, reports []byte, keptAt uint64) api.Reason {
 
 // IsThawed reports whether a session is live only for the sake of a backlog.
 func (ls Lapses) IsThawed(r table.Row) bool { return ls[r].Cause >= Thawed }
+
+// IsRemoved reports whether a session's lapse has that cause.
+func (ls Lapses) IsRemoved(r table.Row) bool { return ls[r].Cause == Removed }
 
 func (ls Lapses) thawed() (count uint64) {
 	for r := range ls {

@@ -46,7 +46,7 @@ func splitByKey(t *table.Table, whole codec.Range, key func([]byte) uint64, lowe
 
 // Split moves the listings into two new directories, by their meters' EUIs. Each meter's keep their order.
 func (s *Directory) Split(whole codec.Range, lower, upper *Directory) {
-	splitByKey(s.rows, whole, table.First8Bytes, lower.rows, upper.rows)
+	splitByKey(s.rows.Table, whole, table.First8Bytes, lower.rows.Table, upper.rows.Table)
 }
 
 // Split moves those in memory into two new tables. Each child must be given the whole archive.
@@ -60,7 +60,13 @@ func IsTombstoneOf(own codec.Range, key uint32) bool {
 	return own.Has(uint64(frame.DevAddr(key).NwkAddr()))
 }
 
-func checkRange(what string, t *table.Table, own codec.Range, key func([]byte) uint64) error {
+// rowReader is a table, packed or not.
+type rowReader interface {
+	Rows() int
+	At(table.Row) []byte
+}
+
+func checkRange(what string, t rowReader, own codec.Range, key func([]byte) uint64) error {
 	for r := range table.Row(t.Rows()) {
 		if row := t.At(r); !table.IsFree(row) && !own.Has(key(row)) {
 			return fmt.Errorf("the %s in row %d, of %x, is not in part %d of %d", what, r, key(row), own.Part, own.Of)

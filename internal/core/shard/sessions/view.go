@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -30,7 +31,9 @@ type View struct {
 	kinds  kinds
 	// anyProfile says that a meter may send another profile than it is registered with.
 	anyProfile bool
-	lapses     Lapses
+	// Level is the shard's.
+	Level  levels.Level
+	lapses Lapses
 
 	// These follow from the rows.
 	live      uint64

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -47,7 +48,7 @@ func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
 
 // Append appends the ways in which a session may have sent a frame of some layout, likeliest first.
 func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
-	if layout.Profile() == frame.Plain {
+	if layout.IsStandard() {
 		return append(ways, Way{Usual: m.Usual()})
 	}
 	first, otherVersion := len(ways), 3-m.Version()
@@ -150,13 +151,20 @@ func (s Ways) AppendLayouts(layouts []*frame.Layout, m record.Session, size int)
 	return layouts
 }
 
+// AnyPort is in the kind of an unmodified meter's readings of a length that it is not registered with.
+// LoRaWAN reserves it, so no application has it.
+const AnyPort = 255
+
 // TraceKind returns the kind of a meter's repairable readings of some length, if it has such.
 // Those on ports 0 and 226 are left out, since repair would need the network key for them.
 func (s Ways) TraceKind(m record.Session, readingLen int) (history.Kind, bool) {
-	if m.Sending() == frame.Plain || readingLen < 1 || readingLen > frame.MaxReadingLen {
+	if m.Sending().IsStandard() && !s.v.Level.Has(levels.PlainRepairs) || readingLen < 1 || readingLen > frame.MaxReadingLen {
 		return history.Kind{}, false
 	}
 	header, ok := s.HeaderFor(m, readingLen)
 	kind := history.Kind{Type: s.v.kindOf(m).deviceType, Len: readingLen, Port: header[1]}
+	if m.Sending().IsStandard() && (!ok || frame.UsesNwkSKey(kind.Port)) { // its frames spell out their length and port, so nobody need have registered those
+		kind.Port, ok = AnyPort, true
+	}
 	return kind, ok && !frame.UsesNwkSKey(kind.Port)
 }

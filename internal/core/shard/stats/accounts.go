@@ -48,6 +48,7 @@ type Accounts struct {
 	rescues notes
 	counted uint64 // rescues before this number have waited long enough
 	rebuilt hints
+	cleanly cleanDeliveries
 	// rebuiltMs has the latest time at which a rebuilt reading was heard: so far, and as of the last two turns of half
 	// the ring. So no reading whose note has left the ring was heard after the last of the three.
 	rebuiltMs [3]uint64
@@ -61,6 +62,9 @@ type Accounts struct {
 
 	Schedule Schedule
 	Ledgers  Ledgers
+	Bequests Bequests
+	Overview Overview
+	Retries  Retries
 
 	rescued, lost takenBack
 	retryAirtime  uint64 // µs
@@ -77,7 +81,10 @@ type namedType struct {
 // NewAccounts returns empty ones.
 func NewAccounts(sessions Sessions) *Accounts {
 	as := &Accounts{sessions: sessions, types: newDailyTotals(), stations: newDailyTotals(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
-	as.Ledgers, as.Schedule = Ledgers{table.NewSparse(ledgerBytes)}, newSchedule(as)
+	as.Ledgers, as.Schedule = Ledgers{table.NewSparse(ledgerBytes, ledgerCode{})}, newSchedule(as)
+	as.Bequests = Bequests{as, map[table.Row]bool{}}
+	as.Overview.accounts, as.Retries = as, newRetries(as)
+	sessions.Rows.OnEdit(as.Overview.forget)
 	return as
 }
 
@@ -115,6 +122,13 @@ func (names *typeNames) number(name string) uint16 {
 	return uint16(1 + slices.Index(*names, name))
 }
 
+func (names typeNames) name(number uint16) string {
+	if number == 0 || int(number) > len(names) {
+		return ""
+	}
+	return names[number-1]
+}
+
 func (as *Accounts) originOf(m record.Session, first record.Report) origin {
 	return origin{station: first.Station(), deviceType: as.typeOf(m), day: dayOf(first.UnixMs())}
 }
@@ -124,6 +138,7 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 	m := record.Session(as.sessions.Rows.At(r))
 	o := as.originOf(m, first)
 	if uint16(o.day) > m.LastDay() {
+		as.Overview.noteDay(r, m.LastDay(), uint16(o.day))
 		le.PutUint16(as.sessions.Rows.EditVolatile(r)[record.LastDayAt:], uint16(o.day))
 	}
 	accounts := as.open(o)
@@ -137,8 +152,13 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 		a.see(uint32(first.UnixMs() / 1000))
 	}
 	if !rebuilt {
+		if fcnt+1 == m.Next() && isPastNotes(as, first) {
+			as.cleanly.add(m.ID(), fcnt)
+		}
 		return
 	}
+	as.cleanly.forget(m.ID())
+	as.Overview.mayWorsen(r)
 	if as.rescues.added-as.counted == mostNotes {
 		as.countNextRescue()
 	}
@@ -200,9 +220,13 @@ func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRes
 	return n.session(), true
 }
 
-// MayLackNote reports whether a report is old enough to be a copy of a rebuilt reading whose note has left the ring.
+// MayLackNote reports whether a clean report may be a copy of a rebuilt reading whose note has left the ring.
 // That spares nearly all clean copies a visit to their sessions.
-func (as *Accounts) MayLackNote(r record.Report) bool {
+func (as *Accounts) MayLackNote(session uint64, fcnt uint32, r record.Report) bool {
+	return isPastNotes(as, r) && !as.cleanly.has(session, fcnt)
+}
+
+func isPastNotes(as *Accounts, r record.Report) bool {
 	const retransmittedWithinMs = 30_000
 	return as.fourthLevel && as.rescues.added > mostNotes &&
 		(r.UnixMs() <= int64(as.rebuiltMs[2])+retransmittedWithinMs || r.TimeUncertain() && as.Level.Has(levels.UncheckedCopies))
@@ -218,6 +242,7 @@ func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean rec
 		return
 	}
 	as.Ledgers.edit(r).unmark(fcnt)
+	as.Bequests.Outdate(r)
 	if standing := as.rescued.counted - as.rescued.back; !wasRescue && standing > 0 {
 		as.takeRescueBack(as.originOf(as.sessions.Rows.At(r), clean), as.retryAirtime/standing) // its own air time is not known
 	}
@@ -252,18 +277,15 @@ func (as *Accounts) Between(r *api.AccountsRequest) *api.Accounts {
 	all := &api.Accounts{UntilDay: r.UntilDay}
 	appendAccounts(all, as, r, &as.types, &as.stations, account.tally)
 	appendAccounts(all, as, r, &as.Schedule.belated.types, &as.Schedule.belated.stations, account.belatedTally)
+	appendAccounts(all, as, r, &as.Retries.types, &as.Retries.stations, account.retriesTally)
 	return all
 }
 
 func appendAccounts(all *api.Accounts, as *Accounts, r *api.AccountsRequest, types, stations *dailyTotals, tally func(account) *api.Tally) {
 	all.DaysFrom, all.StationsFrom = max(all.DaysFrom, types.from()), max(all.StationsFrom, stations.from())
 	types.between(r.SinceDay, r.UntilDay, func(a account) {
-		var name string
-		if n := a.owner(); n > 0 && n <= uint64(len(as.typeNames)) {
-			name = as.typeNames[n-1]
-		}
 		all.Days = append(all.Days, &api.DayAccount{Day: uint32(a.day()), Tally: tally(a)})
-		all.Types = append(all.Types, &api.TypeAccount{Type: name, Tally: tally(a)})
+		all.Types = append(all.Types, &api.TypeAccount{Type: as.typeNames.name(uint16(a.owner())), Tally: tally(a)})
 	})
 	stations.between(r.SinceDay, r.UntilDay, func(a account) {
 		all.Stations = append(all.Stations, &api.StationAccount{Station: a.owner(), Tally: tally(a), LastReadingUnix: int64(a.lastReading())})
@@ -286,7 +308,9 @@ func StationKey(first record.Report) uint64 {
 // Prefetch adds the place that HeardClean reads first.
 func (as *Accounts) Prefetch(p *table.Prefetch, session uint64, fcnt uint32) {
 	word, _ := as.rebuilt.of(session, fcnt)
-	p.AddWord(word)
+	if p.AddWord(word); as.cleanly != nil {
+		p.AddWord(as.cleanly.cell(session))
+	}
 }
 
 // WarmStations brings some accounts into the cache.

@@ -1,9 +1,10 @@
 package stats
 
 import (
+	"cmp"
 	"slices"
 
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -13,12 +14,12 @@ import (
 // A beat knows one interval, and one session. Readings that were due by another interval, or under the meter's other session,
 // are counted as unheard for good. A session whose frames may disprove them has a note of them, and counts those as belated.
 
-// arrears is that note. Few sessions have one, and none has two of a kind.
+// arrears is that note. Few sessions have any.
 //
 //	| session row (4) | kind (1) | type (2) | station (8) | since, Unix ms (8) | interval, s (4) | counted (4) | cleared (4) |
 type arrears struct {
-	row  table.Row
-	kind arrearsKind
+	at, row table.Row // its own, and its session's
+	kind    arrearsKind
 	// The counted readings were due one each step after sinceMs. The cleared ones among them have been judged.
 	sinceMs, stepMs  int64
 	counted, cleared uint32
@@ -33,6 +34,13 @@ const (
 	beforeSession arrearsKind = iota + 1
 	// inSession were counted after its last reading. Its further counters clear them, from the first on.
 	inSession
+	// handedOver are like those, but a successor has already judged them, as part of the silence that it inherited.
+	handedOver
+	// beginning has no readings. It keeps the time of a session's counter 0 in sinceMs, once that is known, for notes that come later.
+	beginning
+
+	// mostArrears bounds a session's notes, though its interval changes every day and it is never heard.
+	mostArrears = 64
 
 	arrearsBytes = 35
 )
@@ -40,38 +48,34 @@ const (
 // arrearsTable has them by their sessions' rows.
 type arrearsTable struct{ *table.Table }
 
-func (t arrearsTable) find(r table.Row, kind arrearsKind) (at table.Row, found bool) {
+// of returns a session's notes of some kinds, oldest first.
+func (t arrearsTable) of(r table.Row, kinds ...arrearsKind) (all []arrears) {
 	for at := range t.Find(uint64(r)) {
-		if arrearsKind(t.At(at)[4]) == kind {
-			return at, true
+		c := codec.Cursor{Data: t.At(at)[4:]}
+		if kind := arrearsKind(c.U8()); slices.Contains(kinds, kind) {
+			all = append(all, arrears{
+				at: at, row: r, kind: kind, deviceType: le.Uint16(c.Take(2)), station: c.U64(),
+				sinceMs: int64(c.U64()), stepMs: 1000 * int64(c.U32()), counted: c.U32(), cleared: c.U32(),
+			})
 		}
 	}
-	return 0, false
+	slices.SortFunc(all, func(a, b arrears) int { return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.at, b.at)) })
+	return all
 }
 
-func (t arrearsTable) get(r table.Row, kind arrearsKind) (arrears, bool) {
-	at, found := t.find(r, kind)
-	if !found {
-		return arrears{}, false
-	}
-	c := codec.Cursor{Data: t.At(at)[5:]}
-	return arrears{
-		row: r, kind: kind, deviceType: le.Uint16(c.Take(2)), station: c.U64(),
-		sinceMs: int64(c.U64()), stepMs: 1000 * int64(c.U32()), counted: c.U32(), cleared: c.U32(),
-	}, true
-}
-
-func (t arrearsTable) put(a arrears) {
-	t.drop(a.row, a.kind)
+func (a arrears) encode() []byte {
 	row := le.AppendUint16(append(le.AppendUint32(make([]byte, 0, arrearsBytes), uint32(a.row)), byte(a.kind)), a.deviceType)
 	row = le.AppendUint32(codec.AppendWords(row, a.station, uint64(a.sinceMs)), uint32(a.stepMs/1000))
-	t.Add(le.AppendUint32(le.AppendUint32(row, a.counted), a.cleared))
+	return le.AppendUint32(le.AppendUint32(row, a.counted), a.cleared)
 }
 
-func (t arrearsTable) drop(r table.Row, kind arrearsKind) {
-	if at, found := t.find(r, kind); found {
-		t.Remove(at)
+func (t arrearsTable) update(a arrears) { copy(t.Edit(a.at), a.encode()) }
+
+func (t arrearsTable) add(a arrears) {
+	if all := t.of(a.row, a.kind); len(all) >= mostArrears {
+		t.Remove(all[0].at)
 	}
+	t.Add(a.encode())
 }
 
 // Arrears is the part of a Schedule that keeps them.
@@ -88,38 +92,93 @@ func (a arrears) dueFrom(skipped uint32) origin {
 	return origin{station: a.station, deviceType: a.deviceType, firstMs: a.sinceMs + int64(skipped+1)*a.stepMs, stepMs: a.stepMs}
 }
 
-// Adopt notes what the meter's earlier session counts as unheard, now that it is replaced or ended. Doing so again clears nothing twice.
-func (as Arrears) Adopt(r table.Row, earlier *control.Arrears, nowMs int64) {
-	if earlier.GetIntervalS() == 0 || !as.s.accounts.Level.Has(levels.Arrears) {
-		return
+// Describe returns the notes that a session's successor should have. Those that its own readings have judged come
+// with a count of 0, since an earlier session may still offer them.
+func (as Arrears) Describe(r table.Row) (all []*api.Arrears) {
+	for _, a := range as.of(r, beforeSession, inSession) {
+		if _, heard := as.s.accounts.FirstDelivered(r); heard && a.kind == beforeSession {
+			a.cleared = a.counted
+		}
+		all = append(all, a.message(a.cleared, as.s.accounts.typeNames.name(a.deviceType)))
 	}
-	was, _ := as.get(r, beforeSession)
-	a := arrears{row: r, kind: beforeSession, sinceMs: earlier.SinceUnixMs, stepMs: 1000 * int64(earlier.IntervalS), station: earlier.LastStation}
-	if a.counted = uint32(OverdueAfter(nowMs-a.sinceMs, a.stepMs)); a.counted == 0 {
-		return
-	}
-	a.cleared, a.deviceType = min(was.cleared, a.counted), as.s.accounts.typeNames.number(earlier.Type)
-	as.put(a)
-	m, b := record.Session(as.s.sessions.Rows.At(r)), as.s.of(r)
-	if _, heard := as.s.accounts.FirstDelivered(r); heard && b.isSet() {
-		as.s.Inherit(r, as.begin(a, m.Next()-1, b.unixMs(nowMs)), nowMs, a.station)
+	return all
+}
+
+func (a arrears) message(skipped uint32, deviceType string) *api.Arrears {
+	return &api.Arrears{
+		SinceUnixMs: a.sinceMs + int64(skipped)*a.stepMs, IntervalS: uint32(a.stepMs / 1000), Count: new(a.counted - skipped),
+		LastStation: a.station, Type: deviceType,
 	}
 }
 
-// begin takes the time of one of a session's counters, and clears what was due from its counter 0 on.
-// It returns the time after which the session's own readings were due.
-func (as Arrears) begin(a arrears, fcnt uint32, sentMs int64) (sinceMs int64) {
-	intervalMs := as.s.sessions.IntervalMs(as.s.sessions.Rows.At(a.row))
-	zeroMs := sentMs - lengthOf(int64(fcnt), intervalMs)
-	if standing := uint32(dueIn(zeroMs-a.sinceMs, a.stepMs)); standing < a.counted-a.cleared {
-		as.s.belated.add(a.dueFrom(standing), unheardAt, uint64(a.counted-a.cleared-standing))
-		a.cleared = a.counted - standing
-		as.put(a)
+// Await has a session remember when it began, which a change of its interval would erase, and which it cannot know without one.
+func (as Arrears) Await(r table.Row, nowMs int64) {
+	if as.s.accounts.Level.Has(levels.Arrears) && len(as.of(r, beginning)) == 0 {
+		as.add(arrears{row: r, kind: beginning, sinceMs: as.zeroMs(r, nowMs)})
 	}
-	if zeroMs <= a.sinceMs { // it has sent more often than it must
+}
+
+// zeroMs returns the time of a session's counter 0, or 0 if that is not known.
+func (as Arrears) zeroMs(r table.Row, nowMs int64) int64 {
+	for _, a := range as.of(r, beginning) {
 		return a.sinceMs
 	}
-	return zeroMs - intervalMs
+	m, b := record.Session(as.s.sessions.Rows.At(r)), as.s.of(r)
+	if _, heard := as.s.accounts.FirstDelivered(r); heard && b.isSet() {
+		return b.unixMs(nowMs) - lengthOf(int64(m.Next()-1), as.s.sessions.IntervalMs(m))
+	}
+	return 0
+}
+
+// Adopt notes what an earlier session of the meter counts as unheard. Doing so again clears nothing twice.
+func (as Arrears) Adopt(r table.Row, earlier *api.Arrears, nowMs int64) {
+	if earlier.GetIntervalS() == 0 || !as.s.accounts.Level.Has(levels.Arrears) {
+		return
+	}
+	a := arrears{row: r, kind: beforeSession, sinceMs: earlier.SinceUnixMs, stepMs: 1000 * int64(earlier.IntervalS), station: earlier.LastStation}
+	if a.counted = earlier.GetCount(); earlier.Count == nil {
+		a.counted = uint32(OverdueAfter(nowMs-a.sinceMs, a.stepMs))
+	}
+	if a.counted == 0 {
+		return
+	}
+	has := as.of(r, beforeSession, inSession)
+	if i := slices.IndexFunc(has, func(was arrears) bool { return was.message(0, "").Overlaps(a.message(0, "")) }); i >= 0 {
+		// A repeated put may find more overdue.
+		has[i].counted = max(has[i].counted, uint32((a.sinceMs-has[i].sinceMs)/a.stepMs)+a.counted)
+		as.update(has[i])
+		as.begin(r, as.zeroMs(r, nowMs))
+		return
+	}
+	a.deviceType = as.s.accounts.typeNames.number(earlier.Type)
+	as.add(a)
+	if zeroMs := as.zeroMs(r, nowMs); zeroMs != 0 {
+		as.countEarly(r, zeroMs, as.begin(r, zeroMs), a.station)
+	}
+}
+
+// countEarly counts as unheard the counters below a session's first reading that were due after some time, as beforeFirst would have.
+func (as Arrears) countEarly(r table.Row, zeroMs, sinceMs int64, station uint64) {
+	if intervalMs := as.s.sessions.IntervalMs(as.s.sessions.Rows.At(r)); intervalMs > 0 {
+		first, _ := as.s.accounts.FirstDelivered(r)
+		countEarly(as.s, r, sinceMs, zeroMs+lengthOf(int64(first), intervalMs), station)
+	}
+}
+
+// begin clears what was due from a session's counter 0 on. It returns the time after which the session's own readings were due.
+func (as Arrears) begin(r table.Row, zeroMs int64) (sinceMs int64) {
+	notes := as.of(r, beforeSession)
+	for _, a := range notes {
+		if standing := uint32(dueIn(zeroMs-a.sinceMs, a.stepMs)); zeroMs != 0 && standing < a.counted-a.cleared {
+			as.s.belated.add(a.dueFrom(standing), unheardAt, uint64(a.counted-a.cleared-standing))
+			a.cleared = a.counted - standing
+			as.update(a)
+		}
+	}
+	if len(notes) > 0 && zeroMs <= notes[0].sinceMs { // it has sent more often than it must
+		return notes[0].sinceMs
+	}
+	return zeroMs - as.s.sessions.IntervalMs(as.s.sessions.Rows.At(r))
 }
 
 func lengthOf(intervals, intervalMs int64) (ms int64) {
@@ -134,15 +193,15 @@ func (as Arrears) SetAside(r table.Row, nowMs int64) {
 		return
 	}
 	o := as.s.silenceOrigin(m, b, nowMs)
-	a := arrears{row: r, kind: inSession, sinceMs: b.unixMs(nowMs), stepMs: o.stepMs, station: o.station, deviceType: o.deviceType}
+	a := arrears{row: r, kind: handedOver, sinceMs: b.unixMs(nowMs), stepMs: o.stepMs, station: o.station, deviceType: o.deviceType}
 	if _, a.counted, _ = as.s.unheardOf(r, nowMs); b.isSet() {
-		a.counted = uint32(overdueAt(b, nowMs, o.stepMs))
+		a.kind, a.counted = inSession, uint32(overdueAt(b, nowMs, o.stepMs))
 		if _, heard := as.s.accounts.FirstDelivered(r); !heard {
 			a.kind = beforeSession
 		}
 	}
 	if a.counted > 0 {
-		as.put(a)
+		as.add(a)
 	}
 }
 
@@ -152,27 +211,54 @@ func (as Arrears) beforeTake(r table.Row, m record.Session, fcnt uint32, first r
 	if fcnt == m.Next() && b.isSet() && b.is(beatExact) {
 		return
 	}
-	if a, found := as.get(r, inSession); found && fcnt >= m.Next() {
-		as.goOn(a, fcnt-m.Next(), nowMs)
-	}
-	a, found := as.get(r, beforeSession)
-	if !found {
-		return
-	}
 	intervalMs := as.s.sessions.IntervalMs(m)
-	switch lowest, heard := as.s.accounts.FirstDelivered(r); {
-	case !heard:
-		if sinceMs := as.begin(a, fcnt, nowMs); b.isSet() && sinceMs < b.unixMs(nowMs) {
+	lowest, heard := as.s.accounts.FirstDelivered(r)
+	zeroMs, dates := nowMs-lengthOf(int64(fcnt), intervalMs), !heard || fcnt < lowest && intervalMs == 0 // nothing else says when it began
+	for _, a := range as.of(r, inSession, handedOver, beginning) {
+		if a.kind == beginning && dates {
+			a.sinceMs = zeroMs
+			as.update(a)
+		} else if a.kind != beginning && fcnt >= m.Next() {
+			as.goOn(a, fcnt-m.Next(), nowMs)
+		}
+	}
+	switch notes := as.of(r, beforeSession); {
+	case len(notes) == 0:
+	case m.Is(record.Superseded) && !heard:
+		passed := max(m.Next(), fcnt+1) - fcnt - 1 // by a put
+		for _, a := range notes {
+			as.divide(a, nowMs, passed, nowMs+lengthOf(int64(passed), intervalMs))
+		}
+	case m.Is(record.Superseded):
+		if fcnt < lowest {
+			as.begin(r, nowMs)
+		}
+	case dates:
+		if sinceMs := as.begin(r, zeroMs); b.isSet() && sinceMs < b.unixMs(nowMs) {
 			putMs := b.unixMs(nowMs)
 			clear(as.s.edit(r))
-			as.s.Inherit(r, sinceMs, putMs, a.station)
+			as.s.Inherit(r, sinceMs, putMs, notes[0].station)
 		}
-	case fcnt < lowest && intervalMs == 0: // nothing else says when it began
-		as.begin(a, fcnt, nowMs)
-	case intervalMs > 0 && !b.isSet() && !m.Is(record.Superseded): // it is pending again, and its promotion will divide the silence afresh
-		as.s.countUnheard(a.dueFrom(a.counted-a.cleared), uint64(a.cleared))
-		as.drop(r, beforeSession)
+	case intervalMs > 0 && !b.isSet(): // it is pending again, and its promotion will divide the silence afresh
+		for _, a := range notes {
+			as.s.countUnheard(a.dueFrom(a.counted-a.cleared), uint64(a.cleared))
+			as.Remove(a.at)
+		}
 	}
+}
+
+// divide is for the first reading of a session that has been replaced. Its successor has the same note, and clears
+// the end of it. So this one clears only what its own counters account for, from that reading up to its newest counter.
+func (as Arrears) divide(a arrears, firstMs int64, passed uint32, newestMs int64) {
+	before := uint32(dueIn(firstMs-a.sinceMs, a.stepMs))
+	if before >= a.counted {
+		return
+	}
+	earlier := a
+	earlier.counted = before
+	a.kind, a.sinceMs, a.counted = inSession, a.sinceMs+int64(before)*a.stepMs, a.counted-before
+	as.goOn(a, passed, newestMs)
+	as.add(earlier)
 }
 
 // goOn is for a session's newest reading. It and the counters that it skips are now delivered or lost, and so not unheard.
@@ -188,8 +274,11 @@ func (as Arrears) goOn(a arrears, skipped uint32, nowMs int64) {
 
 // pass is for counters that a put passes, which now count as lost.
 func (as Arrears) pass(r table.Row, passed uint32) {
-	if a, found := as.get(r, inSession); found {
-		as.advance(a, 0, uint32(min(as.standFor(a, int64(passed)), int64(a.counted-a.cleared))))
+	for _, a := range as.of(r, inSession, handedOver) {
+		readings := as.standFor(a, int64(passed))
+		sent := min(readings, int64(a.counted-a.cleared))
+		as.advance(a, 0, uint32(sent))
+		passed -= uint32(scale(uint64(passed), uint64(sent), uint64(readings)))
 	}
 }
 
@@ -202,16 +291,8 @@ func (as Arrears) standFor(a arrears, counters int64) int64 {
 func (as Arrears) advance(a arrears, unsent, sent uint32) {
 	as.s.belated.add(a.dueFrom(a.cleared+unsent), unheardAt, uint64(sent))
 	if a.cleared += unsent + sent; a.cleared < a.counted {
-		as.put(a)
+		as.update(a)
 	} else {
-		as.drop(a.row, a.kind)
-	}
-}
-
-// Free must come before a session's row is freed.
-func (s *Schedule) Free(r table.Row) {
-	s.StopExpecting(r, 0)
-	for _, at := range slices.Collect(s.arrears.Find(uint64(r))) {
-		s.arrears.Remove(at)
+		as.Remove(a.at)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -14,6 +15,9 @@ func (as *Accounts) Tables() []*table.Table {
 	tables := []*table.Table{as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table}
 	if as.fourthLevel {
 		tables = append(tables, as.Ledgers.Table, as.Schedule.belated.types.Table, as.Schedule.belated.stations.Table)
+	}
+	if as.Level.Has(levels.CountedRetries) {
+		tables = append(tables, as.Retries.types.Table, as.Retries.stations.Table, as.Retries.watches.rows)
 	}
 	return tables
 }
@@ -66,6 +70,7 @@ func (as *Accounts) Loaded() {
 	as.stations.survey()
 	as.Schedule.belated.types.survey()
 	as.Schedule.belated.stations.survey()
+	as.Retries.loaded()
 	as.rebuilt.fill(&as.rescues)
 }
 
@@ -88,7 +93,7 @@ func (as *Accounts) Check(t *Totals) error {
 			return fmt.Errorf("a table of accounts adds up to %v, and the totals are %v", sums, want)
 		}
 	}
-	if err := as.Schedule.check(); err != nil {
+	if err := errors.Join(as.Schedule.check(), as.Overview.check()); err != nil {
 		return err
 	}
 	for _, one := range as.Tables() {

@@ -24,26 +24,26 @@ import (
 type ledger []byte
 
 const (
-	horizonAt   = 10 + record.WindowBits/8
-	metAt       = horizonAt + 4
-	ledgerBytes = metAt + 4
+	rescuedBitsAt = 10
+	horizonAt     = rescuedBitsAt + record.WindowBits/8
+	metAt         = horizonAt + 4
+	ledgerBytes   = metAt + 4
 
 	untimed = math.MaxUint32
 )
 
-var emptyLedger = make(ledger, ledgerBytes)
-
 func (l ledger) first() uint32        { return le.Uint32(l) }
-func (l ledger) heritage() heritage   { return heritage(l[:3]) }
+func (l ledger) heritage() heritage   { return heritage(l[:4]) }
 func (l ledger) early() uint16        { return le.Uint16(l[4:]) }
 func (l ledger) top() uint32          { return le.Uint32(l[6:]) }
 func (l ledger) horizon() uint32      { return le.Uint32(l[horizonAt:]) }
 func (l ledger) met() uint32          { return le.Uint32(l[metAt:]) }
 func (l ledger) setFirst(fcnt uint32) { le.PutUint32(l, fcnt) }
+func (l ledger) setTop(fcnt uint32)   { le.PutUint32(l[6:], fcnt) }
 func (l ledger) setEarly(n uint16)    { le.PutUint16(l[4:], n) }
 
 func (l ledger) bit(fcnt uint32) (in *byte, mask byte) {
-	return &l[10+fcnt%record.WindowBits/8], 1 << (fcnt % 8)
+	return &l[rescuedBitsAt+fcnt%record.WindowBits/8], 1 << (fcnt % 8)
 }
 
 func (l ledger) covers(fcnt uint32) bool { return fcnt < l.top() && l.top()-fcnt <= record.WindowBits }
@@ -63,7 +63,7 @@ func (l ledger) markRescued(fcnt uint32) {
 		for i := range min(fcnt+1-top, record.WindowBits) {
 			l.unmark(top + i)
 		}
-		le.PutUint32(l[6:], fcnt+1)
+		l.setTop(fcnt + 1)
 	}
 	if in, mask := l.bit(fcnt); l.covers(fcnt) {
 		*in |= mask
@@ -73,7 +73,7 @@ func (l ledger) markRescued(fcnt uint32) {
 // rescuedFrom counts the rescued counters from one on.
 func (l ledger) rescuedFrom(fcnt uint32) (n int) {
 	for half := range 2 {
-		for word := le.Uint64(l[10+8*half:]); word != 0; word &= word - 1 {
+		for word := le.Uint64(l[rescuedBitsAt+8*half:]); word != 0; word &= word - 1 {
 			back := (l.top() - 1 - uint32(64*half+bits.TrailingZeros64(word))) % record.WindowBits
 			if l.top()-1-back >= fcnt {
 				n++
@@ -84,19 +84,10 @@ func (l ledger) rescuedFrom(fcnt uint32) (n int) {
 }
 
 // Ledgers is the table of them.
-type Ledgers struct{ *table.Table }
+type Ledgers struct{ table.Sparse }
 
-func (ls Ledgers) of(r table.Row) ledger {
-	if int(r) >= ls.Rows() {
-		return emptyLedger
-	}
-	return ls.At(r)
-}
-
-func (ls Ledgers) edit(r table.Row) ledger {
-	ls.Extend(int(r) + 1)
-	return ls.Edit(r)
-}
+func (ls Ledgers) of(r table.Row) ledger   { return ls.At(r) }
+func (ls Ledgers) edit(r table.Row) ledger { return ls.Edit(r) }
 
 // SetHorizon is for a session that has no reading yet.
 func (ls Ledgers) SetHorizon(r table.Row, fcnt uint32) {
@@ -106,17 +97,9 @@ func (ls Ledgers) SetHorizon(r table.Row, fcnt uint32) {
 	}
 }
 
-// Free must come before a session's row is freed.
-func (ls Ledgers) Free(r table.Row) {
-	if !table.IsFree(ls.of(r)) {
-		clear(ls.edit(r))
-	}
-}
-
 // MoveSession follows a session to a lower row.
 func (ls Ledgers) MoveSession(from, to table.Row) {
 	if !table.IsFree(ls.of(from)) {
-		copy(ls.edit(to), ls.of(from))
-		ls.Free(from)
+		ls.Move(from, to)
 	}
 }

@@ -1,6 +1,8 @@
 package stats
 
 import (
+	"slices"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -22,10 +24,11 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 	if others, ok := as.FirstDelivered(other); ok && (!found || others < first) {
 		first, found = others, true
 	}
-	if theirs := as.Ledgers.of(other); theirs.horizon() > 0 && as.Ledgers.of(r).met() == 0 {
+	if theirs := slices.Clone(as.Ledgers.of(other)); theirs.horizon() > 0 && as.Ledgers.of(r).met() == 0 {
 		copy(as.Ledgers.edit(r)[horizonAt:], theirs[horizonAt:])
 	}
 	join()
+	as.Overview.forget(r)
 	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); as.fourthLevel && found && (!inWindow || first < lowest) {
 		as.noteHeardEarlier(r, first)
 	}
@@ -34,6 +37,9 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (ended record.Pause) {
 	m := record.Session(as.sessions.Rows.At(r))
+	if fcnt != m.Next() {
+		as.Overview.mayWorsen(r)
+	}
 	if fcnt < m.Next() && fcnt < as.Horizon(r) {
 		beforeBelowHorizon(&as.Schedule, r, m, first)
 	}
@@ -49,6 +55,7 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 	}
 	if m.Is(record.Superseded) {
 		as.Schedule.beforeReplaced(r, m, fcnt, first)
+		as.Bequests.Outdate(r)
 	}
 	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
 		ended = as.Schedule.endPause(r, m, fcnt, first, intervalMs)

@@ -116,3 +116,31 @@ func (h *hints) fill(ns *notes) {
 		h.add(table.First8Bytes(ns.At(r)), note(ns.At(r)).first())
 	}
 }
+
+// cleanDeliveries has some of the sessions whose newest reading was clean, with its counter, and that have had no rescue since. A further
+// copy of that reading can take nothing back. In a storm the notes last only seconds, and this then spares such copies their look-ups.
+// It is soft state, and nil until it is needed.
+type cleanDeliveries []uint64
+
+func (c cleanDeliveries) cell(session uint64) *uint64 { return &c[session%cleanCells] }
+
+const cleanCells = 1 << 14
+
+func cleanMark(session uint64, fcnt uint32) uint64 { return max(1, codec.Mix(session)+uint64(fcnt)) }
+
+func (c *cleanDeliveries) add(session uint64, fcnt uint32) {
+	if *c == nil {
+		*c = make(cleanDeliveries, cleanCells)
+	}
+	*c.cell(session) = cleanMark(session, fcnt)
+}
+
+func (c cleanDeliveries) forget(session uint64) {
+	if c != nil {
+		*c.cell(session) = 0
+	}
+}
+
+func (c cleanDeliveries) has(session uint64, fcnt uint32) bool {
+	return c != nil && *c.cell(session) == cleanMark(session, fcnt)
+}

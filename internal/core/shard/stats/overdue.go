@@ -33,8 +33,9 @@ func (b beat) isSilent(overdue uint64) bool { return overdue >= silentAfter+uint
 // Overdue adds up what a shard's silent meters owe at some time. It is filled a stretch of sessions at a time.
 type Overdue struct {
 	nowMs int64
-	// next goes through the beats, and nextSession through the sessions.
-	next, nextSession table.Row
+	// next goes through the beats, and nextPage through the sessions.
+	next     table.Row
+	nextPage int
 
 	readings, scheduled, silent uint64
 	lately                      uint64 // of the readings, those that fell overdue within rateOverMs
@@ -77,14 +78,13 @@ func (s *Schedule) Survey(o *Overdue) (done bool) {
 	sinceDay := o.asked.GetSilentSinceDay()
 	if o.asked == nil && o.scheduled < uint64(s.sessions.Rows.Used()) {
 		sinceDay = api.DayOf(o.nowMs) - 1
+		s.accounts.Overview.countSilentSince(sinceDay)
 	}
-	for ; sinceDay > 0 && int(o.nextSession) < s.sessions.Rows.Rows(); o.nextSession++ {
-		if work--; work < 0 {
+	for ; sinceDay > 0 && o.nextPage*pageSessions < s.sessions.Rows.Rows(); o.nextPage++ {
+		if work < 0 {
 			return false
 		}
-		if m := record.Session(s.sessions.Rows.At(o.nextSession)); silentSince(m, sinceDay) && s.sessions.IntervalMs(m) == 0 {
-			o.silentByDay++
-		}
+		work, o.silentByDay = work-pageSessions, o.silentByDay+uint64(s.accounts.Overview.silentIn(o.nextPage, sinceDay))
 	}
 	return true
 }

@@ -307,9 +307,8 @@ func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
 	if b := s.of(r); b.isSet() {
 		first, heard := s.accounts.FirstDelivered(r)
 		begunMs := b.unixMs(nowMs) - min(int64(m.Next()-first-1), longestSilence/intervalMs)*intervalMs
-		if early := min(dueIn(begunMs-sinceMs, intervalMs), uint64(first), mostOwed); heard && early > 0 && s.accounts.Ledgers.of(r).early() == 0 {
-			s.countUnheard(origin{station: station, deviceType: s.accounts.typeOf(m), firstMs: sinceMs + intervalMs, stepMs: intervalMs}, early)
-			s.accounts.Ledgers.edit(r).setEarly(uint16(early))
+		if heard && s.accounts.Ledgers.of(r).early() == 0 {
+			countEarly(s, r, sinceMs, begunMs, station)
 		}
 		return
 	}
@@ -318,6 +317,17 @@ func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
 		number = s.numberOf(station)
 	}
 	s.edit(r).set(sinceMs, number, beatKnown|uint16(min(OverdueAfter(nowMs-sinceMs, intervalMs), mostOwed)))
+}
+
+// countEarly counts the readings that were due between some time and a session's first, as far as its lower counters may turn out to be those.
+func countEarly(s *Schedule, r table.Row, sinceMs, begunMs int64, station uint64) {
+	m := record.Session(s.sessions.Rows.At(r))
+	first, _ := s.accounts.FirstDelivered(r)
+	intervalMs, counted := s.sessions.IntervalMs(m), uint64(s.accounts.Ledgers.of(r).early())
+	if early := min(dueIn(begunMs-sinceMs, intervalMs), uint64(first), mostOwed); early > counted {
+		s.countUnheard(origin{station: station, deviceType: s.accounts.typeOf(m), firstMs: sinceMs + intervalMs, stepMs: intervalMs}, early-counted)
+		s.accounts.Ledgers.edit(r).setEarly(uint16(early))
+	}
 }
 
 // StopExpecting counts a session's overdue readings for good. It must come before the session loses
@@ -332,18 +342,6 @@ func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 	}
 	clear(s.edit(r))
 }
-
-// MoveSession follows a session to a lower row.
-func (s *Schedule) MoveSession(from, to table.Row) {
-	s.arrears.Rekey(uint32(from), uint32(to))
-	if s.of(from).isSet() || s.of(from).isRetired() {
-		copy(s.edit(to), s.of(from))
-		clear(s.edit(from))
-	}
-}
-
-// Truncate follows a session table that has been cut short.
-func (s *Schedule) Truncate(rows int) { s.beats.Truncate(rows) }
 
 // PrefetchBeat adds a session's beat.
 func (s *Schedule) PrefetchBeat(p *table.Prefetch, r table.Row) {

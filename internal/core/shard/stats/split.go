@@ -32,13 +32,15 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 	lower.typeNames, upper.typeNames = slices.Clone(as.typeNames), slices.Clone(as.typeNames)
 	sessions.Split(as.Schedule.beats, lower.Schedule.beats, upper.Schedule.beats)
 	sessions.SplitOwned(as.Schedule.arrears.Table, 0, lower.Schedule.arrears.Table, upper.Schedule.arrears.Table)
-	sessions.Split(as.Ledgers.Table, lower.Ledgers.Table, upper.Ledgers.Table)
+	sessions.SplitSparse(as.Ledgers.Sparse, lower.Ledgers.Sparse, upper.Ledgers.Sparse)
+	table.SplitMap(as.Bequests.outdated, sessions, lower.Bequests.outdated, upper.Bequests.outdated)
 	parent{as}.splitOlderRescues(halves)
 	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
 		ns.Truncate(0)
 		ns.added = 0
 	}
 	as.counted = 0
+	as.Retries.seal()
 	for _, each := range []*Accounts{as, lower, upper} {
 		each.Loaded()
 	}
@@ -273,9 +275,9 @@ func (ts *Traces) Split(sessions table.Division, lower, upper *Traces) {
 		lower.addTable(ts.lengths[i])
 		upper.addTable(ts.lengths[i])
 		if i == 0 {
-			sessions.Split(t, lower.tables[i], upper.tables[i])
+			sessions.Split(t.Table, lower.tables[i].Table, upper.tables[i].Table)
 		} else {
-			sessions.SplitOwned(t, 1, lower.tables[i], upper.tables[i])
+			sessions.SplitOwned(t.Table, 1, lower.tables[i].Table, upper.tables[i].Table)
 		}
 	}
 	for i, t := range lower.tables {

@@ -32,7 +32,7 @@ func AirtimeOf(layout *frame.Layout, phyBytes int, heard record.Report) (air Air
 	if sf := int(heard.SF()); sf >= 7 && sf <= 12 {
 		air.asPlain = uint64(frame.Airtime(phyBytes+radioCRC, sf).Microseconds())
 		air.spent = air.asPlain
-		if layout.Profile() != frame.Plain {
+		if !layout.HasRadioCRC() {
 			air.spent = uint64(layout.Airtime(sf).Microseconds())
 		}
 	}

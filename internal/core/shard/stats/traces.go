@@ -2,6 +2,7 @@ package stats
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"fernmoor.example/reweave/frame"
@@ -26,7 +27,7 @@ type Traces struct{ TraceView }
 
 // TraceView reads them.
 type TraceView struct {
-	tables []*table.Table // the first is by row, and none exists before it is needed
+	tables []table.Packed // the first is by row, and none exists before it is needed
 	// lengths is the longest reading that each table has room for.
 	lengths []byte
 	count   int
@@ -35,9 +36,9 @@ type TraceView struct {
 const byRowTraceAt, keyedTraceAt = 1, 4
 
 func (ts *Traces) addTable(readingLen byte) {
-	t := table.New(keyedTraceAt+history.TraceSize(int(readingLen)), table.First4Bytes)
+	t := table.NewPacked(keyedTraceAt+history.TraceSize(int(readingLen)), table.First4Bytes)
 	if len(ts.tables) == 0 {
-		t = table.New(byRowTraceAt+history.TraceSize(int(readingLen)), nil)
+		t = table.NewPacked(byRowTraceAt+history.TraceSize(int(readingLen)), nil)
 	}
 	ts.lengths, ts.tables = append(ts.lengths, readingLen), append(ts.tables, t)
 }
@@ -49,6 +50,7 @@ type TracePlace struct {
 }
 
 // At returns the trace in a place, with its session and its reading's length, which is 0 if there is none.
+// The trace is valid until the next call about another.
 func (ts *TraceView) At(p TracePlace) (_ history.Trace, session table.Row, readingLen int) {
 	data := ts.tables[p.index].At(p.row)
 	switch {
@@ -75,8 +77,32 @@ func (ts *TraceView) Find(session table.Row, readingLen int) (_ TracePlace, foun
 	return TracePlace{}, false
 }
 
-// MakeRoom gives a session its row of the first table. That is done as it is registered: left to
-// the first readings, which come in any order, all of a node's tables would be made in one moment.
+// Lengths yields those for which a session has a trace.
+func (ts *TraceView) Lengths(session table.Row) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, readingLen := range ts.lengths {
+			if i == 0 && int(session) < ts.tables[0].Rows() {
+				readingLen = ts.tables[0].At(session)[0]
+			}
+			if p, found := ts.Find(session, int(readingLen)); found && readingLen > 0 && p.index == i && !yield(int(readingLen)) {
+				return
+			}
+		}
+	}
+}
+
+// First returns a session's trace in the first table that has one, or nil. It is valid for as long as At's.
+func (ts *TraceView) First(session table.Row) history.Trace {
+	for readingLen := range ts.Lengths(session) {
+		p, _ := ts.Find(session, readingLen)
+		trace, _, _ := ts.At(p)
+		return trace
+	}
+	return nil
+}
+
+// MakeRoom gives a session its row of the first table. That is done as it is registered: left to the first readings,
+// which come in any order, all of a node's tables would be made in one moment. Empty rows are packed, and grow a chunk at a time.
 func (ts *Traces) MakeRoom(session table.Row, usualLen byte) {
 	if len(ts.tables) == 0 {
 		ts.addTable(usualLen)
@@ -140,8 +166,38 @@ func (ts *Traces) ReadHead(c *codec.Cursor) {
 // Count returns how many traces there are.
 func (ts *TraceView) Count() int { return ts.count }
 
+// BytesToCome returns the memory that the traces may still take. One that has not settled may be unlike
+// all the others, and be kept whole beside them. A settled one gains less than a sixth, while its meter's layout stays.
+func (ts *TraceView) BytesToCome() (bytes uint64) {
+	for i, t := range ts.tables {
+		if whole := t.Rows() * t.Width(); whole > t.Bytes() {
+			bytes += uint64(min(float64(whole-t.Bytes()), float64(whole)*(ts.unsettled(i)+1.0/6)))
+		}
+	}
+	return bytes
+}
+
+// unsettled returns that share of a table's rows, by a sample that begins with the newest.
+func (ts *TraceView) unsettled(index int) float64 {
+	const samples = 64
+	var seen, unsettled float64
+	rows := ts.tables[index].Rows()
+	for r := rows - 1; r >= 0; r -= rows/samples | 1 {
+		seen++
+		if trace, _, _ := ts.At(TracePlace{index, table.Row(r)}); !trace.Settled() {
+			unsettled++
+		}
+	}
+	return unsettled / seen
+}
+
 // Tables returns those that an image holds.
-func (ts *Traces) Tables() []*table.Table { return ts.tables }
+func (ts *Traces) Tables() (all table.Tables) {
+	for _, t := range ts.tables {
+		all = append(all, t.Table)
+	}
+	return all
+}
 
 // Next returns the first place from p on, which may be empty, and moves p past it. It reports false after the last.
 func (ts *TraceView) Next(p *TracePlace) (TracePlace, bool) {
@@ -176,7 +232,7 @@ func (ts *Traces) Truncate(rows int) {
 // Prefetch adds the place where a session's trace most likely is.
 func (ts *TraceView) Prefetch(p *table.Prefetch, session table.Row) {
 	if len(ts.tables) > 0 {
-		p.AddRow(ts.tables[0], session)
+		p.AddRow(ts.tables[0].Table, session)
 	}
 }
 

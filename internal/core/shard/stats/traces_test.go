@@ -3,6 +3,8 @@ package stats
 import (
 	"bytes"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -44,7 +46,7 @@ func TestTracesAreAMapFromSessionAndLength(t *testing.T) {
 		for i, one := range ts.tables {
 			for r := range table.Row(one.Rows()) {
 				if trace, session, length := ts.At(TracePlace{i, r}); length > 0 {
-					got[key{session, length}] = trace.Last()
+					got[key{session, length}] = bytes.Clone(trace.Last())
 				}
 			}
 		}
@@ -52,4 +54,46 @@ func TestTracesAreAMapFromSessionAndLength(t *testing.T) {
 			t.Fatalf("%d traces: %v, want %v", ts.count, got, want)
 		}
 	})
+}
+
+// An import may come while none, some or all of the earlier meters have been heard, and a trace goes on growing after its first reading.
+func TestTracesNeverTakeMoreThanWasToCome(t *testing.T) {
+	const sessions = 1 << 18
+	var ts Traces
+	ts.MakeRoom(sessions-1, 40)
+	rows, random, reading := ts.tables[0], rand.NewChaCha8([32]byte{}), make([]byte, 40)
+	var had, reckoned []int
+	for fcnt := range uint32(8) { // each half of the fleet in turn
+		for range 3 {
+			rows.ShrinkToFit()
+		}
+		had, reckoned = append(had, rows.Bytes()), append(reckoned, rows.Bytes()+int(ts.BytesToCome()))
+		for session := range table.Row(sessions / 2) {
+			_, _ = random.Read(reading)
+			ts.Edit(session+table.Row(fcnt%2*sessions/2), 40, 40).Push(fcnt/2, reading)
+		}
+	}
+	if full := slices.Max(had); had[0] > full/4 || full > slices.Min(reckoned) || slices.Max(reckoned) > sessions*rows.Width()*9/8 {
+		t.Errorf("the rows grew through %d bytes, where %d were reckoned with", had, reckoned)
+	}
+}
+
+// Counted as whole, they would keep a large cluster from a rebuild that fits.
+func TestSettledTracesAreNotCountedAsWhole(t *testing.T) {
+	const sessions = 1 << 17
+	var ts Traces
+	ts.MakeRoom(sessions-1, 40)
+	rows, random, reading := ts.tables[0], rand.NewChaCha8([32]byte{}), make([]byte, 40)
+	var had, reckoned []int
+	for fcnt := range uint32(9) {
+		for session := range table.Row(sessions) {
+			_, _ = random.Read(reading[:16])
+			ts.Edit(session, 40, 40).Push(uint32(session)+fcnt, reading)
+		}
+		rows.ShrinkToFit()
+		had, reckoned = append(had, rows.Bytes()), append(reckoned, rows.Bytes()+int(ts.BytesToCome()))
+	}
+	if whole := sessions * rows.Width(); reckoned[0] != whole || slices.Max(reckoned[1:]) > whole*3/4 || slices.Max(had) > slices.Min(reckoned) {
+		t.Errorf("rows of %d bytes in all grew through %d, where %d were reckoned with", whole, had, reckoned)
+	}
 }

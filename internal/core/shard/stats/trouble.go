@@ -14,7 +14,7 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 	if m.Is(record.HeardEarlier) {
 		lost = max(0, m.Tracked()-m.DeliveredInWindow())
 	}
-	if horizon := as.Horizon(r); horizon > 0 && !isBelowWindow(m, horizon) {
+	if horizon := as.Horizon(r); lost > 0 && horizon > 0 && !isBelowWindow(m, horizon) {
 		lost = min(lost, int(as.sessions.OpenFrom(r, horizon)))
 	}
 	t.DevEui, t.DevAddr, t.Profile = m.EUI(), uint32(m.Addr()), record.APIProfile(m.Profile())
@@ -32,7 +32,7 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 
 // heritage is how well a meter was served before it joined again.
 //
-//	| counters (1) | lost (1) | rescued (1) |
+//	| counters (1) | lost (1) | rescued (1) | 1 if the session has itself passed some trouble on (1) |
 type heritage []byte
 
 // addTo fills up a window. The earlier losses and rescues are taken to be evenly spread, since their places are not kept.
@@ -41,12 +41,5 @@ func (h heritage) addTo(t *api.MeterTrouble) {
 		part := min(all, record.WindowBits-t.Counters)
 		share := func(n byte) uint32 { return (uint32(n)*part + all/2) / all }
 		t.Counters, t.Lost, t.Recovered = t.Counters+part, t.Lost+share(h[1]), t.Recovered+share(h[2])
-	}
-}
-
-// InheritTrouble gives a session that of the one which it replaces. A repeat changes nothing.
-func (ls Ledgers) InheritTrouble(r table.Row, m record.Session, t *api.MeterTrouble) {
-	if all := min(t.GetCounters(), record.WindowBits); all > 0 && !m.Is(record.HeardEarlier) {
-		copy(ls.edit(r).heritage(), heritage{byte(all), byte(min(t.Lost, all)), byte(min(t.Recovered, all))})
 	}
 }

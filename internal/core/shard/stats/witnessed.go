@@ -9,6 +9,7 @@ import (
 // It counts the reading, and the gap that this shows, or the loss that it takes back.
 func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
 	m := record.Session(as.sessions.Rows.At(r))
+	as.Overview.forget(r)
 	o := origin{deviceType: as.typeOf(m)}
 	if days := as.types.days; len(days) > 0 {
 		o.day = days[len(days)-1]

@@ -24,6 +24,8 @@ type Shape struct {
 	volatile, entire []Stretch
 	// sparse rows are mostly zeros, so a table file always has them compressed.
 	sparse bool
+	// short rows are stored as they lie in memory instead: see sparseimage.go.
+	short bool
 }
 
 // NewShape takes the whole row for volatile, unless some stretches are given.
@@ -116,13 +118,24 @@ func (im *image) appendChanged(dst, data []byte, c change) []byte {
 
 // restore puts back what appendChanged gave.
 func (t *Table) restore(c change, stored []byte) {
-	data := t.At(c.row())
+	data := toLoad(t, c.row())
 	for _, s := range t.stored.stretchesOf(c) {
 		stored = stored[copy(data[s.From:s.To], stored):]
 	}
 }
 
+// toLoad returns a row to be filled from its stored form.
+func toLoad(t *Table, r Row) []byte {
+	if t.short != nil {
+		return t.short.edit(r)
+	}
+	return t.At(r)
+}
+
 func (im *image) writePart(w io.Writer, p part, packed bool) error {
+	if im.stored.short {
+		return im.writeShort(w, p)
+	}
 	if packed && (p.compressed || im.stored.sparse) {
 		for p.changes = slices.Grow(p.changes, im.rows-p.firstRow); p.firstRow < im.rows; p.firstRow++ {
 			p.changes = append(p.changes, change(p.firstRow<<1))
@@ -136,11 +149,14 @@ func (im *image) writePart(w io.Writer, p part, packed bool) error {
 	}
 	return im.writeCounted(w, len(p.changes), func(dst []byte, done int) ([]byte, int) {
 		c := p.changes[done]
-		return im.appendChanged(le.AppendUint32(dst, uint32(c)), im.from(int(c.row())), c), done + 1
+		return im.appendChanged(le.AppendUint32(dst, uint32(c)), im.at(c.row()), c), done + 1
 	})
 }
 
 func (t *Table) readPart(r io.Reader, packed bool) error {
+	if t.stored.short {
+		return t.readShort(r)
+	}
 	if err := t.readRows(r); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (ims Images) Write(w io.Writer) error {
 func (ts Tables) Write(w io.Writer) error {
 	var views Images
 	for _, t := range ts {
-		views = append(views, &image{of: t, stored: t.stored, rows: t.rows, chunks: t.chunks})
+		views = append(views, &image{of: t, stored: t.stored, rows: t.rows, chunks: t.chunks, short: t.short.view(), packed: t.packed.capture(t.chunks)})
 	}
 	return views.Write(w)
 }
@@ -102,6 +102,7 @@ func (ts Tables) Read(r io.Reader) error {
 		return err
 	}
 	ts.reindex()
+	ts.pack()
 	return nil
 }
 
@@ -116,6 +117,7 @@ func (ts Tables) Load(from File, mark tablefile.Mark, packed bool) error {
 		t.loaded()
 	}
 	ts.reindex()
+	ts.pack()
 	return nil
 }
 
@@ -136,6 +138,15 @@ func (ts Tables) reindex() {
 	}
 }
 
+// pack is for tables that have just been read. Left to ShrinkToFit, a node that starts would hold all its rows whole.
+func (ts Tables) pack() {
+	for _, t := range ts {
+		for more := true; more; {
+			more = packNext(t, len(t.chunks))
+		}
+	}
+}
+
 // Check returns an error unless the index leads to just the rows that are in use.
 func (t *Table) Check() error {
 	if t.key == nil {
@@ -143,7 +154,7 @@ func (t *Table) Check() error {
 	}
 	free, cells := 0, 0
 	for r := range Row(t.rows) {
-		data := t.At(r)
+		data := toRead(t, r)
 		if IsFree(data) != t.free.has(r) {
 			return fmt.Errorf("row %d is %x, and is listed as free: %t", r, data[:min(len(data), 24)], t.free.has(r))
 		}
@@ -163,7 +174,7 @@ func (t *Table) Check() error {
 }
 
 func (t *Table) indexes(r Row) bool {
-	for found := range t.Find(t.key(t.At(r))) {
+	for found := range t.Find(t.key(toRead(t, r))) {
 		if found == r {
 			return true
 		}

@@ -16,7 +16,7 @@ func (t *Table) reindex() {
 	for r := Row(0); int(r) < t.rows; {
 		n := 0
 		for ; n < WarmBatch && int(r) < t.rows; r++ {
-			if data := t.At(r); IsFree(data) {
+			if data := toRead(t, r); IsFree(data) {
 				t.free.add(r)
 			} else {
 				cell, tag := t.probe(t.key(data))
@@ -41,7 +41,7 @@ func (t *Table) probe(key uint64) (cell int, tag uint32) {
 }
 
 func (t *Table) link(r Row) {
-	cell, tag := t.probe(t.key(t.At(r)))
+	cell, tag := t.probe(t.key(toRead(t, r)))
 	t.place(cell, tag|uint32(r+1))
 }
 
@@ -59,12 +59,12 @@ func (t *Table) place(cell int, entry uint32) {
 // unlink empties a row's cell, and moves back the cells that a probe would then miss.
 func (t *Table) unlink(r Row) {
 	size := len(t.index)
-	hole, _ := t.probe(t.key(t.At(r)))
+	hole, _ := t.probe(t.key(toRead(t, r)))
 	for t.index[hole]&t.rowMask != uint32(r+1) {
 		hole = (hole + 1) % size
 	}
 	for cell := (hole + 1) % size; t.index[cell] != 0; cell = (cell + 1) % size {
-		home, _ := t.probe(t.key(t.At(Row(t.index[cell]&t.rowMask - 1))))
+		home, _ := t.probe(t.key(toRead(t, Row(t.index[cell]&t.rowMask-1))))
 		if (cell-home+size)%size >= (cell-hole+size)%size {
 			t.index[hole], hole = t.index[cell], cell
 		}
@@ -80,7 +80,7 @@ func (t *Table) Find(key uint64) iter.Seq[Row] {
 		}
 		for cell, tag := t.probe(key); t.index[cell] != 0; {
 			r := Row(t.index[cell]&t.rowMask - 1)
-			if t.index[cell]&^t.rowMask == tag && t.key(t.At(r)) == key && !yield(r) {
+			if t.index[cell]&^t.rowMask == tag && t.key(toRead(t, r)) == key && !yield(r) {
 				return
 			}
 			cell++
@@ -91,7 +91,10 @@ func (t *Table) Find(key uint64) iter.Seq[Row] {
 	}
 }
 
-// Between yields the rows for which the low half of the key's hash is at least from, and less than to.
+// HashOf returns the low half of the hash of a row's key.
+func (t *Table) HashOf(r Row) uint64 { return uint64(uint32(codec.Mix(t.key(toRead(t, r))))) }
+
+// Between yields the rows for which that is at least from, and less than to.
 func (t *Table) Between(from, to uint64) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		size := uint64(len(t.index))
@@ -101,7 +104,7 @@ func (t *Table) Between(from, to uint64) iter.Seq[Row] {
 				continue
 			}
 			r := Row(t.index[cell%size]&t.rowMask - 1)
-			if hash := uint64(uint32(codec.Mix(t.key(t.At(r))))); from <= hash && hash < to && !yield(r) {
+			if hash := t.HashOf(r); from <= hash && hash < to && !yield(r) {
 				return
 			}
 		}

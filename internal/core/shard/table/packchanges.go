@@ -51,12 +51,12 @@ func (im *image) writePackedChanges(w io.Writer, changes []change) error {
 		p.set.Reset()
 		for some := range slices.Chunk(batch, gathered) {
 			im.mu.Lock()
-			for _, c := range some {
-				ahead.AddBytes(im.from(int(c.row()))[:im.of.width])
+			for i := 0; i < len(some) && im.short == nil; i++ {
+				ahead.AddBytes(im.lying(some[i].row()))
 			}
 			ahead.Read()
 			for _, c := range some {
-				flat[c&1] = im.appendChanged(flat[c&1], im.from(int(c.row())), c)
+				flat[c&1] = im.appendChanged(flat[c&1], im.at(c.row()), c)
 				p.steps.Add(uint64(c - last))
 				last = c
 			}
@@ -105,7 +105,7 @@ func (t *Table) readPackedChanges(r io.Reader, count int) error {
 			batch, count = append(batch, c), count-1
 		}
 		for some := range slices.Chunk(batch, WarmBatch) {
-			p.restore(t, some, !whole) // to read a new page first would fault it in twice
+			p.restore(t, some, !whole && t.short == nil) // to read a new page first would fault it in twice
 		}
 	}
 	return nil
@@ -113,10 +113,9 @@ func (t *Table) readPackedChanges(r io.Reader, count int) error {
 
 // restore puts the next few changes back. It may first read their rows, as Table.Warm does.
 func (p *changeColumns) restore(t *Table, changes []change, warm bool) {
-	for _, c := range changes {
-		if data := t.At(c.row()); warm {
-			p.warmed += data[0] + data[len(data)-1]
-		}
+	for i := 0; i < len(changes) && warm; i++ {
+		data := t.At(changes[i].row())
+		p.warmed += data[0] + data[len(data)-1]
 	}
 	for _, c := range changes {
 		bytes := t.stored.storedBytes(c) - 4

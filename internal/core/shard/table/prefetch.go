@@ -55,7 +55,7 @@ func (p *Prefetch) AddWord(word *uint64) { p.words.add(word) }
 // AddRow adds a row, if there is one, and its bits among the changes.
 func (p *Prefetch) AddRow(t *Table, r Row) {
 	if int64(r) < int64(t.rows) {
-		p.AddBytes(t.At(r))
+		p.AddBytes(lying(t, r))
 	}
 	if int(r/32) < len(t.changes) {
 		p.words.add(&t.changes[r/32])
@@ -101,7 +101,7 @@ func (t *Table) Warm(keys []uint64) {
 					break
 				}
 				if entry&^mask == tags[i] {
-					rows.add(&t.At(Row(entry&mask - 1))[0])
+					rows.add(&lying(t, Row(entry&mask-1))[0])
 				}
 			}
 		}

@@ -37,7 +37,7 @@ func (t *Table) Sort(workers Workers, sideOf func(row []byte) (codec.Side, bool)
 		if t.free.has(r) {
 			continue
 		}
-		if side, goes := sideOf(t.At(r)); goes {
+		if side, goes := sideOf(toRead(t, r)); goes {
 			d.places[r] = next[side]
 			next[side] += 2
 		}
@@ -68,6 +68,20 @@ func (d Division) All() iter.Seq2[Row, codec.Side] {
 // the table that was sorted, or one whose rows stand beside that one's, as far as it has any.
 func (d Division) Split(t, lower, upper *Table) { d.split(t, [2]*Table{lower, upper}, nil) }
 
+// SplitSparse is Split for a Sparse table.
+func (d Division) SplitSparse(s, lower, upper Sparse) {
+	from, halves := s.short.view(), [2]pageFiller{{to: lower}, {to: upper}}
+	for r := range Row(s.rows) {
+		if side, _, goes := d.Of(r); goes {
+			halves[side].add(from.shorten(from.find(from.pageOf(r), byte(r))))
+		}
+	}
+	halves[0].finish()
+	halves[1].finish()
+	s.Truncate(0)
+	s.changes = nil
+}
+
 // SplitOwned is Split for a table whose key is a row of the one that was sorted, plus some number.
 func (d Division) SplitOwned(t *Table, plus uint32, lower, upper *Table) {
 	own := t.Sort(d.Workers, func(row []byte) (codec.Side, bool) {
@@ -92,7 +106,7 @@ func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 	var spare [][]byte
 	var room [2][]byte // in each half's last chunk
 	for r, place := range places {
-		if r%chunkRows == 0 && t.rows-r >= chunkRows && t.image.Load() == nil { // an image would still read it
+		if r%chunkRows == 0 && t.rows-r >= chunkRows && t.packed == nil && t.image.Load() == nil { // an image would still read it
 			spare = append(spare, t.chunks[r/chunkRows])
 		}
 		if place == 0 {
@@ -100,9 +114,9 @@ func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 		}
 		side := place & 1
 		if len(room[side]) == 0 {
-			room[side] = addChunk(halves[side], min(rows[side]-halves[side].rows, chunkRows), &spare)
+			room[side] = extendHalf(halves[side], min(rows[side]-halves[side].rows, chunkRows), &spare)
 		}
-		if copy(room[side], t.At(Row(r))); rekey != nil {
+		if copy(room[side], toRead(t, Row(r))); rekey != nil {
 			rekey(room[side][:t.width])
 		}
 		room[side] = room[side][t.width:]
@@ -118,14 +132,15 @@ func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 	d.Do(finish(codec.Lower), finish(codec.Upper))
 }
 
-// addChunk adds so many rows, and returns their chunk. The caller must fill all of it.
-func addChunk(t *Table, rows int, spare *[][]byte) []byte {
+// extendHalf adds so many rows, and returns their chunk. The caller must fill all of it.
+func extendHalf(t *Table, rows int, spare *[][]byte) []byte {
 	t.rows += rows
 	t.seenRows, t.calmRows = t.rows, t.rows
 	if len(*spare) > 0 {
-		t.chunks, *spare = append(t.chunks, (*spare)[0]), (*spare)[1:]
+		addChunk(t, (*spare)[0])
+		*spare = (*spare)[1:]
 	} else {
-		t.chunks = append(t.chunks, nil)
+		addChunk(t, nil)
 		t.resizeLast(rows + t.slack()/2)
 	}
 	return t.chunks[len(t.chunks)-1]

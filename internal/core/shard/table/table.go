@@ -26,14 +26,17 @@ type Row uint32
 
 // Table is an array of fixed-width rows, with an index by a key that many rows
 // may share. It is a few large allocations with no pointers in them, so tens of
-// millions of rows cost the collector nothing, and its memory is its own stored
+// millions of rows cost the collector nothing, and as a rule its memory is its own stored
 // form. In a table with a key, a row of zeros is free.
 type Table struct {
 	width   int
 	key     func(row []byte) uint64
 	rows    int
 	free    freeRows
-	chunks  [][]byte              // the last may be short
+	chunks  [][]byte    // the last may be short
+	short   *shortRows  // in place of the chunks, in a Sparse table
+	packed  *packedRows // how rows lie in the chunks, in a Packed table
+	onEdit  func(Row)
 	image   atomic.Pointer[image] // which must be told before a row changes
 	stored  Shape
 	changes changes // since the last image
@@ -53,13 +56,6 @@ type Table struct {
 // New returns an empty table that stores its rows whole.
 func New(width int, key func(row []byte) uint64) *Table {
 	return &Table{width: width, key: key, stored: NewShape(width)}
-}
-
-// NewSparse returns an empty table with no key, whose rows will be mostly zeros.
-func NewSparse(width int) *Table {
-	t := New(width, nil)
-	t.stored.sparse = true
-	return t
 }
 
 // Used returns how many rows are not free.
@@ -92,7 +88,15 @@ func (t *Table) At(r Row) []byte {
 }
 
 // Edit returns a row that may be changed, but for its key.
-func (t *Table) Edit(r Row) []byte { return t.note(change(r << 1)) }
+func (t *Table) Edit(r Row) []byte {
+	if t.onEdit != nil {
+		t.onEdit(r)
+	}
+	return t.note(change(r << 1))
+}
+
+// OnEdit names a function that is told of each row which is added, removed, or changed beyond its volatile bytes.
+func (t *Table) OnEdit(tell func(Row)) { t.onEdit = tell }
 
 // EditVolatile returns a row whose volatile bytes may be changed.
 func (t *Table) EditVolatile(r Row) []byte { return t.note(change(r<<1 | 1)) }
@@ -103,16 +107,22 @@ func (t *Table) note(c change) []byte {
 	if im := t.image.Load(); im != nil {
 		im.preserve(r)
 	}
+	if t.packed != nil {
+		return t.packed.edit(t.chunks, r)
+	}
 	return t.At(r)
 }
 
 // reserve makes room for more rows, up to the end of the last one's chunk.
 func (t *Table) reserve(rows int) {
+	if t.short != nil {
+		return
+	}
 	last, used := t.rows/chunkRows, t.rows%chunkRows
 	if last == len(t.chunks) {
-		t.chunks = append(t.chunks, nil)
+		addChunk(t, nil)
 	}
-	if old := t.chunks[last]; len(old) < (used+rows)*t.width {
+	if old := t.chunks[last]; len(old) < (used+rows)*lastStride(t) {
 		// In small steps, an import would copy every row a dozen times.
 		rush := min(t.rows-t.calmRows, max(used, chunkRows/4))
 		t.resizeLast(used + max(rows, t.slack(), rush))
@@ -125,20 +135,23 @@ func (t *Table) slack() int { return max(min(t.rows%chunkRows, 4096), t.rows/50)
 func (t *Table) resizeLast(rows int) {
 	last := &t.chunks[len(t.chunks)-1]
 	old := *last
-	*last = hugepage.Make[byte](min(chunkRows, rows) * t.width)
+	*last = hugepage.Make[byte](min(chunkRows, rows) * lastStride(t))
 	copy(*last, old)
 }
 
 // ShrinkToFit gives back the room that a rush left unused, if the table has hardly grown since the last call.
+// It also packs one chunk of a Packed table, if any is due.
 func (t *Table) ShrinkToFit() {
 	const fewRows = 256
 	grown := t.rows - t.seenRows
 	t.seenRows = t.rows
-	if grown > fewRows {
+	if grown > fewRows || t.short != nil {
+		packNext(t, t.rows/chunkRows)
 		return
 	}
 	t.calmRows = t.rows
-	if used := t.rows % chunkRows; used > 0 && len(t.chunks[t.rows/chunkRows]) > (used+t.slack())*t.width {
+	packNext(t, len(t.chunks))
+	if used := t.rows % chunkRows; used > 0 && len(t.chunks[t.rows/chunkRows]) > (used+t.slack())*lastStride(t) {
 		t.resizeLast(used + t.slack()/2)
 	}
 }
@@ -187,7 +200,7 @@ func (t *Table) Remove(r Row) {
 // Rekey gives another key to the rows that have one, in their first 4 bytes.
 func (t *Table) Rekey(from, to uint32) {
 	for _, r := range slices.Sorted(t.Find(uint64(from))) { // in the same order on every replica
-		data := slices.Clone(t.At(r))
+		data := slices.Clone(toRead(t, r))
 		le.PutUint32(data, to)
 		t.Remove(r)
 		t.Add(data)
@@ -209,7 +222,15 @@ func (t *Table) Truncate(rows int) {
 		return
 	}
 	t.rows, t.truncated = rows, true
-	t.chunks = slices.Clone(t.chunks[:(rows+chunkRows-1)/chunkRows])
+	if t.short != nil {
+		t.short.truncate(rows)
+		return
+	}
+	keep := (rows + chunkRows - 1) / chunkRows
+	if t.packed != nil {
+		t.packed.truncate(t.chunks, keep)
+	}
+	t.chunks = slices.Clone(t.chunks[:keep])
 	if t.key != nil {
 		t.reindex()
 	}

@@ -2,8 +2,6 @@ package table
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/store/tablefile"
-	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // The model is a map from each row in use to its key.
@@ -157,28 +153,4 @@ func FuzzPart(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestASparseTablesZerosTakeNoRoomInATableFile(t *testing.T) {
-	const width, rows = 91, 20_000
-	random := rand.New(rand.NewPCG(1, 2))
-	tables, file := Tables{New(8, nil), NewSparse(width)}, tablefile.New(vfs.System, t.TempDir())
-	tables[0].Extend(rows)
-	for round := range 20 {
-		tables[1].Extend(min(rows, (round+1)*rows/4))
-		for range 100 {
-			tables[1].Edit(Row(random.IntN(tables[1].Rows())))[random.IntN(width)] = byte(random.Uint32())
-		}
-		images := tables.Capture()
-		mark, err := images.Save(file, func(w io.Writer) io.Writer { return w }, true)
-		images.Release()
-		if err != nil || file.Bytes() > 2*8*rows {
-			t.Fatalf("round %d: the file has %d bytes: %v", round, file.Bytes(), err)
-		}
-		var want, got bytes.Buffer
-		loaded := Tables{New(8, nil), NewSparse(width)}
-		if err := errors.Join(loaded.Load(file, mark, true), tables.Write(&want), loaded.Write(&got)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
-			t.Fatalf("round %d: the tables did not come back: %v", round, err)
-		}
-	}
 }

@@ -22,8 +22,10 @@ type fleetHistory struct {
 	batch  *history.Batch
 
 	learnt, fitted int // readings that followed another: in all, and at the last fit
-	predicts       bool
-	recalled       []shard.Lesson // during a refill, as many as silent meters borrow
+	// outOfOrder and fittedOutOfOrder are the same, for those that passed several counters or came behind.
+	outOfOrder, fittedOutOfOrder int
+	predicts                     bool
+	recalled                     []shard.Lesson // during a refill, as many as silent meters borrow
 }
 
 // leastIndex is the room of the smallest index.
@@ -41,24 +43,35 @@ func (h *fleetHistory) Learn(l *shard.Lesson) {
 	if index, _ := h.meters.fleet.Meter(frame.EUI64(l.Meter)); h.meters.byIndex[index] == nil {
 		return
 	}
-	if l.Before != nil {
-		h.models.Learn(l.Kind, l.Meter, l.Before, l.FCnt, l.After.Last())
-		if l.Before.Known() {
-			h.learnt++
+	switch {
+	case l.Before.Known() && l.After != nil:
+		if h.learnt++; l.BeforeStays {
+			h.outOfOrder++
 		}
-	} else if len(h.meters.listed) < leastIndex {
+	case l.Before == nil && len(h.meters.listed) < leastIndex:
 		h.recalled = append(h.recalled, shard.Lesson{Kind: l.Kind, After: slices.Clone(l.After)})
 	}
-	h.batch.Enter(h.models, l.Kind, l.Addr, &l.AppKey, l.FCnt, l.Before, l.After)
+	l.Teach(h.models, h.batch)
 }
+
+// Predicts implements shard.Learner.
+func (h *fleetHistory) Predicts(kind history.Kind) bool { return h.models.Predicts(kind) }
 
 // due reports whether enough readings have passed for a fit. A node fits once a
 // second, and a short log stands for a slow start.
-func (h *fleetHistory) due() bool { return h.learnt >= h.fitted+min(max(h.fitted/2, 100), fleetRate) }
+func (h *fleetHistory) due() bool {
+	grown := func(now, then int) bool { return now >= then+min(max(then/2, 100), fleetRate) }
+	return grown(h.learnt, h.fitted) || grown(h.outOfOrder, h.fittedOutOfOrder) && 16*(h.outOfOrder-h.fittedOutOfOrder) > h.learnt-h.fitted
+}
 
 func (h *fleetHistory) fit(shards []*replica) {
-	h.fitted = h.learnt
-	if !h.models.Fit() {
+	h.fitted, h.fittedOutOfOrder = h.learnt, h.outOfOrder
+	refill, extra := h.models.Fit(), 0
+	for _, s := range shards {
+		_, bookmarks := s.state.Traces()
+		extra += bookmarks
+	}
+	if !h.index.Lodge(extra, h.models.Leaping()) && !refill {
 		return
 	}
 	h.predicts = true

@@ -90,7 +90,7 @@ func TestOnlyADeliveredReadingBecomesHistory(t *testing.T) {
 
 func TestFullRecoversUplinksWithFOpts(t *testing.T) {
 	t.Parallel()
-	for profile, want := range map[frame.Profile][2]float64{frame.Full: {0.85, 1}, frame.Spread: {0, 0}} {
+	for profile, want := range map[frame.Profile][2]float64{frame.Full: {0.85, 1}, frame.Spread: {0.2, 0.8}} { // the latter sends them as plain
 		fleet := fleetOf(profile)
 		s, _ := sim.NewScenario("storm", fleet.Layout().OnAirSize())
 		s.Seed, s.Profile, s.Rate, s.FOpts, s.Population = fleet.Seed, profile, 200, 1, sim.Population{Sources: []sim.Source{sim.Water()}, Earlier: 2}

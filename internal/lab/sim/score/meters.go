@@ -54,10 +54,10 @@ func newMeters(fleet sim.Fleet, log []sim.Transmission) *meters {
 
 // layoutOf returns the layout that a station takes a frame for.
 func (ms *meters) layoutOf(data []byte) *frame.Layout {
-	if l := ms.lengths.Guess(data); l != nil && ms.fleet.Profile != frame.Plain {
+	if l := ms.lengths.Guess(data); l != nil && !ms.fleet.Profile.IsStandard() {
 		return l
 	}
-	if l := frame.LayoutOf(frame.Lean, len(data)); l != nil && ms.fleet.Profile != frame.Plain {
+	if l := frame.LayoutOf(frame.Lean, len(data)); l != nil && !ms.fleet.Profile.IsStandard() {
 		return l
 	}
 	return ms.fleet.Layout()

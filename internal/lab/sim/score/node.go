@@ -25,6 +25,7 @@ import (
 type observer interface {
 	delivered(id sim.ReadingID, payload []byte, late bool)
 	worked(report uint64, took time.Duration)
+	proposed(report uint64, c *control.Candidates)
 }
 
 // node connects shards to a search, as a server does. It leads them all, its entries
@@ -70,8 +71,8 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	})
 	n.pool.SetHints(repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix})
 	n.worker = n.pool.NewWorker()
-	for _, length := range ms.lengths { // until their tables are built, nothing counts as noise
-		repair.NewSolver(frame.FormatOf(length))
+	for i := 0; i < len(ms.lengths) && !ms.fleet.Profile.IsStandard(); i++ { // until their tables are built, nothing counts as noise
+		repair.NewSolver(frame.FormatOf(ms.lengths[i]))
 	}
 	noise := n.pool.NoiseTest()
 	for number := range shards {
@@ -141,7 +142,8 @@ func (n *node) register(ms []meter) {
 	for turn := range turns {
 		for _, m := range ms {
 			if turn < len(m.Earlier) {
-				n.admit(&api.Report{Frame: fleet.AppendFrame(nil, m.EarlierLine(m.index, m.Earlier[turn])), Crc: fleet.RadioCRC(true), DataRate: 7}, stationEUI(m.Earlier[turn].Station))
+				r := &api.Report{Frame: fleet.AppendFrame(nil, m.EarlierLine(m.index, m.Earlier[turn])), Crc: sim.Copy{}.RadioCRC(fleet.Profile), DataRate: 7}
+				n.admit(fleet.AddCRC(r, sim.Copy{}, r.Frame), stationEUI(m.Earlier[turn].Station))
 			}
 		}
 	}
@@ -167,6 +169,10 @@ func (n *node) stored(r *api.Report, station uint64) (record.Report, *replica) {
 func (n *node) admit(r *api.Report, station uint64) {
 	stored, s := n.stored(r, station)
 	s.leader.Admit(n.now, leader.Nobody, stored)
+	if began := time.Now(); !n.earlier { // the leader rebuilds the easy frames itself
+		s.leader.Tick(n.now)
+		n.worked(r.Id, time.Since(began))
+	}
 	n.commit(s)
 	if n.history.due() && (!n.earlier || !n.meters.fitOnce) {
 		n.history.fit(n.shards)
@@ -227,6 +233,7 @@ func (n *node) try(s *replica, request *control.Candidates) (finding []byte) {
 	for _, c := range request.Candidates {
 		n.visit(first.Layout(n.meters.fleet.Format).NwkAddr(c.Frame))
 	}
+	n.proposed(first.ID(), request)
 	began := time.Now()
 	s.leader.Try(n.now, 1, request)
 	n.worked(first.ID(), time.Since(began))
@@ -259,7 +266,7 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 
 func (n *node) seek(stray *control.Stray) (referred bool) {
 	n.history.batch.Flush()
-	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, record.Report(stray.Report).Frame()) {
+	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, stray.Report) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)
 		referred = true

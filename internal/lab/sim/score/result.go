@@ -33,6 +33,9 @@ type Result struct {
 	// Starved counts frames whose trials the risk budget cut short.
 	Starved uint64 `json:"starved"`
 
+	// Steady is set if the budget for plain frames was held in its steady state.
+	Steady *Steady `json:"steady_state,omitempty"`
+
 	// AirtimePerReading is airtime sent over readings delivered. It is relative
 	// to today's: plain frames, with damaged copies dropped.
 	AirtimePerReading float64 `json:"airtime_per_reading"`
@@ -83,6 +86,9 @@ marks	precision %.1f%%, recall %.1f%%
 		r.Recovered, 100*r.RecoveredShare(), r.IdealSplice, 100*r.IdealSpliceShare(), r.Wrong, r.CleanMissed,
 		r.AirtimePerReading, r.FailedTagTrials, r.RiskPerReading, r.Starved,
 		r.MeanMicros, r.P99Micros, r.MaxMicros, r.NoiseLines, r.NoiseMeanMicros, 100*r.MarkPrecision, 100*r.MarkRecall)
+	if s := r.Steady; s != nil && err == nil {
+		_, err = fmt.Fprintf(w, "repair's failed trials a reading\t%.2g expected, %.2g charged, of %.2g earned; a trial had to save %.3g readings\n", s.Expected, s.Charged, s.Income, s.Price)
+	}
 	if err != nil {
 		return err
 	}

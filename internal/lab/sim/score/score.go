@@ -46,9 +46,16 @@ func Timed(fleet sim.Fleet, log []sim.Transmission) Result {
 // Deliveries runs a log as Log does. For each reading that was delivered right, it
 // gives the time in the log at which the last copy before that was offered. It calls proceed
 // now and then with the share of the log that is done, and stops if that returns false.
-func Deliveries(fleet sim.Fleet, log []sim.Transmission, proceed func(done float64) bool) map[sim.ReadingID]time.Duration {
+// A plain fleet is played as InSteadyState does, with that income, and so several times.
+func Deliveries(fleet sim.Fleet, log []sim.Transmission, income float64, proceed func(done float64) bool) map[sim.ReadingID]time.Duration {
+	var r *run
+	if fleet.Profile.IsStandard() {
+		r, _ = settle(fleet, log, income, proceed)
+	} else {
+		r = playWhile(fleet, log, options{proceed: proceed})
+	}
 	all := map[sim.ReadingID]time.Duration{}
-	for id, s := range playWhile(fleet, log, nil, proceed).byID {
+	for id, s := range r.byID {
 		if s.delivered {
 			all[id] = s.offered
 		}
@@ -82,7 +89,8 @@ type subject struct {
 	late      bool          // Quick did not find it
 	offered   time.Duration // in the log, when its last copy before then was
 	took      time.Duration // to search and verify
-	heard     []uint64      // for a rival: its damaged copies, by their place among the offers
+	stake     stake
+	heard     []uint64 // for a rival: its damaged copies, by their place among the offers
 }
 
 // run is one playing of a log.
@@ -96,12 +104,18 @@ type run struct {
 }
 
 func play(fleet sim.Fleet, log []sim.Transmission, rival Rival) *run {
-	return playWhile(fleet, log, rival, nil)
+	return playWhile(fleet, log, options{rival: rival})
 }
 
-// playWhile takes a proceed only if a person is waiting.
-func playWhile(fleet sim.Fleet, log []sim.Transmission, rival Rival, proceed func(done float64) bool) *run {
+type options struct {
+	rival   Rival
+	proceed func(done float64) bool // only if a person is waiting
+	price   float64                 // if set, that of every trial in the repair of plain frames
+}
+
+func playWhile(fleet sim.Fleet, log []sim.Transmission, o options) *run {
 	const offersAtOnce = 1024
+	rival, proceed := o.rival, o.proceed
 	r := &run{fleet: fleet, subjects: subjectsOf(log), byID: map[sim.ReadingID]*subject{}}
 	for i := range r.subjects {
 		if s := &r.subjects[i]; !s.Sent[0].Noise {
@@ -113,7 +127,14 @@ func playWhile(fleet sim.Fleet, log []sim.Transmission, rival Rival, proceed fun
 	ms := newMeters(fleet, log)
 	ms.fitOnce = proceed != nil
 	r.node = newNode(ms, pace, len(r.offers), r)
-	r.node.searches = rival == nil
+	if r.node.searches = rival == nil; rival != nil {
+		for _, s := range r.node.shards {
+			s.leader.Models = nil // or it would glimpse
+		}
+	}
+	for i := 0; i < len(r.node.shards) && o.price > 0; i++ {
+		r.node.shards[i].leader.Budget.HoldRepairPrice(o.price)
+	}
 	for id := range r.offers {
 		if proceed != nil && id%offersAtOnce == 0 && !proceed(float64(id)/float64(len(r.offers))) {
 			break
@@ -131,7 +152,7 @@ func playWhile(fleet sim.Fleet, log []sim.Transmission, rival Rival, proceed fun
 			r.tally.countMarks(fleet.LayoutOf(o.line), frame.Marks(report.Marks), o.copy.Flip)
 		}
 		r.node.offer(report, stationEUI(&o.copy.Station))
-		if rival != nil && !o.of.delivered && fleet.Profile != frame.Plain {
+		if rival != nil && !o.of.delivered && !fleet.Profile.IsStandard() {
 			r.ask(rival, uint64(id))
 		}
 	}
@@ -142,15 +163,16 @@ func playWhile(fleet sim.Fleet, log []sim.Transmission, rival Rival, proceed fun
 // report does a station's part.
 func (r *run) report(id uint64) *api.Report {
 	t, c := r.offers[id].line, r.offers[id].copy
-	heard := c.AppendHeard(nil, r.fleet.AppendFrame(nil, t))
+	sent := r.fleet.AppendFrame(nil, t)
+	heard := c.AppendHeard(nil, sent)
 	layout := r.fleet.LayoutOf(t)
-	if layout.Profile() != frame.Plain {
+	if layout.HasChecks() {
 		layout = r.node.meters.layoutOf(heard)
 	}
-	return &api.Report{
-		Id: id, Frame: heard, Marks: uint32(layout.Marks(heard)), Crc: sim.RadioCRC(layout.Profile(), c.Clean()), FrequencyHz: t.FreqHz, DataRate: uint32(t.SF),
+	return r.fleet.AddCRC(&api.Report{
+		Id: id, Frame: heard, Marks: uint32(layout.Marks(heard)), Crc: c.RadioCRC(layout.Profile()), FrequencyHz: t.FreqHz, DataRate: uint32(t.SF),
 		RssiDbm: int32(math.Round(float64(c.RSSI))), SnrQuarterDb: int32(math.Round(4 * float64(c.SNR))),
-	}
+	}, *c, sent)
 }
 
 func (r *run) ask(rival Rival, id uint64) {

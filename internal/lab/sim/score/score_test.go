@@ -63,7 +63,7 @@ func TestStormIsScoredTheSameEachTime(t *testing.T) {
 		fleet := fleetOf(p)
 		log := stormLog(t, fleet)
 		r := Log(fleet, log)
-		if r.Wrong != 0 || r.CleanMissed != 0 || (r.Recovered == 0) != (p == frame.Plain) {
+		if r.Wrong != 0 || r.CleanMissed != 0 || r.Recovered == 0 {
 			t.Errorf("%+v", r)
 		}
 		for i := range log {

@@ -3,13 +3,16 @@
 import { judgeToken, token } from "./token.js";
 
 async function request(question, form, signal, read) {
-  const shown = token(), headers = { Authorization: `Bearer ${encodeURIComponent(shown)}` };
+  // Behind a login proxy there is no token, and the header may carry the user's password.
+  const shown = token(), headers = shown ? { Authorization: `Bearer ${encodeURIComponent(shown)}` } : {};
   let response, body;
   try {
-    response = await fetch(`v1/${question}?${new URLSearchParams(form)}`, { headers, signal });
+    response = await fetch(`v1/${question}?${new URLSearchParams(form)}`, { headers, signal, redirect: "manual" });
     body = await response[response.ok ? read : "json"]();
   } catch {
-    throw new Error("The dashboard's process does not answer. If it has ended, run `reweave dashboard` again, and open its new link.");
+    // Every answer of the viewer's own can be read, so these come from a proxy.
+    if (response?.type === "opaqueredirect" || [401, 403].includes(response?.status)) throw { message: "Your login has ended. Reload the page to log in again.", lasting: true };
+    throw new Error(`The dashboard's process does not answer. If it has ended, run \`reweave dashboard\` again${shown ? ", and open its new link" : ""}.`);
   }
   judgeToken(shown, response.status !== 401);
   if (!response.ok) throw { ...body, lasting: response.status < 500 };

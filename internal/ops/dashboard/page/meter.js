@@ -6,7 +6,7 @@ import { follow, showAnswer } from "./route.js";
 
 follow($("#meter"), ["meter", "since", "until"], (wanted, signal) => (wanted.meter ?
   showAnswer($("#history"), "history", wanted, signal, (history) => describe(history, wanted)) :
-  fill($("#history"), element("p", "quiet", "Give a meter's EUI, or choose one above."))));
+  fill($("#history"), element("p", "quiet", "Give a meter's EUI or external id, or choose one above."))));
 
 function describe(history, wanted) {
   const row = (e) => {
@@ -22,6 +22,7 @@ function describe(history, wanted) {
   const forgotten = history.forgotten ? `${count(history.forgotten)} forgotten, ` : "";
   const counts = `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${forgotten}${overdue}${plural(history.failed_copies, "failed copy", "failed copies")}`;
   return [
+    ...(history.external_id ? [element("p", "", "Meter ", element("span", "mono", history.dev_eui), " has the external id ", element("span", "mono", history.external_id), ".")] : []),
     element("p", "", history.at_least ? "At least " : "", element("b", "", counts),
       ` ${period || "in all that is kept"}. `,
       history.last_reading ? `Its last reading ${byThen}was at ${when(history.last_reading)}.` : `No reading of it ${byThen}is kept.`),

@@ -89,6 +89,7 @@ function describe(packet) {
   const length = Math.max(sent.length, ...packet.copies.map((c) => c.frame.length / 2));
   const ends = [...(packet.copies.find((c) => c.chunk_ends)?.chunk_ends ?? [])];
   const chunked = ends.length > 0;
+  const [solvedFrom, tag] = packet.profile === "plain" ? ["the header, the CRC or likely damage", "32-bit MIC"] : ["the checks", "tag"];
   if ((ends.at(-1) ?? 0) < length) ends.push(length);
 
   const rows = packet.copies.map((copy) => {
@@ -105,7 +106,7 @@ function describe(packet) {
   });
   if (sent.length) {
     roster.push(element("div", "who healthy", element("b", "letter", "="), element("span", "", origins ? "Rebuilt frame" : "Frame as sent"),
-      element("span", "quiet", "verified by its tag")));
+      element("span", "quiet", `verified by its ${tag}`)));
     rows.push({ label: "=", className: "sent healthy", marks: 0, cell(i) {
       if (!origins[i]) return element("span", "byte", sent[i] ?? "\u00a0");
       const className = { [solvedMark]: "byte solved", [predictedMark]: "byte predicted" }[origins[i]] ?? `byte taken ${tone(origins[i])}`;
@@ -128,10 +129,11 @@ function describe(packet) {
     element("p", "quiet", "Meter ", link({ meter: packet.dev_eui }, "mono", packet.dev_eui), " · " + facts.filter(Boolean).join(" · ")),
     element("div", "roster", ...roster),
     ...frames,
-    element("p", "legend", key("marked", "chunk that the station marked suspect"),
+    element("p", "legend", ...(chunked ? [key("marked", "chunk that the station marked suspect")] : []),
       ...(sent.length ? [key("wrong", "damaged byte")] : []),
-      ...(origins ? [key("taken copy0", "taken from the copy with that letter"), key("solved", "wrong in every copy used: solved from the checks")] : []),
+      ...(origins ? [key("taken copy0", "taken from the copy with that letter"), key("solved", `wrong in every copy used: solved from ${solvedFrom}`)] : []),
       ...(packet.expected_payload ? [key("predicted", "wrong in every copy used: given by the meter's history")] : []),
+      ...(packet.no_app_s_key ? [element("span", "", "No AppSKey, so only the ciphertext ", element("span", "mono", packet.ciphertext ?? ""))] : []),
       ...(packet.payload ? [element("span", "", "Payload ", element("span", "mono", packet.payload))] : [])),
   ];
 }

@@ -6,7 +6,7 @@ function takeToken() {
   if (!location.hash) return;
   sessionStorage.setItem("token", location.hash.slice(1));
   // A copied address has no token, so whoever opened one was sent for the link. Now they get what they came for.
-  history.replaceState(null, "", "/" + (location.search || (localStorage.getItem("wanted") ?? "")));
+  history.replaceState(null, "", location.pathname + (location.search || (localStorage.getItem("wanted") ?? "")));
 }
 addEventListener("hashchange", takeToken);
 takeToken();

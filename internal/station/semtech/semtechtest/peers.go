@@ -18,8 +18,10 @@ import (
 )
 
 // Listen opens a loopback socket that lasts as long as the test.
-func Listen(t testing.TB) *net.UDPConn {
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+func Listen(t testing.TB) *net.UDPConn { return listenAt(t, "127.0.0.1") }
+
+func listenAt(t testing.TB, host string) *net.UDPConn {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(host)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,6 +63,29 @@ func NewGateway(t testing.TB, eui uint64, address string) *Gateway {
 		t.Fatal(err)
 	}
 	return &Gateway{EUI: eui, t: t, server: server, up: Listen(t), down: Listen(t)}
+}
+
+// From returns a gateway with the same EUI that sends from another address of this machine.
+func (g *Gateway) From(host string) *Gateway {
+	return &Gateway{EUI: g.EUI, t: g.t, server: g.server, up: listenAt(g.t, host), down: listenAt(g.t, host)}
+}
+
+// IsAnswered sends one PUSH_DATA with some packets and one PULL_DATA, and reports whether either is soon acknowledged.
+func (g *Gateway) IsAnswered(packets ...Packet) bool {
+	body, _ := json.Marshal(map[string]any{"rxpk": packets})
+	g.send(g.up, 0, 0, string(body))
+	g.send(g.down, 0, 2, "")
+	pushed, pulled := receive(g.up, 1, 100*time.Millisecond), receive(g.down, 4, 100*time.Millisecond)
+	return pushed != nil || pulled != nil
+}
+
+// RefuseAsLate waits for a PULL_RESP, and answers that its time has passed.
+func (g *Gateway) RefuseAsLate() {
+	if d := receive(g.down, 3, await.Patience); d == nil {
+		g.t.Error("no downlink came")
+	} else {
+		g.send(g.down, binary.BigEndian.Uint16(d[1:]), 5, `{"txpk_ack":{"error":"TOO_LATE"}}`)
+	}
 }
 
 func (g *Gateway) send(from *net.UDPConn, token uint16, kind byte, body string) {

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernmoor.example/reweave/api"
+)
+
+// FindMeters returns the meters that have any of some external ids, without their sessions. Several may have one id.
+func (c *Client) FindMeters(ctx context.Context, externalIDs ...string) (found []*api.MeterInfo, _ error) {
+	for part := range slices.Chunk(externalIDs, metersPerCall) {
+		r, err := call[api.FoundMeters](ctx, c, api.Admin_FindMeters_FullMethodName, &api.FindMetersRequest{ExternalIds: part})
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, r.Meters...)
+	}
+	return found, nil
+}
+
+// ConfigureMeters changes the settings and external ids of known meters, and needs no keys. It is safe to repeat.
+// Name each meter once. The sequence may reuse its Meter. With an error come the totals of the calls that succeeded.
+func (c *Client) ConfigureMeters(ctx context.Context, meters iter.Seq[*api.Meter]) (*api.ConfigureMetersResponse, error) {
+	const inFlight = 6
+	var (
+		turns sync.RWMutex
+		mu    sync.Mutex
+		total = &api.ConfigureMetersResponse{}
+	)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(inFlight)
+	send := func(request encoded) {
+		calls.Go(func() error {
+			r, _, err := callInOrder[api.ConfigureMetersResponse](ctx, c, &turns, api.Admin_ConfigureMeters_FullMethodName, func(ticket []byte) api.Message {
+				return request.with(&api.PutMetersRequest{Ticket: ticket})
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			total.Configured, total.UnknownDevEuis = total.Configured+r.GetConfigured(), append(total.UnknownDevEuis, r.GetUnknownDevEuis()...)
+			return err
+		})
+	}
+	var request encoded
+	count := 0
+	for m := range meters {
+		if count == metersPerCall {
+			if ctx.Err() != nil {
+				break
+			}
+			send(request)
+			request, count = nil, 0
+		}
+		request, count = request.withElement(m), count+1
+	}
+	if count > 0 {
+		send(request)
+	}
+	return total, calls.Wait()
+}

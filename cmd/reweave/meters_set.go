@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/lookup"
+	"fernmoor.example/reweave/internal/ops/meterlist"
+)
+
+type externalIDFlag struct {
+	ExternalID string `placeholder:"ID" help:"Your own name for the meter, such as its serial number, or none. Without it a known meter keeps its own."`
+}
+
+type idColumnFlag struct {
+	IDColumn string `name:"id-column" placeholder:"NAME" help:"The column or field that has the external ids, such as serial_number. The default is external_id."`
+}
+
+type metersSetCmd struct {
+	reporting
+	Meters      []lookup.Name `arg:"" optional:"" name:"meter" help:"EUIs or external ids."`
+	List        *os.File      `placeholder:"FILE" help:"A list as for import, with dev_eui and any settings, and no need of keys. Use - for standard input."`
+	SkipBadRows bool          `help:"With --list, take the good rows of a file that has bad ones."`
+	externalIDFlag
+	idColumnFlag
+	ruleFlags
+}
+
+// configured is what meters set reports.
+type configured struct {
+	Configured uint32        `json:"configured"`
+	Unknown    []frame.EUI64 `json:"unknown"`
+}
+
+func (c configured) String() string {
+	return fmt.Sprintf("Set %s.\n", english.Plural(int(c.Configured), "meter", ""))
+}
+
+func (c *metersSetCmd) Run(ctx context.Context) error {
+	switch {
+	case (c.List == nil) == (len(c.Meters) == 0):
+		return errors.New("name some meters, or else give --list")
+	case c.ExternalID != "" && len(c.Meters) != 1:
+		return errors.New("--external-id is for one meter: for more, give a --list with the column external_id")
+	case c.List == nil && c.ExternalID == "" && c.ruleFlags == ruleFlags{}:
+		return errors.New("give a setting, such as --interval 15m")
+	}
+	defaults, err := c.ruled()
+	if err != nil {
+		return err
+	}
+	defaults.SettingsOnly, defaults.IDColumn = true, c.IDColumn
+	return c.with(func(admin *client.Client) error {
+		if c.List == nil {
+			meters, err := c.named(ctx, admin, defaults)
+			if err != nil {
+				return err
+			}
+			return c.set(ctx, admin, slices.Values(meters))
+		}
+		list, again, err := checkList(ctx, c.List, defaults)
+		if err == nil {
+			nameProblems(list)
+			err = cmp.Or(refuseBadRows(list, c.SkipBadRows),
+				refuse(!list.HasSettings && c.ruleFlags == ruleFlags{}, "no row has a setting or an external_id, and no flag gives one. If another column has the ids, name it with --id-column"))
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was set from %s: %w", c.List.Name(), err)
+		}
+		return cmp.Or(c.set(ctx, admin, list.Meters(again)), list.Err())
+	})
+}
+
+func (c *metersSetCmd) named(ctx context.Context, admin *client.Client, defaults meterlist.Defaults) (meters []*api.Meter, _ error) {
+	euis, err := lookup.Meters(ctx, admin, c.Meters...)
+	if err != nil {
+		return nil, err
+	}
+	for _, eui := range slices.Compact(slices.Sorted(slices.Values(euis))) {
+		settings, err := meterlist.Device{EUI: eui.String(), ExternalID: c.ExternalID}.Sessions(defaults)
+		if err != nil {
+			return nil, err
+		}
+		meters = append(meters, settings...)
+	}
+	return meters, nil
+}
+
+func (c *metersSetCmd) set(ctx context.Context, admin *client.Client, meters iter.Seq[*api.Meter]) error {
+	done, err := admin.ConfigureMeters(ctx, meters)
+	if err != nil {
+		return fmt.Errorf("%s had been set, and it is safe to run this again: %w", english.Plural(int(done.Configured), "meter", ""), err)
+	}
+	outcome := configured{done.Configured, euisOf(done.UnknownDevEuis)}
+	if err := c.print(outcome); err != nil || len(outcome.Unknown) == 0 {
+		return err
+	}
+	return undone(fmt.Sprintf("no live session was found for %s, such as %s. Nothing of theirs was changed, except that an external id of none takes theirs away",
+		english.Plural(len(outcome.Unknown), "meter", ""), outcome.Unknown[0]))
+}
+
+// euisOf returns them in order, and never nil.
+func euisOf(numbers []uint64) []frame.EUI64 {
+	euis := make([]frame.EUI64, len(numbers))
+	for i, number := range numbers {
+		euis[i] = frame.EUI64(number)
+	}
+	slices.Sort(euis)
+	return euis
+}
+
+// checkStoresIDs is needed because a node of the last release would take the meters, and drop their ids in silence.
+func checkStoresIDs(ctx context.Context, admin *client.Client) error {
+	top, err := admin.Topology(ctx)
+	return cmp.Or(err, refuse(!topology.Has(top, levels.ExternalIDs), "external ids need the upgrade to be final: run 'reweave cluster finalize' first"))
+}

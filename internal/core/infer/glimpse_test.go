@@ -1,0 +1,62 @@
+package infer
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"fernmoor.example/reweave/frame"
+)
+
+func TestAGlimpseMendsMostCopiesAndIsSeldomWrong(t *testing.T) {
+	const tries = 400
+	for _, c := range []struct {
+		profile            frame.Profile
+		readingLen, copies int
+		model              string
+		leastPercent       int
+	}{
+		{frame.Spread, 40, 1, "bytes", 65}, {frame.Spread, 40, 3, "bytes", 90}, {frame.Lean, 40, 1, "bytes", 55}, {frame.Strong, 40, 1, "symbols", 55},
+		{frame.Lean, 40, 1, "lost-tail", 0}, {frame.Spread, 12, 2, "mixed", 20}, {frame.Spread, frame.MaxReadingLen, 2, "bytes", 70},
+	} {
+		var g Glimpser
+		r, right, wrong := newRig(t, c.profile, c.readingLen), 0, 0
+		for range tries {
+			sent := r.suffer(r.send(nil), c.model, c.copies)
+			m := r.match(sent)
+			if !m.Certain() {
+				continue
+			}
+			switch got := g.Glimpse(sent.copies, m); {
+			case got == nil:
+			case bytes.Equal(got, sent.frame):
+				right++
+			case !r.layout.Intact(got) || !m.fits(got):
+				t.Fatalf("%+v: %x is not a frame of the sender's", c, got)
+			default:
+				wrong++
+			}
+		}
+		if 100*right < c.leastPercent*tries || 100*wrong > tries {
+			t.Errorf("%+v: %d were right and %d wrong, of %d", c, right, wrong, tries)
+		}
+	}
+}
+
+func BenchmarkGlimpse(b *testing.B) {
+	for copies := 1; copies <= 2; copies++ {
+		b.Run(fmt.Sprint(copies), func(b *testing.B) {
+			var g Glimpser
+			r, sent, matches := newRig(b, frame.Spread, 40), make([]*transmission, 2000), []*Match(nil)
+			for i := range sent {
+				sent[i] = r.suffer(r.send(nil), "bytes", copies)
+				if matches = append(matches, r.match(sent[i])); !matches[i].Certain() {
+					sent[i], matches[i] = sent[0], matches[0]
+				}
+			}
+			for n := 0; b.Loop(); n++ {
+				g.Glimpse(sent[n%len(sent)].copies, matches[n%len(sent)])
+			}
+		})
+	}
+}

@@ -1,0 +1,127 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// ConfigureMeters changes settings as a put of each meter's current session would, and needs no keys.
+func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) (*api.ConfigureMetersResponse, error) {
+	if err := cmp.Or(checkCount(len(r.Meters)), checkEach(r.Meters, checkSettings)); err != nil {
+		return nil, err
+	}
+	if err := g.requireLevel(ctx, uint32(levels.KeylessSettings), "settings can be changed without the keys only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
+		return nil, err
+	}
+	ids, err := g.takeExternalIDs(ctx, r.Meters)
+	if err != nil {
+		return nil, err
+	}
+	euis := make([]uint64, len(r.Meters))
+	for i, m := range r.Meters {
+		euis[i] = m.DevEui
+	}
+	euis = slices.Compact(slices.Sorted(slices.Values(euis)))
+	rolls, err := g.listings(ctx, euis)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := g.described(ctx, rolls)
+	if err != nil {
+		return nil, err
+	}
+	newest, response := newestIn(rolls), &api.ConfigureMetersResponse{}
+	if err := checkNoneIsJoining(rolls, rows, newest); err != nil {
+		return nil, err
+	}
+	var changes []*control.SettingsChange
+	var lengths []uint32
+	for _, m := range r.Meters {
+		current, pending := rows[newest[place{m.DevEui, false}]], rows[newest[place{m.DevEui, true}]]
+		if !isLive(current) {
+			current, pending = pending, nil
+		}
+		if !isLive(current) {
+			if response.UnknownDevEuis = append(response.UnknownDevEuis, m.DevEui); ids[m.DevEui] != "" { // a removed meter may still give its id up
+				delete(ids, m.DevEui)
+			}
+			continue
+		}
+		own, err := changesOf(m, current, pending)
+		if err != nil {
+			return nil, invalid(m, err)
+		}
+		changes, lengths = append(changes, own...), m.AppendNewLengths(lengths)
+		response.Configured++
+	}
+	if g.AddLengths != nil && len(lengths) > 0 {
+		if err := g.AddLengths(ctx, lengths); err != nil {
+			return nil, err
+		}
+	}
+	if err := g.configure(ctx, changes); err != nil {
+		return nil, err
+	}
+	if err := g.checkNoneJoined(ctx, changes, newest); err != nil {
+		return nil, err
+	}
+	return response, g.setExternalIDs(ctx, ids)
+}
+
+// checkNoneIsJoining has the call repeated if a live meter's next session is listed, and not yet stored. It may have read the old settings.
+func checkNoneIsJoining(rolls []*control.SessionRef, rows map[name]*api.SessionInfo, newest map[place]name) error {
+	for _, ref := range rolls {
+		row := rows[nameOf(ref)]
+		if !ref.Pending && row.GetState() == api.SessionState_SESSION_STATE_CURRENT && rows[newest[place{ref.DevEui, false}]] == nil {
+			return status.Errorf(codes.Aborted, "the newest session of meter %s has yet to be stored: if that lasts, import the meter again", frame.EUI64(ref.DevEui))
+		}
+	}
+	return nil
+}
+
+// checkNoneJoined has the call repeated if a meter has got a new session meanwhile, which may have taken over the old settings.
+func (g Registry) checkNoneJoined(ctx context.Context, changes []*control.SettingsChange, before map[place]name) error {
+	refs := make([]*control.SessionRef, len(changes))
+	for i, c := range changes {
+		refs[i] = c.Ref
+	}
+	rolls, err := g.listings(ctx, euisOf(refs))
+	for at, now := range newestIn(rolls) {
+		if before[at] != now {
+			return status.Errorf(codes.Aborted, "meter %s joined during this call: repeat it with a new ticket", frame.EUI64(at.eui))
+		}
+	}
+	return err
+}
+
+// changesOf completes m, and returns what its sessions must change. pending may be nil.
+func changesOf(m *api.Meter, current, pending *api.SessionInfo) (changes []*control.SettingsChange, _ error) {
+	if m.FrameVersion > 1 && lacksFingerprint(current) {
+		return nil, errNeedsFingerprint
+	}
+	if m.KeepProfile {
+		m.Profile = current.Profile
+	}
+	if err := fill(m, []*api.SessionInfo{current}); err != nil {
+		return nil, err
+	}
+	complete(m, current)
+	if follows := changeToFollow(pending, current, m); follows != nil && isLive(pending) {
+		follows.Ref, changes = refToSession(m.DevEui, pending), append(changes, follows)
+	}
+	own := changeFrom(current, m)
+	if own == nil && m.FrameVersion == current.FrameVersion {
+		return changes, nil
+	}
+	own = cmp.Or(own, &control.SettingsChange{Settings: &api.Meter{}})
+	own.Ref, own.AsPut, own.Settings.FrameVersion = refToSession(m.DevEui, current), true, m.FrameVersion
+	return append(changes, own), nil
+}

@@ -1,0 +1,125 @@
+package leader
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// glimpses rebuilds the frames whose damage is plain to see, in the entry that holds their copies. That takes less
+// time than handing them to the search would. The copies are held all the same, so one that it fails on loses nothing.
+//
+// It waits for the end of the pulse, and then looks once at each address that has had no intact frame.
+// So a station cannot learn from the time of its receipt how many of its guesses were like a meter's reading.
+type glimpses struct {
+	*term
+	damaged []damagedCopy
+	reports []byte                  // of those
+	newest  map[frame.NwkAddr]int32 // one more than its place in damaged
+	intact  []frame.NwkAddr
+
+	picker   infer.Picker
+	glimpser infer.Glimpser
+	ahead    table.Prefetch
+
+	// Scratch for one address.
+	senders   []infer.Sender
+	copies    []repair.Copy
+	candidate control.Candidate
+	request   control.Candidates
+}
+
+type damagedCopy struct {
+	report record.Report
+	addr   frame.NwkAddr
+	before int32 // as in glimpses.newest, for the last one at its address
+}
+
+func (g *glimpses) noteIntact(addr frame.NwkAddr) { g.intact = append(g.intact, addr) }
+
+// noteDamaged takes a copy that is being held, and its reason.
+func (g *glimpses) noteDamaged(u shown, reason api.Reason) {
+	if g.Models == nil || g.shard.Traces.Count() == 0 || !u.layout.HasChecks() || reason == api.Reason_REASON_NOISE && !g.shard.Sessions.AnyAtNwkAddr(u.addr) {
+		return
+	}
+	g.reports = append(g.reports, u.report...)
+	g.damaged = append(g.damaged, damagedCopy{g.reports[len(g.reports)-len(u.report):], u.addr, g.newest[u.addr]})
+	g.newest[u.addr] = int32(len(g.damaged))
+}
+
+// run has each frame that it rebuilds tried.
+func (g *glimpses) run(try func(*control.Candidates)) {
+	for i := 0; i < len(g.intact) && len(g.newest) > 0; i++ {
+		delete(g.newest, g.intact[i])
+	}
+	var space [table.WarmBatch]damagedCopy
+	batch := space[:0]
+	for i, c := range g.damaged {
+		if g.newest[c.addr] == int32(i+1) {
+			delete(g.newest, c.addr)
+			batch = append(batch, c)
+		}
+		if len(batch) < len(space) && i < len(g.damaged)-1 || g.shard.Sealed() {
+			continue
+		}
+		g.warm(batch)
+		for _, newest := range batch {
+			if g.rebuild(newest) {
+				try(&g.request)
+			}
+		}
+		batch = batch[:0]
+	}
+	clear(g.senders[:cap(g.senders)]) // they hold keys
+	if g.damaged, g.reports, g.intact = g.damaged[:0], g.reports[:0], g.intact[:0]; cap(g.damaged) > mostPassedOn {
+		g.damaged, g.reports = nil, nil // a rush is over
+	}
+}
+
+func (g *glimpses) warm(batch []damagedCopy) {
+	for _, c := range batch {
+		for r := range g.shard.Sessions.FindNwkAddr(c.addr) {
+			g.ahead.AddBytes(g.shard.Sessions.At(r))
+			g.shard.Traces.Prefetch(&g.ahead, r)
+		}
+	}
+	g.ahead.Read()
+}
+
+// rebuild fills in the request, if it finds the frame of the copies at one address.
+func (g *glimpses) rebuild(newest damagedCopy) bool {
+	if g.senders = g.appendSenders(g.senders[:0], newest.addr, len(newest.report.Frame()), g.scopeOf(newest.report, false), true); len(g.senders) == 0 {
+		return false
+	}
+	reports := append(make([]record.Report, 0, repair.MaxCopies), newest.report)
+	for at := newest.before; at > 0 && len(reports) < cap(reports); at = g.damaged[at-1].before {
+		if r := g.damaged[at-1].report; len(r.Frame()) == len(newest.report.Frame()) && !slices.ContainsFunc(reports, func(o record.Report) bool { return o.Station() == r.Station() }) {
+			reports = append(reports, r)
+		}
+	}
+	slices.Reverse(reports)
+	g.copies = g.copies[:0]
+	for _, r := range reports {
+		g.copies = append(g.copies, repair.Copy{Frame: r.Frame(), SF: r.SF()})
+	}
+	m := g.picker.PickNear(infer.Match{}, g.copies, g.senders)
+	if !m.Certain() {
+		return false
+	}
+	if g.candidate.Frame, g.candidate.Likely = g.glimpser.Glimpse(g.copies, &m), true; g.candidate.Frame == nil {
+		return false
+	}
+	q := &g.request
+	q.Candidates, q.Reports = append(q.Candidates[:0], &g.candidate), q.Reports[:0]
+	q.ExpectedSession, q.ExpectedNext, q.Expected = m.Session, m.FCnt+1, g.glimpser.Expected()
+	for _, r := range reports {
+		q.Reports = r.AppendAs(q.Reports, g.shard.Format, m.Layout.Code())
+	}
+	return true
+}

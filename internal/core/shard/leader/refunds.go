@@ -1,0 +1,42 @@
+package leader
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/retry"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// tendRefunds tells the budget what its refunds depend on. It should be called about once a second.
+func (t *term) tendRefunds() {
+	if !t.level().Has(levels.PlainRefunds) {
+		return
+	}
+	var lost int
+	if t.LostHistories != nil {
+		lost = t.LostHistories()
+	}
+	t.Budget.AllowRefunds(lost)
+	t.Budget.SweepMarks(func(addr frame.DevAddr) ([]verify.Meter, bool) {
+		return t.metersAt(t.shard.Format.Layout(frame.Plain), addr, anyMeter), t.shard.Range().Has(uint64(addr.NwkAddr()))
+	})
+}
+
+// isCurrent reports whether a session can be expected to move on soon, and so to free the room of a mark.
+func isCurrent(m record.Session, unproven bool, clock time.Duration) bool {
+	const longestSilence = byte(28 * time.Hour / record.HeardUnit)
+	return !m.Is(record.Superseded) && (unproven || m.UnitsSinceHeard(clock) <= longestSilence)
+}
+
+// noteSilences says which meters are current, and which overdue.
+func (v *View) noteSilences(meters []verify.Meter, clock time.Duration) {
+	for i := range meters {
+		row := table.Row(meters[i].ID)
+		meters[i].Current = isCurrent(v.Sessions.At(row), meters[i].Unproven, clock)
+		meters[i].Overdue = retry.IsOverdue(v.Sessions.At(row), clock, func() uint32 { return v.Horizon(row) })
+	}
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+)
+
+// putMeter is all that a put says of one meter, as far as the shard's level heeds it. The command has that in arrays beside the meters.
+type putMeter struct {
+	*api.Meter
+	past
+	keep     sessions.Keeps
+	replaces bool         // its meter has another session
+	mended   bool         // it has been replaced, and stays so
+	silence  *api.Silence // which it inherits, or nil
+	// arrears may be nil, though it awaits some.
+	arrears       *api.Arrears
+	awaitsArrears bool
+}
+
+// besideMeter returns the zero value if the array ends early.
+func besideMeter[T any](values []T, i int) (value T) {
+	if i < len(values) {
+		value = values[i]
+	}
+	return value
+}
+
+func meterOf(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstones) putMeter {
+	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), replaces: besideMeter(put.Replaces, i)}
+	if p.live {
+		p.keep = sessions.Keeps{
+			Header: besideMeter(put.KeepSettings, i), Type: besideMeter(put.KeepType, i), Length: besideMeter(put.KeepLength, i), Interval: !besideMeter(put.SetInterval, i),
+		}
+	}
+	p.keep.Interval = p.keep.Interval || !l.level.Has(levels.Intervals)
+	if l.level.Has(levels.Ledgers) {
+		p.mended = besideMeter(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
+		if silence := besideMeter(put.Silences, i); silence.GetHeritable() {
+			p.silence = silence
+		}
+	}
+	arrears := besideMeter(put.Arrears, i)
+	if arrears.GetIntervalS() > 0 {
+		p.arrears = arrears
+	}
+	p.awaitsArrears = p.arrears != nil || arrears.GetMayFollow()
+	return p
+}
+
+// admission is what becomes of a meter that is put.
+type admission uint8
+
+const (
+	admitted admission = iota
+	// refused is for a twin, or a full address. A live twin is leftAsItIs.
+	refused
+	leftAsItIs
+	// outdated means that it ended long ago, and would replace a later session.
+	outdated
+)
+
+// admission changes nothing.
+func (p *putMeter) admission(l *lifecycle, oneIn int) admission {
+	switch twin := len(p.liveOthers) > 0 && (!p.InUse || !l.level.Has(levels.StoredTwins)); {
+	case twin && p.live:
+		return leftAsItIs
+	case twin, l.level.Has(levels.AddressLimit) && l.isCrowdedOut(&p.past, oneIn):
+		return refused
+	case p.replaces && (p.recent.IsOf(p.Session) || p.archived.IsOf(p.Session) && !p.stored):
+		return outdated
+	}
+	return admitted
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// Witnessing takes the readings that forwarders' stores have had since a backup. It closes
+// the counter of each, unless a station may bring it again for a consumer that lacks it.
+type Witnessing struct {
+	s Restoring
+	// everyone is all the stores. If complete is false, some consumer has none of them.
+	everyone record.Stores
+	complete bool
+	// open has the readings that it has listed, oldest first. Stations remember only an hour, so it keeps no more than mostOpen.
+	open     []table.Row
+	mostOpen int
+}
+
+// Witness follows Reopen. The lost cluster heard nothing after untilMs, and stores has the ones that the restore reads, by their consumers' names.
+func (s Restoring) Witness(untilMs int64, stores map[string]record.Stores) *Witnessing {
+	const perSession, least = 8, 1 << 20 // two hours of meters that send every 15 minutes
+	w := &Witnessing{s: s, mostOpen: max(perSession*int(s.sessions.Live()), least)}
+	if w.Recalls() {
+		s.repeats.Begin(untilMs, s.clock)
+	}
+	for _, store := range stores {
+		w.everyone |= store
+	}
+	w.complete = !slices.ContainsFunc(s.Lags(), func(consumer *api.ConsumerLag) bool { return stores[consumer.Name] == 0 })
+	return w
+}
+
+// Recalls reports whether the shard can tell which readings of the stations' remembered reports may be repeats.
+func (w *Witnessing) Recalls() bool { return w.s.level.Has(levels.Resends) }
+
+func (w *Witnessing) allHave(stores record.Stores) bool { return w.complete && w.everyone&^stores == 0 }
+
+// Add takes one of a store's readings, which come in each meter's order. Its result is that of State.Close.
+func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
+	if !w.Recalls() || store == 0 || w.allHave(store) {
+		return w.s.Close(d)
+	}
+	rekeyed, reading := w.s.meet(d), d.by(store)
+	for r := range w.s.rowsOf(reading) {
+		if !w.s.isOpen(r, d.FCnt) {
+			w.s.closeWitnessed(reading)
+			return rekeyed
+		}
+	}
+	if row, isNew := w.s.repeats.Add(reading); isNew {
+		w.open = append(w.open, row)
+	}
+	if len(w.open) > w.mostOpen {
+		w.close(w.open[0])
+		w.open = w.open[1:]
+	}
+	return rekeyed
+}
+
+func (w *Witnessing) close(row table.Row) {
+	w.s.closeWitnessed(w.s.repeats.At(row))
+	w.s.repeats.Remove(row)
+}
+
+// Finish closes the counters of the readings that every consumer has turned out to have.
+func (w *Witnessing) Finish() {
+	for _, row := range w.open {
+		if w.allHave(w.s.repeats.At(row).By) {
+			w.close(row)
+		}
+	}
+	w.s.repeats.Shrink()
+}

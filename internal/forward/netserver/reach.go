@@ -1,0 +1,19 @@
+package netserver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// Reach sees whether the server answers. After it, Run need not wait for a first answer.
+func (s *Server) Reach(ctx context.Context, from forward.Source) error {
+	if !s.pusher.AnsweredSince(time.Time{}) {
+		return s.checkAddress(ctx, from.Client.ReadVerdicts)
+	} else if !s.answers(ctx) {
+		return fmt.Errorf("the network server at %s has stopped answering", s.pusher.Address)
+	}
+	return nil
+}

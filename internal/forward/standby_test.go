@@ -1,0 +1,195 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+// sink is a target of any kind.
+type sink struct {
+	args  []string
+	count func() int // of the readings that it has had
+}
+
+var sinks = map[string]func(testing.TB) sink{
+	"network-server": func(t testing.TB) sink {
+		server, frames := semtechtest.NewNetworkServer(t), 0
+		return sink{[]string{"network-server", server.Address()}, func() int { frames += len(server.TakeUplinks()); return frames }}
+	},
+	"mqtt": func(t testing.TB) sink {
+		broker := startMosquitto(t)
+		received := broker.subscribe(t)
+		return sink{[]string{"mqtt", broker.url()}, func() int { return len(received()) }}
+	},
+	"postgres": func(t testing.TB) sink {
+		db := startPostgres(t)
+		return sink{[]string{"postgres", db.url}, func() int { return db.count("SELECT count(*) FROM reweave_readings") }}
+	},
+	"kafka": func(t testing.TB) sink {
+		brokers := startKafka(t).ListenAddrs()
+		var topic *committed
+		return sink{[]string{"kafka", brokers[0], "--user", "ops"}, func() int {
+			if topic == nil { // the topic exists only now
+				topic = follow(t, brokers)
+			}
+			return topic.count()
+		}}
+	},
+}
+
+func (c *cluster) standBy(args ...string) *localcluster.Process {
+	return start(c.t, c.forwardArgs(append(slices.Clone(args), "--standby")...)...)
+}
+
+// awaitCrew waits until status shows so many of some forwarders as active, and the rest as standing by. It returns the former.
+func (c *cluster) awaitCrew(want int, crew ...*localcluster.Process) (active []*localcluster.Process) {
+	await.Until(c.t, "the forwarders to settle", func() bool {
+		status, _ := c.admin.GetStatus(c.t.Context(), &api.StatusRequest{})
+		text := health.Assess(status, time.Now()).String()
+		those := func(state string) []*localcluster.Process {
+			return slices.DeleteFunc(slices.Clone(crew), func(p *localcluster.Process) bool {
+				return !strings.Contains(text, fmt.Sprintf("[%d] is %s", p.PID(), state))
+			})
+		}
+		active = those("active")
+		return len(active) == want && len(those("standing by")) == len(crew)-want
+	})
+	return active
+}
+
+func (s sink) awaitMore(t testing.TB) {
+	before := s.count()
+	await.Until(t, "more readings", func() bool { return s.count() > before+100 })
+}
+
+func takeovers(crew ...*localcluster.Process) (n int) {
+	for _, p := range crew {
+		n += strings.Count(logOf(p), "taking over")
+	}
+	return n
+}
+
+// awaitAll requires each reading to be at the target or in doubt.
+func (c *cluster) awaitAll(to sink, sent int) {
+	await.Until(c.t, "each reading", func() bool {
+		return c.unconfirmed(to.args[0]) == 0 && to.count()+len(c.inDoubt(to.args[0])) >= sent
+	})
+	if resends := to.args[0] == "network-server"; to.count() > sent && !resends {
+		c.t.Errorf("%d of %d readings came", to.count(), sent)
+	}
+}
+
+func TestAStandbyTakesOverFromADeadOrFrozenForwarder(t *testing.T) {
+	for name, open := range sinks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, to := startCluster(t), open(t)
+			crew := []*localcluster.Process{c.standBy(to.args...), c.standBy(to.args...), c.standBy(to.args...)}
+			first := c.awaitCrew(1, crew...)[0]
+			stop := c.load(2000, 300)
+			to.awaitMore(t)
+			first.Kill()
+			to.awaitMore(t)
+			check(first.Start())
+			second := c.awaitCrew(1, crew...)[0]
+			check(second.Pause())
+			c.awaitCrew(1, slices.DeleteFunc(slices.Clone(crew), func(p *localcluster.Process) bool { return p == second })...)
+			to.awaitMore(t)
+			check(second.Resume())
+			c.awaitCrew(1, crew...)
+			c.awaitAll(to, stop())
+		})
+	}
+}
+
+func TestEachShareKeepsItsForwarderThroughTheClustersTroubles(t *testing.T) {
+	t.Parallel()
+	c, to := startCluster(t), sinks["mqtt"](t)
+	var crew []*localcluster.Process
+	for _, share := range []string{"1/2", "2/2", "1/2", "2/2"} {
+		crew = append(crew, c.standBy(append(to.args, "--share", share)...))
+	}
+	active := c.awaitCrew(2, crew...)
+	stop, before := c.load(2000, 300), takeovers(crew...)
+	c.reweave("cluster", "split")
+	c.nodes[0].Kill()
+	to.awaitMore(t)
+	c.nodes[1].Kill()
+	c.nodes[2].Kill()
+	for _, node := range c.nodes {
+		check(node.Start())
+	}
+	to.awaitMore(t)
+	if now := c.awaitCrew(2, crew...); !slices.Equal(now, active) || takeovers(crew...) > before {
+		t.Error("a standby took over from a forwarder that was well")
+	}
+	check(active[0].Stop(t.Context()))
+	c.awaitCrew(2, slices.DeleteFunc(crew, func(p *localcluster.Process) bool { return p == active[0] })...)
+	c.awaitAll(to, stop())
+}
+
+func TestAStandbyRelievesAForwarderThatCannotReachItsTarget(t *testing.T) {
+	t.Parallel()
+	c, near, far := startCluster(t), startMosquitto(t), startMosquitto(t) // as if they were two ways to one broker
+	first := c.forward("mqtt", near.url(), "--allow-unsubscribed")
+	second := c.standBy("mqtt", far.url(), "--allow-unsubscribed")
+	c.awaitCrew(1, first, second)
+	far.Kill()
+	near.Kill()
+	await.Until(t, "both to say so", func() bool {
+		return strings.Count(health.Assess(must(c.admin.GetStatus(t.Context(), &api.StatusRequest{})), time.Now()).String(), "cannot reach its target") == 2
+	})
+	if takeovers(second) > 0 {
+		t.Error("it took over, though it could do no better")
+	}
+	check(far.Start())
+	awaitFenced(t, first)
+	c.backlog(100)
+	await.Until(t, "the readings", func() bool { return c.unconfirmed("mqtt") == 0 })
+}
+
+// BenchmarkTakeover reports the longest time from a fault until the target gets readings again.
+func BenchmarkTakeover(b *testing.B) {
+	for name, open := range sinks {
+		b.Run(name, func(b *testing.B) {
+			c, to := startCluster(b), open(b)
+			crew := []*localcluster.Process{c.standBy(to.args...), c.standBy(to.args...)}
+			c.awaitCrew(1, crew...)
+			defer c.load(20_000, 300)()
+			worst := map[string]time.Duration{}
+			for b.Loop() {
+				for unit, fault := range map[string]func(*localcluster.Process){
+					"s/kill": (*localcluster.Process).Kill, "s/freeze": func(p *localcluster.Process) { check(p.Pause()) },
+				} {
+					active := c.awaitCrew(1, crew...)[0]
+					to.awaitMore(b)
+					fault(active)
+					began, owed := time.Now(), int(c.acked.Load())+30
+					for to.count()+len(c.inDoubt(name)) < owed {
+						time.Sleep(20 * time.Millisecond)
+					}
+					for before := to.count(); to.count() == before; {
+						time.Sleep(5 * time.Millisecond)
+					}
+					worst[unit] = max(worst[unit], time.Since(began))
+					active.Kill()
+					check(active.Start())
+				}
+			}
+			for unit, pause := range worst {
+				b.ReportMetric(pause.Seconds(), unit)
+			}
+		})
+	}
+}

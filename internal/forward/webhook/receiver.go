@@ -1,0 +1,119 @@
+// Package webhook posts signed batches of readings to an HTTP server.
+package webhook
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+
+	"fernmoor.example/reweave/internal/forward"
+)
+
+const (
+	// largestBatch keeps a request under nginx's default limit of 1 MB, with usual readings.
+	largestBatch = 1000
+	// shortestSecret is 24 bytes in base64, the least that Standard Webhooks allows.
+	shortestSecret = 32
+	// A request that meets a server's closing of an idle connection is in doubt. Gunicorn, the quickest of the usual ones, waits 2 s.
+	idleFor = time.Second
+	// reachWithin is for the empty batch, which takes no work.
+	reachWithin = 30 * time.Second
+)
+
+// Config says where readings go, and how.
+type Config struct {
+	URL           string // it may hold a token, so only its host is ever shown
+	Secret        string // in base64
+	Authorization string // the value of that header, if any
+	TLS           *tls.Config
+	Application   string
+	// DiscardsRepeats lets a batch whose fate is unknown be sent again.
+	DiscardsRepeats bool
+}
+
+// Receiver implements forward.Target.
+type Receiver struct {
+	config    Config
+	host      string
+	signer    *standardwebhooks.Webhook
+	transport *http.Transport
+	limit     atomic.Int32 // on the readings of a batch; it falls when one is too large
+	quietTill atomic.Int64 // Unix nanoseconds, as the receiver has asked
+	// anew makes a connection for each request. On an old one, a lost link would look like a slow receiver.
+	anew *Receiver
+}
+
+// New checks the settings, and connects to nothing.
+func New(config Config) (*Receiver, error) {
+	target, err := url.Parse(config.URL)
+	switch {
+	case err != nil || target.Hostname() == "" || target.Scheme != "http" && target.Scheme != "https":
+		return nil, errors.New("the URL must be https://HOST/PATH, or http://")
+	case target.User != nil:
+		return nil, errors.New("the URL must hold no login; put the header's value in REWEAVE_HTTP_AUTHORIZATION")
+	case config.TLS != nil && target.Scheme != "https":
+		return nil, errors.New("TLS needs an https:// URL")
+	case !httpguts.ValidHeaderFieldValue(config.Authorization):
+		return nil, errors.New("REWEAVE_HTTP_AUTHORIZATION has a line break or another control character")
+	}
+	signer, err := standardwebhooks.NewWebhook(config.Secret)
+	if err != nil || len(config.Secret) < shortestSecret {
+		return nil, errors.New("REWEAVE_HTTP_SECRET must hold at least 24 random bytes in base64, as `openssl rand -base64 32` prints them")
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.IdleConnTimeout = config.TLS.Clone(), idleFor
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	// The HTTP/2 that is built into Go 1.26 posts again after a PROTOCOL_ERROR, which does not say that the server did nothing.
+	if err := http2.ConfigureTransport(transport); err != nil { //nolint:staticcheck // its successor is that built-in one
+		return nil, err
+	}
+	anew := http.DefaultTransport.(*http.Transport).Clone()
+	anew.TLSClientConfig, anew.DisableKeepAlives = config.TLS.Clone(), true
+	anew.DialContext, anew.TLSHandshakeTimeout = (&net.Dialer{Timeout: forward.ReachWithin}).DialContext, forward.ReachWithin
+	r := &Receiver{config: config, host: target.Host, signer: signer, transport: transport}
+	r.anew = &Receiver{config: config, host: r.host, signer: signer, transport: anew}
+	r.limit.Store(largestBatch)
+	return r, nil
+}
+
+// Reach sees whether the receiver takes a new connection promptly, and then an empty batch.
+func (r *Receiver) Reach(ctx context.Context) error { return r.anew.postNothing(ctx) }
+
+// postNothing comes before any readings, so that a receiver which is down, or has another secret, puts none in doubt.
+func (r *Receiver) postNothing(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reachWithin)
+	defer cancel()
+	if a := r.post(ctx, nil); a.err != nil {
+		return fmt.Errorf("the receiver at %s does not take an empty batch: %w", r.host, a.err)
+	}
+	return nil
+}
+
+// Connect implements forward.Target.
+func (r *Receiver) Connect(ctx context.Context) (forward.Conn, error) {
+	if err := sleep(ctx, time.Until(time.Unix(0, r.quietTill.Load()))); err != nil {
+		return nil, err
+	}
+	if err := r.postNothing(ctx); err != nil {
+		return nil, err
+	}
+	return &conn{Receiver: r}, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

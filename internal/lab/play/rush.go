@@ -1,0 +1,52 @@
+package play
+
+import (
+	"context"
+	"iter"
+	"runtime"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+// Rush gives a sink the reports of a log that is over, as fast as it takes them. Each station gets its own in the log's order.
+func Rush(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink) error {
+	const perWorker = 4096
+	workers := make([]*worker, runtime.GOMAXPROCS(0))
+	for i := range workers {
+		workers[i] = &worker{fleet: fleet, start: start, sink: sink, all: workers, outboxes: make([]bucket, len(workers))}
+	}
+	together := func(do func(i int, w *worker)) {
+		var running sync.WaitGroup
+		for i, w := range workers {
+			running.Go(func() { do(i, w) })
+		}
+		running.Wait()
+	}
+	round := make([]sim.Transmission, 0, perWorker*len(workers))
+	flush := func() {
+		together(func(i int, w *worker) {
+			for j := i * len(round) / len(workers); j < (i+1)*len(round)/len(workers); j++ {
+				w.encode(&round[j])
+			}
+		})
+		together(func(i int, w *worker) {
+			for _, from := range workers {
+				w.taken.take(&from.outboxes[i])
+			}
+			w.hand(&w.taken)
+			w.taken.empty()
+		})
+		round = round[:0]
+	}
+	for t := range log {
+		if round = append(round, t); len(round) == cap(round) {
+			if flush(); ctx.Err() != nil {
+				break
+			}
+		}
+	}
+	flush()
+	return ctx.Err()
+}

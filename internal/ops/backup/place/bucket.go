@@ -1,0 +1,159 @@
+package place
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// partBytes is sent, and fetched, in one request. S3's 10,000 parts then hold 160 GiB.
+const partBytes = 16 << 20
+
+type bucket struct {
+	client                *minio.Client
+	address, name, prefix string
+}
+
+// bucketAt takes its keys from the environment alone. It talks to no host but the one named: it reads no profile, and asks no metadata service.
+func bucketAt(address string) (Place, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.User != nil || u.RawQuery != "" { // and the address is not quoted, since it may have a secret
+		return nil, errors.New("give a bucket as https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	name, prefix, _ := strings.Cut(strings.Trim(u.Path, "/"), "/")
+	if u.Scheme != "https" && u.Scheme != "http" || name == "" {
+		return nil, fmt.Errorf("%s names no server and bucket: give them as https://HOST/BUCKET or https://HOST/BUCKET/PREFIX", address)
+	}
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || secret == "" {
+		return nil, errors.New("put the bucket's keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	if prefix != "" {
+		prefix += "/"
+	}
+	client, err := minio.New(u.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+	})
+	return &bucket{client, address, name, prefix}, err
+}
+
+func (b *bucket) String() string { return b.address }
+
+func (b *bucket) failed(err error) error {
+	if err == nil {
+		return nil
+	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s: %w", b.address, err)
+}
+
+func (b *bucket) Put(ctx context.Context, name string, fill func(io.Writer) error) error {
+	in, out := io.Pipe()
+	filled := make(chan error, 1)
+	go func() {
+		err := fill(out)
+		if filled <- err; err != nil {
+			err = errFill // the library would take an unexpected EOF for the end
+		}
+		out.CloseWithError(err)
+	}()
+	err := b.upload(ctx, name, in)
+	in.Close()
+	if unfilled := <-filled; err == nil || errors.Is(err, errFill) {
+		return cmp.Or(unfilled, err)
+	}
+	return b.failed(err)
+}
+
+var errFill = errors.New("the file's content has failed")
+
+// upload sends a small file in one request, where one of unknown size takes three.
+func (b *bucket) upload(ctx context.Context, name string, content io.Reader) error {
+	var start bytes.Buffer
+	size, err := io.CopyN(&start, content, 1<<20)
+	if err == nil {
+		size = -1
+	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
+	var body io.Reader = bytes.NewReader(start.Bytes()) // which can be sent again
+	if size < 0 {
+		body = io.MultiReader(body, content)
+	}
+	_, err = b.client.PutObject(ctx, b.name, b.prefix+name, body, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
+	return err
+}
+
+// Open fetches ranges, since a server ends a response that is not read for a while.
+func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	info, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	if err != nil {
+		return nil, b.failed(err)
+	}
+	return io.NopCloser(bufio.NewReaderSize(io.NewSectionReader(object{ctx, b, info}, 0, info.Size), int(min(info.Size, partBytes)))), nil
+}
+
+type object struct {
+	ctx  context.Context
+	in   *bucket
+	info minio.ObjectInfo
+}
+
+// ReadAt repeats a response that is cut off, which the library does not.
+func (o object) ReadAt(p []byte, offset int64) (n int, err error) {
+	const tries = 3
+	var options minio.GetObjectOptions
+	if err := errors.Join(options.SetRange(offset, offset+int64(len(p))-1), options.SetMatchETag(o.info.ETag)); err != nil {
+		return 0, err
+	}
+	for range tries {
+		var body io.ReadCloser
+		if body, _, _, err = (minio.Core{Client: o.in.client}).GetObject(o.ctx, o.in.name, o.info.Key, options); err != nil {
+			break
+		}
+		n, err = io.ReadFull(body, p)
+		if body.Close(); err == nil {
+			return n, nil
+		}
+	}
+	return 0, o.in.failed(err)
+}
+
+func (b *bucket) List(ctx context.Context) (files []File, _ error) {
+	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
+		if o.Err != nil {
+			return nil, b.failed(o.Err)
+		}
+		if name := strings.TrimPrefix(o.Key, b.prefix); name != "" && !strings.HasSuffix(name, "/") {
+			files = append(files, File{name, o.Size, o.LastModified})
+		}
+	}
+	return files, ctx.Err() // the library would end the list in silence
+}
+
+func (b *bucket) Remove(ctx context.Context, name string) error {
+	return b.failed(b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+}
+
+func (b *bucket) Tidy(ctx context.Context, abandoned func(File) bool) (err error) {
+	for upload := range b.client.ListIncompleteUploads(ctx, b.name, b.prefix, false) {
+		if upload.Err != nil {
+			err = errors.Join(err, upload.Err)
+		} else if abandoned(File{Name: strings.TrimPrefix(upload.Key, b.prefix)}) {
+			err = errors.Join(err, minio.Core{Client: b.client}.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID))
+		}
+	}
+	return b.failed(err)
+}

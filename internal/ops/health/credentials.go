@@ -1,0 +1,119 @@
+package health
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// Credentials are those that a cluster knows of. The authority keeps no record of what it has issued.
+type Credentials struct {
+	// Seen have connected in the last 30 days. They are in the order of their identities.
+	Seen        []Credential `json:"credentials"`
+	Revocations []Revocation `json:"revocations"`
+}
+
+// Credential is one file's.
+type Credential struct {
+	Identity string `json:"identity"`
+	Serial   string `json:"serial"`
+	// State is valid, revoked, expired or unadmitted.
+	State     string    `json:"state"`
+	Expires   time.Time `json:"expires,omitzero"`
+	Connected bool      `json:"connected"`
+	LastSeen  time.Time `json:"last_seen"`
+}
+
+// Revocation names a serial number, or else all that were issued to an identity up to some time.
+type Revocation struct {
+	Serial     string    `json:"serial,omitempty"`
+	Identity   string    `json:"identity,omitempty"`
+	IssuedUpTo time.Time `json:"issued_up_to,omitzero"`
+}
+
+// ListCredentials takes a status with detail.
+func ListCredentials(status *api.ClusterStatus, now time.Time) Credentials {
+	bySerial := map[[2]string]Credential{}
+	for _, n := range status.Nodes {
+		for _, h := range n.Credentials.GetHolders() {
+			key := [2]string{h.Identity, h.Serial}
+			was, is := bySerial[key], Credential{h.Identity, h.Serial, stateOf(status.Topology, h, now), timeOrZero(h.ExpiresUnix), h.Connected, timeOrZero(h.LastSeenUnixMs / 1000)}
+			if is.Connected = is.Connected || was.Connected; was.LastSeen.After(is.LastSeen) {
+				is.LastSeen = was.LastSeen
+			}
+			bySerial[key] = is
+		}
+	}
+	list := Credentials{slices.AppendSeq([]Credential{}, maps.Values(bySerial)), []Revocation{}}
+	slices.SortFunc(list.Seen, func(a, b Credential) int {
+		return cmp.Or(cmp.Compare(a.Identity, b.Identity), a.Expires.Compare(b.Expires), cmp.Compare(a.Serial, b.Serial))
+	})
+	for _, r := range status.Topology.GetRevoked() {
+		list.Revocations = append(list.Revocations, Revocation{r.Serial, r.Identity, timeOrZero(r.IssuedUpToUnix)})
+	}
+	return list
+}
+
+func timeOrZero(unix int64) time.Time {
+	if unix == 0 {
+		return time.Time{}
+	}
+	return time.Unix(unix, 0).UTC()
+}
+
+func stateOf(top *api.Topology, h *api.Holder, now time.Time) string {
+	switch id, _ := pki.ParseIdentity(h.Identity); {
+	case pki.HolderRevoked(top.GetRevoked(), h):
+		return "revoked"
+	case h.ExpiresUnix != 0 && h.ExpiresUnix < now.Unix():
+		return "expired"
+	case topology.Doubts(top, id, h.Serial):
+		return "unadmitted"
+	}
+	return "valid"
+}
+
+func (c Credential) cells(layout string) []string {
+	expires := ""
+	if !c.Expires.IsZero() {
+		expires = c.Expires.Format(layout)
+	}
+	return []string{c.Identity, c.Serial, c.State, expires, fmt.Sprint(c.Connected), c.LastSeen.Format(layout)}
+}
+
+// WriteCSV leaves out the revocations.
+func (l Credentials) WriteCSV(w io.Writer) error {
+	rows := [][]string{{"identity", "serial", "state", "expires", "connected", "last_seen"}}
+	for _, c := range l.Seen {
+		rows = append(rows, c.cells(time.RFC3339))
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+func (l Credentials) String() string {
+	var b strings.Builder
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "IDENTITY\tSERIAL\tSTATE\tEXPIRES (UTC)\tCONNECTED\tLAST SEEN (UTC)")
+	for _, c := range l.Seen {
+		fmt.Fprintln(table, strings.Join(c.cells(time.DateTime), "\t"))
+	}
+	_ = table.Flush() // a Builder takes all
+	for _, r := range l.Revocations {
+		if r.Serial != "" {
+			fmt.Fprintf(&b, "Revoked: the serial number %s\n", r.Serial)
+		} else {
+			fmt.Fprintf(&b, "Revoked: %s, as issued up to %s UTC\n", r.Identity, r.IssuedUpTo.Format(time.DateTime))
+		}
+	}
+	return b.String()
+}

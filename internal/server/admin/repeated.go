@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+// settleTime checks the time of a removal or an erasure, and brings it back to now if the caller's clock is a little ahead.
+// Stations send a restored cluster what they had heard on both sides of the first one. With today's time, a removal
+// would lose the meter's last readings, and an erasure those of the next customer. So a cluster that is shut asks for the time.
+func settleTime(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) error {
+	const mostAhead = time.Minute
+	recall, restore := topology.Recall(top)
+	switch at := time.UnixMilli(r.AtUnixMs); {
+	case r.AtUnixMs == 0 && restore != nil && !restore.Finished && !r.KeepSettings:
+		return status.Error(codes.FailedPrecondition, "nothing was changed, since a restored cluster must know when this was first done: give --at the time that the admin log has, or 'now' if it is new")
+	case r.AtUnixMs == 0:
+		return nil
+	case restore == nil || r.KeepSettings:
+		return status.Error(codes.InvalidArgument, "a time is only for a removal or an erasure after the restore of a backup of level 5: leave it out")
+	case at.Unix() < int64(recall.SinceS):
+		return status.Errorf(codes.InvalidArgument, "the backup is of %s, so it already has what was done at %s: check that time and its zone",
+			time.Unix(restore.BackupUnix, 0).UTC().Format(time.RFC3339), at.UTC().Format(time.RFC3339))
+	case at.After(now.Add(mostAhead)):
+		return status.Errorf(codes.InvalidArgument, "%s is in the future: check that time and its zone", at.UTC().Format(time.RFC3339))
+	}
+	r.AtUnixMs = min(r.AtUnixMs, now.UnixMilli())
+	return nil
+}

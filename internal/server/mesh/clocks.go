@@ -1,0 +1,66 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// mostDrift is one part in how many two monotonic clocks may differ in rate. NTP slews each by at most half of that.
+const mostDrift = 1000
+
+// peerClock is what one connection has shown of a peer's clocks. A message's delay can only make
+// them seem earlier than they are, so the quickest message counts, and every reading is a lower bound.
+type peerClock struct {
+	known   bool
+	heardAt time.Duration
+	// ahead is its monotonic clock less this node's, and zero its time of day when that clock began.
+	ahead time.Duration
+	zero  time.Time
+}
+
+const clocksBytes = 17
+
+func appendClocks(now time.Duration, wall time.Time) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{clocks}, uint64(now)), uint64(wall.UnixNano()))
+}
+
+func (c *peerClock) hear(now time.Duration, body []byte) {
+	sent := time.Duration(binary.LittleEndian.Uint64(body[1:]))
+	ahead := sent - now
+	if c.known {
+		ahead = max(ahead, c.ahead-(now-c.heardAt)/mostDrift)
+	}
+	*c = peerClock{true, now, ahead, time.Unix(0, int64(binary.LittleEndian.Uint64(body[9:]))).Add(-sent)}
+}
+
+func (l *link) peerClock() peerClock {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clock
+}
+
+// OwnTime takes a reading of a peer's Process.Now, from a message that is being delivered. It returns this node's at that moment, or a later one.
+func (m *Mesh) OwnTime(peer uint32, reading time.Duration) time.Duration {
+	now := m.cfg.Process.Now()
+	if l := m.link(peer); l != nil {
+		if c := l.peerClock(); c.known {
+			return min(now, reading-c.ahead)
+		}
+	}
+	return now
+}
+
+// TimesOfDay returns the earliest and the latest that this node and the peers which it hears show now.
+func (m *Mesh) TimesOfDay() (earliest, latest time.Time) {
+	now, wall := m.cfg.Process.Now(), m.cfg.Process.Wall().Round(0)
+	var least, most time.Duration
+	for _, l := range *m.links.Load() {
+		if c := l.peerClock(); c.known && now-c.heardAt < timing.Deadline {
+			ahead := c.zero.Add(now + c.ahead).Sub(wall)
+			least, most = min(least, ahead), max(most, ahead)
+		}
+	}
+	return wall.Add(least), wall.Add(most)
+}

@@ -1,0 +1,134 @@
+package secondpass
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/unexplained"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/peers"
+)
+
+// A copy whose address is damaged may lie in any shard, and nothing but its repair ties it to new keys. So a pass for
+// keys does not move on until every shard's log says that it owes them a sweep. A sweep reads all of its own shard's
+// unexplained reports, once for all the keys that have come since the last began.
+
+// longestWait between two sweeps leaves them most of a day's history.
+const longestWait = 4 * time.Hour
+
+var errNotStored = errors.New("a shard has not stored that it owes a sweep")
+
+// putOffSweeps keeps them to a tenth of the time where keys come all day. One that has begun goes on.
+func (w *Worker) putOffSweeps(worked time.Duration) {
+	now := w.Process.Now()
+	w.sweepAt = min(max(w.sweepAt, now)+restFactor*worked, now+longestWait)
+}
+
+// isNews reports whether a pass is for keys that the other shards may not have heard of.
+func (o *owed) isNews() bool { return o.Cause == passes.NewKeys && o.Advances == 0 }
+
+// callForSweeps tells every shard of the round's new keys.
+func (r *round) callForSweeps(ctx context.Context) error {
+	var addrs []uint32
+	forAll := false
+	for _, o := range r.owed {
+		if o.isNews() {
+			addrs, forAll = appendAddrs(addrs, o.Addrs), forAll || o.ForAll
+		}
+	}
+	if forAll || len(addrs) > passes.MostAddrs {
+		addrs = nil
+	} else if len(addrs) == 0 { // a split has given them to the other child
+		return nil
+	}
+	led := map[uint32][]uint32{}
+	for _, shard := range r.Router.Map().Live() {
+		id := r.Router.Leader(shard).Node
+		led[id] = append(led[id], uint32(shard))
+	}
+	for _, id := range slices.Sorted(maps.Keys(led)) {
+		if _, err := peers.Ask(ctx, r.Peers, id, control.PeerClient.SearchAgain, &control.SearchAgainRequest{SweepShards: led[id], SweepAddrs: addrs}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// oweSweeps answers such a call once all of its shards have applied it.
+func (w *Worker) oweSweeps(ctx context.Context, request *control.SearchAgainRequest) (err error) {
+	type note struct {
+		shard *hosted.Shard
+		term  hosted.Term
+		mark  uint64
+	}
+	addrs, notes := appendAddrs([]frame.NwkAddr(nil), request.SweepAddrs), make([]note, len(request.SweepShards))
+	for i, shard := range request.SweepShards {
+		h, n := w.Replicas.Get(int(shard)), &notes[i]
+		if h == nil {
+			return errNotStored
+		}
+		n.shard = h.Shard
+		if n.term, err = n.shard.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) { n.mark = l.OweSweep(addrs) }); err != nil {
+			return err
+		}
+	}
+	for until := w.Process.Now() + timing.Hold; len(notes) > 0; {
+		n, stored := notes[0], false
+		if _, err := n.shard.SecondPass.Lead(ctx, n.term, func(l leader.SecondPass) { stored = l.Stored(n.mark) }); err != nil {
+			return err
+		}
+		if stored {
+			notes = notes[1:]
+		} else if w.Process.Now() > until || !loop.Sleep(ctx, w.Process, offerEvery) {
+			return errNotStored
+		}
+	}
+	return nil
+}
+
+// sift leaves out the groups that only a sweep has come across, and that nothing ties to its
+// keys. Their candidates would just fail again. It works for half of the time, as a scan does.
+func (r *round) sift(ctx context.Context, groups []unexplained.Group) []unexplained.Group {
+	const slice = 2 * time.Millisecond
+	if len(r.swept) == 0 {
+		return groups
+	}
+	defer r.workedSince(r.Process.Now())
+	var addrs []frame.NwkAddr
+	for _, o := range r.owed {
+		if o.Cause == passes.Sweep {
+			addrs = append(addrs, o.Addrs...)
+		}
+	}
+	wanted := map[string]bool{}
+	for _, u := range slices.Concat(r.newest, r.keyed, r.late) {
+		wanted[string(u.Report)] = true
+	}
+	suspects, rebuiltAt, began := unexplained.NewSuspects(addrs), r.Pool.AddressTest(), r.Process.Now()
+	return slices.DeleteFunc(groups, func(g unexplained.Group) bool {
+		if r.Process.Now()-began >= slice {
+			for loop.Sleep(ctx, r.Process, slice) && !r.hasTime() {
+				loop.Sleep(ctx, r.Process, lookEvery)
+			}
+			began = r.Process.Now()
+		}
+		var copies []record.Report
+		for _, u := range g {
+			if _, shown := r.shownBy(u); wanted[string(u.Report)] || suspects.HasLike(shown) || slices.ContainsFunc(r.sendersOf(u), suspects.Has) {
+				return false
+			}
+			copies = append(copies, u.Report)
+		}
+		return ctx.Err() != nil || !rebuiltAt(copies, suspects.Has)
+	})
+}

@@ -1,0 +1,13 @@
+package semtech
+
+import "github.com/tidwall/gjson"
+
+// CameLate reports whether the JSON of a TX_ACK says that its downlink missed its time.
+//
+// The packet forwarder says TOO_LATE only in the last milliseconds before that time. Its queue (jit_enqueue)
+// subtracts without a sign, so a time that has passed seems over an hour ahead, and gets TOO_EARLY.
+// A downlink that is really too early would have to come minutes before its time.
+func CameLate(txAck []byte) bool {
+	refusal := gjson.GetBytes(txAck, "txpk_ack.error").Str
+	return refusal == "TOO_LATE" || refusal == "TOO_EARLY"
+}
