@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-: "${PROFILE:=lean}" "${METERS:=27000000}" "${RATE:=30000}" "${CORES:=4}" "${KILL_AT:=10s}" "${SEED:=$RANDOM}" "${RESULTS:=dist/benchmarks}"
+: "${PROFILE:=full}" "${METERS:=27000000}" "${RATE:=30000}" "${CORES:=4}" "${KILL_AT:=10s}" "${SEED:=$RANDOM}" "${RESULTS:=dist/benchmarks}"
 
 # record LABEL FIELDS COMMAND... keeps the command's result, and prints some of
 # it. A run that breaks a promise is printed too, and fails the script at the end.
@@ -11,6 +11,7 @@ failed=0
 record() {
 	local label=$1 fields=$2 file=$RESULTS/$1-$SEED${PROGRAM:+-${PROGRAM##*/}}.json ok=true
 	shift 2
+	recorded=$file
 	"$@" >"$file" || { ok=false failed=1; }
 	jq -c --arg run "$label" --argjson seed "$SEED" --argjson ok $ok \
 		"{\$run, \$seed, \$ok, $fields} | map_values(if type == \"number\" then . * 1000 | round / 1000 else . end)" "$file"
@@ -31,6 +32,17 @@ bench_main() {
 	done
 	play main 'profile, meters, payloads: (env.PAYLOADS // "water"), by_type, earlier, earlier_delivered, earlier_s, wrong, duplicates, clean_missed, acked_unresolved, failed_tag_trials, failover_ms' \
 		storm 30s "${flags[@]}" ${SURPRISE:+--surprise "$SURPRISE" --surprise-only-lost} ${MODEL:+--model "$MODEL"}
+}
+
+# bench_plain leaves out the first SETTLE seconds, in which the price of a trial finds its level. The budget is
+# in its steady state if the trials that are charged after that are within those that are earned.
+bench_plain() {
+	local settle=${SETTLE:-180} crc=--received-crc
+	[[ -z ${STOCK:-} ]] || crc=
+	PROFILE=plain play "plain-${MODEL:-bytes}${STOCK:+-stock}" "wrong, duplicates, clean_missed, acked_unresolved, failover_ms, by_interval: [.timeline[] | 1000 * .recovered / ([.no_clean_copy, 1] | max) | round / 10]} +
+		([.timeline[] | select(.t_s > $settle + 1)] | {settled_share: ((map(.recovered) | add) / (map(.no_clean_copy) | add)),
+		charged_trials: (map(.failed_mic_trials) | add), earned_trials: (0.1134 * (.[-1].t_s - $settle))}) + {" \
+		regional-storm 8m --payloads "${PAYLOADS:-water}" --model "${MODEL:-bytes}" --fopts 0.43 $crc --kill-at "$((settle + 60))s" --timeline "${INTERVAL:-30s}" --serve-flags="${SERVE_FLAGS:-}"
 }
 
 # apart runs a command in a network namespace of its own, where it may drop packets.
@@ -80,6 +92,15 @@ bench_lateimport() {
 	done
 }
 
+bench_shared() {
+	go build -o bin/shared ./benchmarks/shared
+	local outage
+	for outage in 0s 20s; do
+		record "shared-outage-$outage" 'frames_per_s, cores, idle_cores, peak_mb, relay_p50_ms, relay_p99_ms, drain_s' \
+			bin/shared bin/reweave --seed "$SEED" --duration "${DURATION:-60s}" --outage "$outage"
+	done
+}
+
 bench_rejoin() {
 	go build -o bin/rejoin ./benchmarks/rejoin
 	record rejoin "register_s, restart_s, rebuild_s, $usual" \
@@ -90,6 +111,56 @@ bench_absence() {
 	go build -o bin/rejoin ./benchmarks/rejoin
 	record absence "service_s, caught_up_s, $usual" bin/rejoin "${PROGRAM:-bin/reweave}" --scenario storm --absence "${ABSENCE:-3m}" \
 		--profile "$PROFILE" --seed "$SEED" --meters "$METERS" --rate "$RATE" --cores-per-node "$CORES"
+}
+
+# bench_disaster prints every figure of its one run.
+bench_disaster() {
+	go build -o bin/disaster ./benchmarks/disaster
+	record disaster '} + . + {' bin/disaster "${PROGRAM:-bin/reweave}" --profile "$PROFILE" --seed "$SEED" --meters "$METERS" --rate "$RATE" --stations $((RATE * 3 / 50)) \
+		--cores-per-node "$CORES" --payloads "${PAYLOADS:-water}" --age "${AGE:-15m}" --serve-flags="${SERVE_FLAGS:-}" ${PLACE:+--place "$PLACE"} ${POSTGRES:+--postgres "$POSTGRES"}
+}
+
+# bench_outage runs each of CASES, and gives each share in points below that of the case "live".
+bench_outage() {
+	go build -o bin/outage ./benchmarks/outage
+	local name live=null
+	local -A flags=(
+		[live]='--meters 200000 --speedup 22.5 --live 30s'
+		[hour]='--meters 100000 --outage 1h --speedup 15'
+		[day]='--meters 5000 --outage 24h --speedup 90'
+		[gap]='--meters 200000 --gap 72h --speedup 22.5 --live 20s'
+		[rejoin]='--meters 100000 --rejoin 20s --speedup 45 --live 40s'
+		[fleet]="--meters $METERS --stations $((METERS / 15000)) --outage ${OUTAGE:-5m}"
+	)
+	for name in ${CASES:-live hour day gap rejoin hour-kill day-kill}; do
+		# shellcheck disable=SC2046,SC2086 # these are lists of flags
+		record "outage-$name" "profile, wrong, duplicates, clean_missed, acked_unresolved, deliver_p99_ms, cpu_us_per_report, player_late_p99_ms} + .outage +
+			{points_below_live: (if $live then 100 * ($live - .outage.recovered) else null end)" \
+			bin/outage "${PROGRAM:-bin/reweave}" --profile "$PROFILE" --seed "$SEED" --cores-per-node "$CORES" --payloads "${PAYLOADS:-water}" \
+			--serve-flags="${SERVE_FLAGS:-}" ${flags[${name%-kill}]} $([[ $name != *-kill ]] || echo --kill-at "$KILL_AT") ${OUTAGE_FLAGS:-}
+		[[ $name != live ]] || live=$(jq .outage.recovered "$recorded")
+	done
+}
+
+# bench_answers runs each of CASES. One whose name ends in -unmodified has today's meters, and no forwarder.
+bench_answers() {
+	go build -o bin/answers ./benchmarks/answers
+	local name fleet="--meters $METERS --rate $RATE --stations $((RATE * 3 / 50)) --shares ${SHARES:-1}"
+	local -A flags=(
+		[quiet]=''
+		[normal]='--rate 1000 --stations 60'
+		[storm]='--rate 1000 --stations 60 --scenario storm'
+		[node-kill]="--rate 2000 --stations 120 --scenario regional-storm --kill-at $KILL_AT"
+		[forwarder-kill]="--rate 2000 --stations 120 --scenario regional-storm --kill-forwarder-at $KILL_AT"
+		[fleet]="$fleet --scenario regional-storm"
+		[fleet-kill]="$fleet --scenario regional-storm --kill-at $KILL_AT --kill-forwarder-at 20s"
+	)
+	for name in ${CASES:-quiet normal normal-unmodified storm storm-unmodified node-kill forwarder-kill}; do
+		# shellcheck disable=SC2046,SC2086 # these are lists of flags
+		record "answers-$name" 'wrong, duplicates, clean_missed, cpu_us_per_report, player_late_p99_ms} + .answers + {' \
+			bin/answers "${PROGRAM:-bin/reweave}" --profile "$PROFILE" --seed "$SEED" --cores-per-node "$CORES" --payloads "${PAYLOADS:-water}" --duration "${DURATION:-30s}" \
+			--serve-flags="${SERVE_FLAGS:-}" --round-trip "${ROUND_TRIP:-250ms}" ${flags[${name%-unmodified}]} $([[ $name != *-unmodified ]] || echo --profile plain --shares 0)
+	done
 }
 
 bench_peak() {
