@@ -11,7 +11,7 @@ work=${WORK:-$(mktemp -d)} shard=internal/core/shard
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
-cp "$root/$shard/replay_test.go" "$work/earlier/$shard"
+sed '/^\s*ChillInto(/d' "$root/$shard/replay_test.go" >"$work/earlier/$shard/replay_test.go"
 
 for tree in earlier this; do
   cd "$work/$tree/$shard"
