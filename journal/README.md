@@ -34,6 +34,10 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [history-on-the-cluster](history-on-the-cluster.md) | Each meter's last readings are a table in its shard's state. |
 | [sender-index](sender-index.md) | A frame with a damaged address finds its sender by an index of expected cipher text. |
 | [unpredictable-overload](unpredictable-overload.md) | The work that history wasted on fleets which it cannot predict, and what was removed. |
+| [backlogs](backlogs.md) | Repair at any counter. |
+| [plain-refund](plain-refund.md) | A refund for damaged MICs, and its proof. |
+| [plain-repair-risk](plain-repair-risk.md) | The repair of `plain` frames is paid from a seventh bucket, under the same cap. |
+| [plain-search](plain-search.md) | How `plain` frames are searched, and why some goals were missed. |
 
 ## The shard
 
@@ -82,10 +86,16 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [full-and-blocked-replicas](full-and-blocked-replicas.md) | A full replica asks the others what it may trim, and has a spare file for rewrites. |
 | [offsets-after-loss](offsets-after-loss.md) | After an accepted loss, offsets jump past the lost ones. |
 | [splitting-a-group](splitting-a-group.md) | A split is one entry of the parent's log. The children run from memory at once, and the parent keeps what could build them again. |
+| [a-lost-zone](a-lost-zone.md) | A zone's nodes are judged together when it is lost, and when it returns. |
 | [placement](placement.md) | Replicas are placed by a pure function that spans zones and moves little. |
 | [checkpoints-wait-for-backing](checkpoints-wait-for-backing.md) | No checkpoint passes an entry that too few replicas can apply. |
 | [named-histories](named-histories.md) | An accepted loss gives up nodes, and a cursor carries the name of its history. |
 | [shut-until-told](shut-until-told.md) | After a restore or an accepted loss, the cluster waits for its operator. |
+| [two-bad-disks](two-bad-disks.md) | The proof and the model for five voters. |
+| [five-replicas-and-keepers](five-replicas-and-keepers.md) | The quorum package, and what each feature still needs. |
+| [five-replicas](five-replicas.md) | Sizes, zones, and what had assumed three voters. |
+| [three-sites](three-sites.md) | What failed across sites, and why there is no synchronous archive. |
+| [keepers](keepers.md) | Every replica still applies, since a survivor must be able to lead every shard. |
 
 ## Storage and formats
 
@@ -100,6 +110,9 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [index-by-meter](index-by-meter.md) | A Bloom filter in each pack finds one meter's records. |
 | [pebble-for-shards](pebble-for-shards.md) | Pebble lost to the shard's own stores for kept frames, tombstones, the directory and the index. |
 | [backup](backup.md) | A backup is each shard's snapshot. |
+| [scheduled-backups](scheduled-backups.md) | Who encrypts a backup, how erasures are recorded, and when backups expire. |
+| [backup-key](backup-key.md) | Why only the authority gives the backups a key, and is sealed to no other. |
+| [resend](resend.md) | Stations send again what a backup lacks. |
 | [erasing-a-meter](erasing-a-meter.md) | An erased meter's records are withheld until they age out, and a backup holds no confirmed reading. |
 | [keys-on-disk](keys-on-disk.md) | The log, checkpoints and tables are encrypted under a key in the node's credential. |
 | [frozen-formats](frozen-formats.md) | Golden files hold each release to what earlier ones stored. |
@@ -139,7 +152,14 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [scaling-out](scaling-out.md) | The first runs on 24 nodes. |
 | [ten-times-fernmoor](ten-times-fernmoor.md) | 270M meters on 12 nodes, with history. |
 | [twenty-four-nodes](twenty-four-nodes.md) | Lists of wanted copies and fewer writes shorten the waits on 24 nodes, whose cost still misses its target. |
+| [idle-traffic](idle-traffic.md) | An idle node sends a quarter fewer packets, which still grow with the square of the nodes. |
+| [tools-at-27-million](tools-at-27-million.md) | Every command and forwarder was timed, and `tail --meter` and `meters export` were mended. |
 | [tools-at-ten-times](tools-at-ten-times.md) | Which tools grow faster than their input. |
+| [cheap-damaged-copies](cheap-damaged-copies.md) | The glimpse, and vector kernels. |
+| [short-rows](short-rows.md) | Rings and ledgers in short forms. |
+| [packed-rows](packed-rows.md) | Traces and listings lie in memory without their shared bits. |
+| [the-cost-of-the-new-features](the-cost-of-the-new-features.md) | Garbage had made the main job dearer again, and was halved. |
+| [answers-and-the-pulse](answers-and-the-pulse.md) | Stations keep step with the pulse. |
 
 ## Stations, consumers and outside systems
 
@@ -155,6 +175,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [kafka-and-partitions](kafka-and-partitions.md) | Kafka's cursors are a compacted topic, and PostgreSQL's rows go to any partition that covers them. |
 | [mixed-keys](mixed-keys.md) | The cluster refuses a pair of keys of which only one has changed. |
 | [meter-lists](meter-lists.md) | A doubtful row of a meter list is refused, and not guessed at. |
+| [external-ids](external-ids.md) | External ids lie in the cold archive. |
+| [no-app-s-key](no-app-s-key.md) | A stand-in serves for an AppSKey that is not held. |
 | [uncertain-times](uncertain-times.md) | A report says when its time is a guess. |
 | [link-to-a-network-server](link-to-a-network-server.md) | The link to a network server acts on answers, and not on silence. |
 | [partial-failures-in-sync](partial-failures-in-sync.md) | `sync` misses no device, and one part's failure stops no other. |
@@ -162,6 +184,14 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [mqtt-proof-and-fencing](mqtt-proof-and-fencing.md) | The forwarder tests a broker's queues, and its client ids fence a predecessor. |
 | [kafka-partial-losses](kafka-partial-losses.md) | Marks and anchors mend a transaction that Kafka has lost in part. |
 | [postgres-owners-and-jobs](postgres-owners-and-jobs.md) | The forwarder works with an owner's settings, and loading jobs go by offsets. |
+| [answers-in-time](answers-in-time.md) | A frame goes to the network server as soon as it verifies. |
+| [late-downlinks](late-downlinks.md) | How the agent knows of a late answer. |
+| [counting-retries](counting-retries.md) | A repeat is told from a late copy by its channel and station. |
+| [standbys](standbys.md) | How forwarders see each other. |
+| [http-and-evidence](http-and-evidence.md) | What an HTTP answer proves, and where a reading's evidence is kept. |
+| [a-days-spool](a-days-spool.md) | A spool that holds a day. |
+| [shared-agent](shared-agent.md) | One agent serves many gateways. |
+| [pacing-backlogs](pacing-backlogs.md) | The cluster gives stations turns. |
 
 ## Operators
 
@@ -205,6 +235,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | entry | outcome |
 |---|---|
 | [baseline](runs/baseline.md) | The first whole system, 96ee495, against which later ones are measured. |
+| [unmodified-fleet](runs/unmodified-fleet.md) | 27 million unmodified meters on three nodes. |
+| [five-replicas-and-sites](runs/five-replicas-and-sites.md) | Five replicas in the simulations, and across sites. |
 | [earlier-figures](runs/earlier-figures.md) | Figures from early commits that were not measured again. |
 | [separate-machines](runs/separate-machines.md) | The first checks on separate machines. |
 | [thirty-minutes](runs/thirty-minutes.md) | Thirty minutes at Fernmoor's load, and pulses that follow one node's clock. |
@@ -217,8 +249,17 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes of level 4 cost the main job. |
 | [seeds-after-the-fixes](runs/seeds-after-the-fixes.md) | New seeds after those fixes. |
 | [changed-tests](runs/changed-tests.md) | The tests that were changed with those fixes, and who checked them. |
-| [cold-sessions](runs/check-of-cold-sessions.md), [counters-and-figures](runs/check-of-counters-and-figures.md), [edges](runs/check-of-edges.md), [frame](runs/check-of-frame.md), [named-histories](runs/check-of-named-histories.md), [replication](runs/check-of-replication.md), [second-pass](runs/check-of-second-pass.md), [upgrade-and-answers](runs/check-of-upgrade-and-answers.md), [finds](runs/check-of-finds.md) | Independent attempts to break each part of level 5, with checks of the tests that it changed. |
+| [cold-sessions](runs/check-of-cold-sessions.md), [counters-and-figures](runs/check-of-counters-and-figures.md), [edges](runs/check-of-edges.md), [frame](runs/check-of-frame.md), [named-histories](runs/check-of-named-histories.md), [replication](runs/check-of-replication.md), [second-pass](runs/check-of-second-pass.md), [upgrade-and-answers](runs/check-of-upgrade-and-answers.md), [finds](runs/check-of-finds.md), [forwarders](runs/check-of-forwarders.md), [spool](runs/check-of-the-spool.md), [resend](runs/check-of-resend.md), [scheduled-backups](runs/check-of-scheduled-backups.md), [five](runs/check-of-five.md), [desk](runs/check-of-desk.md), [packed-rows](runs/check-of-packed-rows.md), [http-evidence-and-retries](runs/check-of-http-evidence-and-retries.md), [plain-repair](runs/check-of-plain-repair.md), [plain-risk](runs/check-of-plain-risk.md), [repair](runs/check-of-repair.md), [replicated-core](runs/check-of-replicated-core.md), [shared-agent](runs/check-of-the-shared-agent.md), [last-fixes](runs/check-of-the-last-fixes.md) | Independent attempts to break each part of level 5, with checks of the tests that it changed. |
 | [level-5-against-level-4](runs/level-5-against-level-4.md) | What the fixes of level 5 cost the main job. |
+| [main-job-after-the-glimpse](runs/main-job-after-the-glimpse.md) | The main job once damaged copies had been made cheap. |
+| [known-bugs-of-0.5](runs/known-bugs-of-0.5.md) | What became of each known bug of that release. |
+| [sixth-release-check](runs/sixth-release-check.md), [of-edges](runs/sixth-release-check-of-edges.md) | Every promise of release 0.6, and the independent check of it. |
+| [seeds-of-release-0.6](runs/seeds-of-release-0.6.md) | New seeds of both simulations, and what they found. |
+| [upgrade-to-level-5](runs/upgrade-to-level-5.md) | The upgrade from 0.5, and every release's data. |
+| [thirty-minutes-with-faults](runs/thirty-minutes-with-faults.md) | A mixed fleet of 27 million meters, for half an hour. |
+| [disaster-at-27-million](runs/disaster-at-27-million.md) | Every disk is lost, and no reading. |
+| [growth-on-twelve-machines](runs/growth-on-twelve-machines.md) | 270 million meters on separate machines. |
+| [figures-of-release-0.6](runs/figures-of-release-0.6.md) | Every run behind the manual's figures. |
 
 ## Bugs
 

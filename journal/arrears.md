@@ -28,9 +28,7 @@ A note takes 35 bytes, and only a session that had overdue readings at such a mo
 The tests found one more cause. A session counts the counters below its first reading as unheard, and did not take them back once it had been replaced.
 Two first guesses were wrong. A reading that came just after the last overdue one cleared nothing, though its interval had been too short. And counter 0 was not missed if it was due less than one new interval after the old session's last reading.
 
-What remains is `interval-changes-in-unused-session`. A note does not pass on to a third session, since the second's kept frames may be clearing it in another shard at that moment, and clearing it twice would hide readings that are truly missing.
-A [later check](bugs/interval-changes-in-unused-session.md) found that one rejoin is enough.
-A pending session with no interval stores no time of hearing, and so clears nothing for what it sent while it was pending.
+At first a note did not pass on to a further session. [That has been mended](bugs/interval-changes-in-unused-session.md).
 
 ## Rescued
 

@@ -1,5 +1,7 @@
 # Getting the network server's answer to the meter
 
+> The gathering of copies is superseded by [answers-in-time](answers-in-time.md).
+
 **Problem.** The agent and the forwarder both speak to the network server in one gateway's name. The
 answer must reach the real gateway, each frame should reach the server once, and a meter that
 missed its answer must get another.

@@ -83,4 +83,4 @@ The advice in `status`, of three shards a node and 3M sessions a shard, is a jud
 ## The pause, as a station sees it
 
 With three shards of 2.25M sessions, an acknowledgement first waited up to 1,439 ms. The logs of a run with one such shard put 740 ms in the entry that divides it, on one core, and 150 ms in all the rest.
-After the changes in [dividing a shard](dividing-a-shard.md) and [splitting a group](splitting-a-group.md), the same load [waited up to 653 ms](../docs/performance.md#splitting).
+After the changes in [dividing a shard](dividing-a-shard.md) and [splitting a group](splitting-a-group.md), the same load [waited up to 653 ms](runs/earlier-figures.md#splitting).

@@ -1,5 +1,7 @@
 # Bringing plain under the cap
 
+[A refund](plain-refund.md) now changes what some failures cost. The rest still holds.
+
 Plain is the default profile, and had its own buckets that priced a 2⁻³² trial at 2⁻⁵². Each stranger's frame cost 14.5 trials, so 0.1%
 of strangers meant 3.2 wrong deliveries a year, and forging 986. One false MIC at a far counter also silenced a meter for years.
 The whole budget buys 0.13 failed MIC trials a second, for the cluster.

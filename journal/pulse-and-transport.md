@@ -1,5 +1,7 @@
 # The pulse, and how stations talk
 
+> Stations now do send in step with the pulse: see [a later entry](answers-and-the-pulse.md).
+
 ## Problem
 
 A station offers about 50 reports a second, so a message holds one or two. At Fernmoor's load the cost

@@ -1,5 +1,7 @@
 # Rejoining on an old or empty disk
 
+[two-bad-disks.md](two-bad-disks.md) closes the argument for five voters, and corrects the rules for pre-votes and unanimous elections.
+
 ## The problem
 
 Raft assumes that a disk never forgets. Operators restore backups and replace disks, and a node
@@ -104,11 +106,12 @@ carries the sender's boot and its standing:
 | rule | reason |
 |---|---|
 | A vote or pre-vote is won by a majority of trusted voters, or by all voters, in each half of a joint membership. | Either set meets every earlier majority in a replica that has forgotten nothing. |
+| Any other vote than a trusted one counts only from a life that the candidate knew before its campaign. | Disks that go bad one after another must not add up to a unanimous vote. |
 | An intact replica's vote counts as a trusted one's. It is fenced like any other. | It has forgotten nothing. |
 | A mark shows a replica to be intact only beside a voter whose [roster](rosters.md) reaches back to it, and names no later life. | The replica may have run on another machine since. |
 | A leader that hears of a new boot lets its proposals finish, and has itself elected again. | That ends any term the replica has forgotten, and the leader's stale record of its log. It takes two round trips and two fsyncs. |
 | A voter grants one request a term, and the grant names the candidate's boot. | A candidate on an old disk must not win the same term twice. |
-| A replica that is asked for a pre-vote first stores the candidate's present term. | No vote that a bad disk forgot can then be for a term above that of the election that fences it. |
+| A replica that is asked for a pre-vote first stores the candidate's present term, and gives no further vote in it. | No vote that a bad disk forgot can then be for a term above that of the election that fences it. |
 | Voters change only through joint memberships, and each record holds the commit index. | An election under an outdated membership still needs a replica that knows better. |
 | Replicas with no leader tell each other of the last change that they applied. | The best log may lie with one that never heard of its promotion. |
 | A sole voter that restarts does not campaign if the group should have more. | Nobody could tell it that its disk is old. |

@@ -40,7 +40,7 @@ After a 5-minute outage of 100 stations at 2,000 readings a second, all 2,431 re
 
 ## What remains
 
-The manual lists the limits. The one that costs readings is [a lone copy with a damaged address](bugs/damaged-address-before-keys.md), which only a search of everything can tie to new keys. History does not predict backwards, so a frame behind its meter's counter gets only blind repair.
+The manual lists the limits. The one that cost readings was [a lone copy with a damaged address](bugs/damaged-address-before-keys.md), which a sweep now finds. History does not predict backwards, so a frame behind its meter's counter gets only blind repair.
 A rebuilt frame of a registered meter whose counter has jumped gets no pass, since no keys follow. It was dropped at half of the kept room, and now has as much as an intact one.
 
 [A check](runs/check-of-second-pass.md) then found and fixed five losses. Since then a late copy is searched again even if it is alone.

@@ -31,7 +31,7 @@ The first version began a hold in every new shard, since a shard also asks for o
 Recovery now waits for a person, and a busy station's spool lasts under three hours. A round of `sync` over 27M meters takes 7.5 at its default rate, so `--force` must exist: garbage can be corrected later, and an overflowed spool cannot.
 `restore`, `accept-loss`, `status`, the alert, each node's log and each refusal therefore say what is awaited.
 
-Stations are always admitted, since there are thousands and a frame needs its meter's key anyway. So are nodes. That remains as `loss-revives-stations-and-nodes`.
+Stations are always admitted, since there are thousands and a frame needs its meter's key anyway. So are nodes. That was [changed later](bugs/accept-loss-revives-barred.md).
 
 The testers' scripts that restore or accept a loss now run `credential admit --all` and `cluster recovered --yes --force` before they send. Their judgements are unchanged.
 

@@ -1,5 +1,7 @@
 # The station's spool
 
+*The format and the size are superseded by [a spool that holds a day](a-days-spool.md).*
+
 **Problem.** A report must survive the agent's death and hours with no uplink, on a gateway with
 little memory, flash that wears, and often no real-time clock. A busy station hears 50 frames a
 second, which is 460 MB of records a day, and nearly all are acknowledged within a second.

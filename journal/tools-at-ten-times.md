@@ -2,7 +2,7 @@
 
 **Question.** Does any tool grow faster than its input, and which is furthest from what a fleet ten times Fernmoor's would ask of it?
 
-    go test -tags integration ./internal/forward -run '^$' -bench Tools -benchtime 1x -timeout 40m -scale 10
+    go test -tags integration ./internal/forward -run '^$' -bench Tools -benchtime 1x -timeout 40m -meters 10000000 -readings 3000000
 
 The usual input is a million meters, and 300,000 clean readings that were heard three times. Forwarders clear those as a backlog, and `restore` reads them from PostgreSQL.
 The agent gets 50 frames a second for 10 s. Three nodes and every target ran on one machine, once at each size, at commit aa1207a.

@@ -19,3 +19,7 @@ A node goes by its own topology. One that has missed the end of the upgrade may 
 
 **Consumers' calls had the same hole,** as a model found that tested this fix. On real nodes, a late `Unregister` with no ticket removed a name that had been registered again, so nothing held its readings. It is now refused too.
 `Confirm` and `Settle` still need none. Every outside consumer makes those calls, and would stop at the upgrade, while a late one does harm only if its name is removed and registered again meanwhile. That is listed as `late-confirmation-without-ticket`.
+
+**That is fixed at level 5 too.** A shard remembers the names that it has removed, and marks a consumer that is registered under one. Only such a consumer needs a ticket to confirm or settle, since only it can be harmed.
+To demand one of every name would have stopped every outside consumer at the upgrade. To date a call by its connection would have needed no ticket at all, but a node would have had to hang up on such callers at each change of leader.
+`TestALateCallWithNoTicketLeavesANewRegistrationAlone` is now an ordinary test.

@@ -24,3 +24,10 @@ These were checked against the source of both clients:
 - A flagged stream from the same credential proves nothing in time: a replay may be a process's first stream, or go to another node.
 
 So the issue stays. `ReplayRequest` now has `passes_erased`, which this release's client sets, so that the first release which owes 0.5 nothing can require it.
+
+**A third attempt, at level 5, which was undone.** The clients of 0.5 are owed everything only until the upgrade is final. From then on, a replay without the flag fails if it comes to an erased reading, and names that reading, so that it can be settled.
+That also stops a client of 0.5, which would have been right. It loses nothing by that, and it takes a replay of the erased meter's own reading. To refuse every such replay in a shard that lists an erasure would have ended its subscriptions at most failovers.
+
+**Why it was undone.** A program that follows the manual of 0.5 must go on working after the upgrade is final too, unless its users gain. They gained nothing here: its subscription would end for good, after an erasure and a failover.
+A model that tested the change looked for another way to tell the two clients apart. A flagged stream on the same connection fails for the reason above, and so does a mark on the consumer's name, since a replay names no consumer.
+So the issue is listed again, with its expected failure.

@@ -18,3 +18,7 @@ No fix can find them: the survivor's disk and this admin's files are the same wh
 **Fixed later.** Older consumers and admins are now [refused until they are admitted](../shut-until-told.md). Stations and nodes remain, as `loss-revives-stations-and-nodes`.
 
 An `accept-loss` that was killed just after its call had repeated nothing, and the cluster could then be opened with a revoked station back. `cluster recovered` now repeats the record too, as `TestOpeningAClusterRepeatsTheRecordedRevocations` checks.
+
+**Ending.** Stations and nodes are now doubted too, and only the survivors are admitted at once. That adds two steps for the operator, but a forgotten step now refuses a credential where it used to revive one.
+A refused station loses readings once its spool is full, so `cluster recovered` refuses until each known station is admitted or revoked, and `status` goes on naming those that try to connect.
+Admitting the stations of the survivors' roster by default was rejected: a station that was stolen after the backup is in it. `TestAnAcceptedLossRevivesNoStationOrNodeThatAProgramRevoked` is the test.

@@ -18,3 +18,5 @@ The suggestion to try another replica for the whole export was not taken: only t
 
 **Tests.** `TestAnExportKeepsDamageOnlyIfItIsNeededAndNoReplicaHasTheBlock`, which replaces a test that expected zeros after a peer had merely failed to answer,
 and `TestABackupOfLostReadingsRestoresTheRestAndKeepsTheEarlierFile`.
+
+**The script.** Its copy opens the restored cluster. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

@@ -17,3 +17,8 @@ Letting the one that is behind go on would lose what it lacks instead. A fix mus
 The test now demands that the one behind applies the whole log, with no snapshot, and passed on 50 seeds of 50. `TestAnAcceptedLossKeepsWhatEitherDamagedSurvivorHas` covers whole nodes.
 
 **Open, as `damaged-survivors-elect-nobody`.** They may elect nobody if one's log is also known to be old, or has a gap, or if its disk stalls. `TestAnAcceptedLossJoinsTwoDamagedSurvivorsThatElectNobody` stages the last. The best log then goes on as before, and the other replica is set aside.
+
+**Fixed later.** A longer vouch would have covered only the stalled disk. Now the survivor that would begin the lineage, if it is damaged, makes all survivors with a log its electorate, and needs every vote (`consensus/convene.go`).
+A unanimous election needs no vouch, so a disk that is known to be old is no obstacle, and nor is a survivor that had no vote. There is no deadline and no falling back: a survivor that fails ends the attempt undone.
+A survivor with a gap first lends what follows it, and gives that up if nobody can fill the gap. The same rule keeps a sound survivor that is too far behind to fetch the log, which had also been set aside.
+The cost is that a stalled disk holds the group up for as long as it stalls. The tests are in `replica/simulation/convene_test.go`.

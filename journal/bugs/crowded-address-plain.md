@@ -25,3 +25,5 @@ For 1,024 meters in each of 1,024 shards, that is 0.00024, and 0.00073 with two 
 The failure overdraws one bucket by 360 trials, which leaves a credit of 280, and a pair needs 360 for its own bucket. With full buckets that takes over 960 meters.
 We tried a credit of 768 trials in place of 640, which is what two buckets need for 1,024 meters. The pair was then believed, but the cap's sum came to 0.0010003 with 1,024 shards and two restores, so the credit stays. A larger credit for small clusters alone [did more harm, and was undone](crowd-debt-stops-whole-shard.md).
 To undo the fix would put all overdrafts outside the sum again. `verify.TestACrowdsPairsAreBelievedAfterAStrangersFrame` is this case's expected failure.
+
+**Fixed at level 5.** [Such a crowd is refused](../crowded-addresses.md), also when meters return and when the upgrade is made final. Smaller ones are paid for by all the buckets together, and no bucket is overdrawn.

@@ -12,3 +12,8 @@
 The count and the cursors could be kept in a retained message. That was not tried.
 
 **Tests.** `TestARunThatEndsWaitsForTheBrokersCountOfDrops` passes. `TestADropJustBeforeAKillIsNoticed` is expected to fail.
+
+**Fixed for a kill too.** Each family's uncounted readings are named in a retained message, with the count before them. It goes on the same connection as they do, and ahead of them. Its spans have open ends, which the cluster closes, so it changes only about twice in an interval.
+The next run compares the count, and exits with 5 as its predecessor would have. A replay has a note of its own.
+
+Mosquitto 2.0.11 lets its count expire after 60 s, and any broker forgets it in a restart. Nothing can then say whether there was a drop, so the run names the readings in its log and goes on. To exit would have stopped forwarding after every long outage.

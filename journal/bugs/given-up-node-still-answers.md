@@ -15,3 +15,15 @@ A client also kept its old topology after the restore of a backup of level 4, wh
 
 **Open, as `lost-nodes-acknowledge`.** Two lost nodes that started while the survivor was down acknowledged 100 reports, which the cluster never had. Their disks are the same as after a plain outage of the third node, in which they must serve.
 A station could remember the histories that it has heard of, and refuse such nodes. That was not built, and would not help one that has heard from no survivor. `TestLostNodesAcknowledgeNothingWhileTheSurvivorIsDown` shows it.
+
+**Narrowed.** Each accepted loss is now in the list of barred nodes, which stations already save. A station refuses a node whose losses stop short of a sound node's. It is told even while it waits to be admitted.
+`TestAStationThatHasHeardOfALossRefusesTheLostNodes` restarts the station in between. Commands and readers do not check, since they are how an operator reads the lost nodes' data.
+
+**No fix exists for the rest.** Take two pasts. In one, nodes 2 and 3 lose power, then node 1 dies, and 2 and 3 return. In the other, a loss is accepted on node 1 before it goes down. If the station heard nothing from node 1 in between, then nodes 2 and 3 and the station have the same state in both, and get the same messages.
+Promise 4 has them acknowledge in the first, when their marks or the operator's vouch confirm their disks, so they do in the second.
+
+| tried on paper | why not |
+|---|---|
+| `accept-loss` waits until every station has heard | A gateway that is off would keep the cluster down, and one that is installed later has heard nothing either |
+| A station keeps each report until all three replicas have it | The outage of one node would then fill every busy spool in three hours |
+| Two nodes serve only on a lease from the third | That is a quorum of three |

@@ -17,4 +17,6 @@ To send the frame in the name of a gateway that never heard it was rejected, sin
 **The end.** It was wrong that the feed has no index by reading: its packs have a filter by session and counter, which `explain` uses. The new call `Feed.FindCopies` searches by that, in the reading's shard and its descendants, and the halving is gone.
 The expected failure ran against a mock of the feed, which would now prove nothing. So `TestAnOldReadingGoesByACopyFromAStationsBacklog` moved to `internal/forward`, where it runs on real nodes and has a split too.
 A copy whose address was damaged lies in any shard, and is not looked for, since every stranded reading would then search every feed. Until all nodes are upgraded the call may fail, and the reading then stays in doubt for a later `--replay`.
-The damaged address is listed as `damaged-address-strands-reading`, and `TestACopyWithADamagedAddressIsFound` is expected to fail.
+
+**Damaged addresses** (`damaged-address-strands-reading`) are now found by a second search, of all shards. It takes only the readings that are still stranded, those of all shards together, and runs beside the first search so as not to delay it.
+The count of searches under way was only ever lowered, so a replay could give up while one was running. `TestACopyWithADamagedAddressIsFound` has the forwarder deliver such a reading.

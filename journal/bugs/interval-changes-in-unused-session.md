@@ -5,5 +5,8 @@ Three real nodes played every chain of up to three events, out of a change of in
 
 **The cause.** A session's [arrears](../arrears.md) do not pass on to its successor.
 
-**Not fixed.** A fix seems to exist, and was not tried. The registry would pass on the notes of a session that has had no reading since. A session would then need any number of notes.
-And a replaced session must then clear only what its own counters account for, or it and its successor would clear the same readings, and hide some that are missing.
+**The fix,** at level 5. A session has any number of notes, up to 64 of a kind. Once a put has marked the old sessions as replaced, it gives their notes to the current one.
+Handing them over in the put itself would race with the old session's kept frames, since a current session clears a note to its end. A replaced one clears only what its own counters account for.
+A session that may be given notes remembers when it began, which also mends the pending session with no interval. A second change of interval used to drop the first one's note, and no longer does.
+
+`TestReadingsThatWaitedForARejoinsKeysAreNotMissing` has the stories, each also with one reading that never comes.

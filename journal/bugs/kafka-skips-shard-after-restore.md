@@ -9,3 +9,5 @@
 **The fix.** It is [the fix for `tail`'s stale cursor](restore-stale-cursor-skips.md): a reader that comes from a parent reads each child.
 
 **The test.** `TestAStaleCursorBelowAChildDoesNotPassOverIt`.
+
+**The script.** Its copy gives `--replicas 1`, and opens the restored cluster. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

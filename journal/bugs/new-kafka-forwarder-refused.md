@@ -9,3 +9,5 @@
 **Fix.** A forwarder knows that a name is unused if it has just registered it. At level 4 each shard also remembers whether a name has confirmed anything, which covers one that was registered ahead.
 
 **Test.** `TestANewStoreMayJoinAClusterThatIsInUse`.
+
+**The script.** Its copy gives `--replicas 1`. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

@@ -9,3 +9,5 @@
 **The fix.** After it has fetched a page, the round asks which device now stands just before it, and steps back until that is one which it has handled. Overlapping the pages was the first idea, but those of The Things Stack begin only at multiples of their size. The fix costs a second request for each page.
 
 **The test.** `metersync.TestDeletingDevicesHidesNoOtherFromARound`.
+
+**The script.** Its copy deletes the devices at the second page, however many calls came first. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

@@ -1,6 +1,6 @@
 # A pending session misses a mended header
 
-**Found** by a model that tested this round's fixes on e7e23713, as real processes. It came with [one of them](pending-follows-wrong-header.md).
+**Found** by a model that tested the latest fixes on e7e23713, as real processes. It came with [one of them](pending-follows-wrong-header.md).
 
 **How it shows.** `full` meters with a wrong port joined again, and their first uplinks had FOpts. The port was then mended, and the promotion of the pending sessions undid that. 90 of 100 clean frames stayed kept.
 

@@ -9,3 +9,5 @@
 **Fix.** A meter has only one reading in flight. One meter's backlog therefore costs a round trip a reading.
 
 **Test.** `TestAMetersNextReadingDoesNotOvertakeARefusedOne`.
+
+**The script.** Its copy gives `--lossy-broker`. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

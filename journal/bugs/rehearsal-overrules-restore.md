@@ -29,3 +29,5 @@ Likewise, a node whose topology file is corrupt has only its certificate to say 
 
 **Ending.** `cluster finalize` now [names](../named-histories.md) a restored cluster that has no name, and nodes of level 3 are no longer admitted. The time before that is `L12`.
 The expected failure demanded a refusal between two handshakes that are the same, byte for byte. `TestAFinalUpgradeNamesARestoreThatHadNoName` replaces it, on real nodes.
+
+**The script.** Its copy opens the restored cluster. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

@@ -1,6 +1,6 @@
 # A removed meter could not return with a pending session
 
-**Who found it.** A model that tested the core as real processes, late in the last round. The property test below found the second case.
+**Who found it.** A model that tested the core as real processes. The property test below found the second case.
 
 **How it showed.** A meter was imported again over three days after its removal, with its old session and a pending one. Every import left it "alone for a later session", and its frames expired.
 

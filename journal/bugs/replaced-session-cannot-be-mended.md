@@ -9,3 +9,5 @@
 **The fix.** It puts one that is live if something differs, and then marks it as replaced again. That begins its grace afresh, so a list with nothing new leaves it alone. `sync` cannot change its AppSKey. A put now drops such sessions' old expiries in one pass, where it made one for each.
 
 **The test.** `registry.TestAReplacedSessionCanBeMendedAndStaysReplaced`.
+
+**The script.** Its copy gives `--wrong-key`. Another model [judged that as strict](../runs/check-of-finds.md#the-adaptations).

@@ -9,5 +9,8 @@ Replacing the session cleared the name too, though its frames still waited. Besi
 
 **Test.** `TestAMeterStaysNamedWhileItsFramesWaitThoughItGetsAnotherSession` failed for each of the first two causes.
 
-**Not traced.** After those fixes, that story still gave no name in 4 of 57 runs on real nodes. No order of its steps showed that in the shard's rig. With version 1 its frames were delivered in 72 runs of 72, so it seems to concern the name alone.
-The test now sends a third frame after 10 s. That is milder than before, and should be undone once the cause is found.
+**The last cause.** That story still gave no name in 4 of 57 runs on real nodes, and for a while the test sent a third frame. A log of the leader's steps then showed it in the 36th run.
+The new session cleared the name, and only a search's first step brings a name back. When the put came while the search for the suspension was still running, there was no further first step.
+
+So clearing the name and finding it again was the wrong design. A trouble now remembers each session by its ID, and `key_in_doubt` ends only when one of those has a reading or ends.
+The memory of two matches is gone, and so is the third frame. The unit test looks at the name before any search has run, and failed for that.

@@ -4,7 +4,8 @@
 
 **Cause.** The put hands the new session three counts, once. The backlog is delivered in the replaced session's shard, which is usually another, and shards tell each other nothing.
 
-**Not fixed,** and nothing was tried. The counts fade over the next 128 counters. A repeated put could hand them over afresh if `describe` gave them for replaced sessions too, but only `sync` repeats its puts.
-The list could instead ask for the earlier sessions of the few meters that it shows.
+**The fix,** at level 5. A shard remembers which replaced sessions' counts have changed. Each second its leader passes those on along the meter's sessions, and then says so in the log, so a failover loses none.
 
-`TestABacklogClearsTheLossesThatAMeterTookIntoItsNextSession` is expected to fail, as `worst-keeps-filled-gap`.
+Asking for the earlier sessions when the list is shown lost: stale meters would crowd the true ones out of each shard's twenty, and the old counts would return once the replaced session's row was freed.
+
+`TestABacklogClearsTheLossesThatAMeterTookIntoItsNextSession` now waits for the list, and adds a second rejoin, a gap that a backlog shows, and restarts.

@@ -12,8 +12,13 @@ The set is those of `edges/` and `sets/fixed`. [finds.patch](finds.patch) has ev
 | `figures/deadline-alert-blind` | It failed, since such waits now have [a metric of their own](../bugs/deadline-alert-blind.md). Its copy `standstill-alert-blind` has taken its place in the set, and passes. |
 | `replica/last-good-copy-dropped` | It could not run, since only 785,950 of its 800,000 reports were acknowledged in 45 s. Alone and unchanged, on 220cfdf8, they took 20 s, and it passed. |
 | 20 that bear on later changes, on 220cfdf8 | All passed, with `known/L13-mosquitto-drops` among them. |
+| All 156, on d41f45e4 | All passed in one run, of 16 minutes. |
+| All 156, on 7628fd02 | All passed in one run, of 17 minutes. |
 
-So every script of the set has passed, but no single run passed whole, and none came after the fix of referrals below.
+Another model made those last two runs, on 14 shared cores. It ran no script again and adapted none further. It found that the patch gives exactly the copy that ran, and agreed with the verdicts below.
+Use the copy's own `sets/fixed`, since it names `standstill-alert-blind`:
+
+    ./run-all SOURCE ^edges/ $(cat sets/fixed)
 
 ## The adaptations
 
@@ -32,6 +37,18 @@ Two unchanged scripts now pass at an earlier guard, so each was also run once pa
 
 - `accept-loss-revives-barred` left the cluster shut. After `credential admit --all` and `cluster recovered`, the revoked consumer still read nothing, while the admin read all.
 - `newer-backup-after-older` ends when `restore` refuses. With the `--accept-repeats` that it asks for, the table got all 1,000 readings.
+
+## Fixes that had only been read
+
+The earlier checks had aimed no fault at these. Each ran on three real nodes, with d41f45e4 or that commit and the one fix.
+
+| fix | attempt | result |
+|---|---|---|
+| An owner's settings | The table had row-level security and a slow trigger, and its role had timeouts and unusual defaults. | The forwarder worked, but [`restore` failed](../bugs/restore-meets-statement-timeout.md). That is fixed. |
+| The loading job | The manual's text ran about 470 times on that table, through kills and pauses of two forwarders, kills of nodes, three splits, a restore, and the promotion of a standby that lacked over 1,500 rows. | In both runs, the table and the job had each of 7,300 readings once. |
+| Data that was set aside | 0.5 accepted a loss, once with a split that the survivor had missed, and was upgraded. Each node was then killed around its `cluster discard`, under load. | In both runs, no erasure was called complete while such a file remained. The other meters' readings all came once. |
+| The agent's relay | The server's first address was dead. It then moved while DNS was silent, turned slow, and moved again. | In one run, all 224 uplinks came once. Joins were lost while no server could be reached, and 2 and 6 more at the two moves, at two a second. None came twice. |
+| A wiped node's port | Nodes started empty with no `--listen`, on first, renewed, replacing and restored credentials. | All five joined. |
 
 ## New seeds
 

@@ -1,6 +1,6 @@
 # Figures from earlier commits
 
-These were not measured again on today's product. All but the disk's predate history, the packed feeds and the new admission, and are for `lean` with random payloads.
+These were not measured again on today's product. Those of [releases 0.4 and 0.5](#releases-04-and-05) come last. Of the others, all but the disk's predate history, the packed feeds and the new admission, and are for `lean` with random payloads.
 [performance.md](../../docs/performance.md) has today's.
 
 | setup | machines |
@@ -145,3 +145,145 @@ On paper, toward 1,000 nodes:
 
 Meters in different regions never share a transmission, so the simple answer well before any of these
 is one cluster for each region.
+
+## Releases 0.4 and 0.5
+
+The manual gave these until release 0.6. The frames are `lean`, and the setup is one machine unless a section says otherwise.
+
+### A storm, with a node killed
+
+`benchmarks/run.sh main` plays 30,000 packets a second from 27M water meters through 1,800 stations for 30 s. The meters send [real hourly totals](../../docs/recovery.md#with-history), and each has had two readings before.
+A storm damages copies everywhere, and one node is killed after 10 s. `PROFILE` and `PAYLOADS` choose the frames and the readings.
+
+These are three runs of release 0.5 with `lean` frames. Nothing was wrong, duplicated, lost or late. One run had 4,324 refusals among 2.7M reports, all of which were taken later.
+
+| measure | result |
+|---|---|
+| Readings that had no clean copy, and were delivered within 10 s | 94.0 to 94.1% |
+| Airtime for each delivered reading, against plain LoRaWAN | 0.69 |
+| Wait for a receipt, 99th percentile | 168 to 589 ms |
+| Wait for delivery, median | 76 to 84 ms |
+| Wait for delivery, 99th percentile | 294 to 653 ms |
+| Longest wait for a receipt around the kill | 0.47 to 0.63 s |
+| Slowest verdict | 5.3 s |
+| CPU of all nodes, for each report | 62 to 70 µs |
+| A node's peak memory | 9.8 GB |
+
+On release 0.4, `full` frames recovered 99.2% of water readings at an airtime of 0.68, and 72.2% of random payloads at 0.74.
+
+[recovery.md](../../docs/recovery.md) has the shares for other profiles and payloads, and the time that a search takes.
+
+### A surge, with a node lost
+
+`METERS=2000000 RATES=90000 DURATION=14s KILL_AT=5s benchmarks/run.sh surge` plays three times that storm, with a quarter of all receptions being noise. That is 355,000 reports a second, which leaves the two surviving nodes little CPU to spare.
+`FREEZE=1` freezes the node instead, and `CUT_OFF=1` cuts it off from its peers. These runs are of release 0.4, and refused no report.
+
+| the node is | payloads | runs | longest wait for a receipt | recovered | delivery, 99th percentile |
+|---|---|---|---|---|---|
+| Killed | Water | 3 | 0.46 to 0.65 s | 93.5 to 93.6% | 0.63 to 0.88 s |
+| Killed | Random | 3 | 0.55 to 0.62 s | 66.8% | 0.66 to 0.74 s |
+| Frozen | Water | 1 | 1.07 s | 93.7% | 1.04 s |
+| Frozen | Random | 1 | 1.28 s | 66.7% | 1.33 s |
+| Cut off | Random | 1 | 1.02 s | 66.8% | 1.58 s |
+
+On a machine that others slow down, [the same runs take seconds](../losing-a-node-in-a-surge.md).
+
+With `RATES=270000 DURATION=25s KILL_AT=2s`, the two nodes are offered nearly three times what they can take, and [refuse whole transmissions](../../docs/overload.md#refusing-whole-transmissions).
+In one run with water readings they delivered 96,000 to 108,000 a second, in each 5 s after the first.
+
+### A normal day
+
+`METERS=2000000 STREAMS=1 benchmarks/run.sh jetstream` plays 90,000 reports a second for 20 s. It sends the same messages to NATS JetStream, which has three replicas and `sync_interval: always`, and only stores them.
+
+| three runs | Reweave 0.4 | JetStream |
+|---|---|---|
+| CPU of all nodes, for each report | 28.0, 28.2 and 28.5 µs | 53 µs |
+| The same, against JetStream | 0.53, 0.53 and 0.54 | |
+| Wait for a receipt, 99th percentile | 114, 115 and 115 ms | 106 to 144 ms |
+| Wait for delivery, 99th percentile | 115, 116 and 118 ms | |
+| A node's peak memory | 0.93 GB | |
+
+Most of a wait is the node's [pulse](../../docs/architecture.md#the-pulse), which lasts 72 ms at this load. A smaller fleet gets a shorter pulse. If you would rather have short waits than spare CPU, start every node with `--pulse 20ms`.
+
+An idle node uses 0.037 of a core, with its stations and a consumer connected (`METERS=100000 benchmarks/run.sh idle`, three runs).
+
+### The most that three nodes take
+
+`METERS=2000000 benchmarks/run.sh peak` raises a normal day's rate until the nodes refuse. At these rates the load generator keeps the machine's other 20 cores busy, which slows the nodes too.
+
+Release 0.4 took 1,000,000 reports a second for 18 s with no refusal, and the 99th percentile of its receipts was 0.86 s (one run). It cannot sustain that on a slow host: offered 930,000 for 60 s, it took
+730,000 to 900,000 at first and 400,000 to 800,000 once it was far behind, and refused up to a quarter of the reports (three runs).
+
+So do not plan for more than 700,000 reports a second on three nodes of 4 cores. A report then costs 11 to 15 µs of CPU. Past the limit, stations keep what is refused and offer it again, and every promise holds.
+
+### Disk
+
+These are the bytes for one report on each replica, as `benchmarks/run.sh disk` measured them on release 0.4 or earlier. Writes are the block device's own count.
+
+| payloads | stored | written |
+|---|---|---|
+| Water readings, [over 30 minutes](thirty-minutes.md) | 67 | 153 |
+| [Random bytes](../bytes-on-disk.md) | 70 to 72 | About 170, calculated from a run of 3.4M meters |
+
+Radio details from stations add to both. So does a shortage of CPU: a node that uses nearly all its cores writes its feeds uncompressed, at about 190 bytes a report, and compresses them afterwards if it can within ten minutes.
+
+### Separate machines
+
+These runs of release 0.4 used virtual machines of 4 cores and 16 GB, whose network is a tunnel that takes over one of those cores. Their speeds differ by up to a factor of two. [benchmarks/README.md](../../benchmarks/README.md#separate-machines) has the commands.
+
+#### More nodes
+
+Here the same 24 machines ran as eight clusters of 3, and as one of 24. Each node had 500,000 water meters, and 6,250 packets a second of a regional storm. Each column is one run of 16 s, with a clean audit and nothing refused.
+A percentile is the median of those in each 4 s, with the worst in brackets.
+
+| | 3 nodes | 24 nodes |
+|---|---|---|
+| CPU of all nodes, for each report | 40 µs | 56 µs |
+| Wait for delivery, 99th percentile | 157 ms (166) | 185 ms (213) |
+| Wait for a receipt, 99th percentile | 121 ms (138) | 190 ms (203) |
+| Readings that had no clean copy, and were delivered | 92.4% | 92.3% |
+
+So at this load, allow 40% more CPU for each report on 24 nodes. Most of that is the cost of having 23 peers.
+
+On a normal day of 30,000 packets a second, three separate nodes had a 99th percentile of 145 ms for delivery and 130 ms for receipts, at 35 µs a report. That is one run of 20 s.
+
+#### Growing under load
+
+A cluster with 4M water meters [grew](../../docs/splitting.md) from 3 nodes and 12 shards to 12 nodes and 48 in 70 s, during a regional storm of 30,000 packets a second. Nothing was refused, and the audit was clean.
+The longest wait for a receipt was 1.5 s. The stations stayed on the first three nodes in that run. [The journal](../twenty-four-nodes.md) has every run.
+
+#### Long runs and large fleets
+
+Twelve nodes of 4 whole cores import 270M meters in 171 s. The runs below are older than release 0.4, and had a pulse of 20 ms.
+
+| run | result |
+|---|---|
+| [A normal day for 30 minutes](thirty-minutes.md), with 27M water meters on 3 nodes | The audits were clean, 90.6% of the readings with no clean copy were recovered, and memory stayed level. The 99th percentile of delivery was 30 to 60 ms longer than on one machine |
+| [270M water meters on 12 nodes](../ten-times-fernmoor.md), in a regional storm with a node killed | The nodes took about 500,000 of the 888,000 reports a second, in 15.1 GB each. With 4 whole cores each they took all, with waits of 2 to 3 s, but starved load machines spoilt the audit |
+| Overload on 24 nodes, against 6 | Each node took 74,000 to 78,000 reports a second, against 111,000 to 121,000 |
+
+### A node returns as another is lost
+
+In a storm, one of three nodes is away for 3 minutes, and returns as a second is killed. The nodes have 2 cores each on one AMD EPYC virtual machine, and each row is one run of release 0.4.
+
+    METERS=12000000 RATE=10000 CORES=2 benchmarks/run.sh absence
+
+| meters | packets a second | shards | every shard serves after | the node has caught up after | slowest verdict |
+|---|---|---|---|---|---|
+| 40,000 | 4,000 | 48 | 2.6 s | 7 s | 6.7 s |
+| 4M | 8,000 | 48 | 2.2 s | 14 s | 6.3 s |
+| 12M | 10,000 | 12 | 2.3 s | 19 s | 6.2 s |
+
+### Splitting
+
+This [splits](../../docs/splitting.md) three shards of 2.25M sessions, each of which is a twelfth of a fleet of 27M and takes a twelfth of its traffic:
+
+    reweave sim run --profile lean --scenario regional-storm --payloads water --meters 6750000 --shards 3 --rate 7500 --cores-per-node 4 --duration 10s --split-at 3s
+
+On release 0.4 the three splits took 3.3 s in all. The longest wait for an acknowledgement was 589 to 653 ms in three runs, two of them with `--earlier 0`. Nothing was refused, and the audits were clean.
+A replica that is writing the shard's checkpoint at that moment needs fresh memory for the children, and [can take over a second](../dividing-a-shard.md).
+
+### Tools
+
+[At ten times their usual input](../tools-at-ten-times.md), no tool's CPU grew more than 12.4 times. Each figure is from one run of release 0.4 or earlier.
+`explain` took 0.09 s, and an import of 10M meters took 96 s. A backlog of 3M readings took 14 s through `tail`. [forward.md](../../docs/forward.md) has the forwarders' speeds.

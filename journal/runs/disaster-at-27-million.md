@@ -1,0 +1,14 @@
+# The loss of every disk, with 27 million meters
+
+    AGE=2m SEED=4401 SERVE_FLAGS='--history-bytes 1GB' benchmarks/run.sh disaster
+
+This is one run of d41f45e4. Three nodes of 4 cores and the load had 18 cores of a virtual machine whose load average was 25 to 100.
+**It was scaled:** the backup was 2 minutes old, and not 15. No table was read. The run took 17 minutes, and about 33 GB of disk.
+
+The goal was met. Of 18.2M readings, no acknowledged one was lost, wrong or repeated, and the cluster was open 178 s after the loss. [The manual](../../docs/backup.md#how-long-it-takes) has the steps' times.
+
+- **Memory.** `restore` peaked at 704 MB, against 2.9 GB in release 0.5. Samples every 4 s lay between 200 and 670 MB, and did not rise from shard to shard. That is about 290 bytes for each session of one shard, so it follows the size of a shard, and was left.
+- **Catching up took 264 s more.** The stations sent 14.1M reports again, at about 70,000 a second, beside the outage's backlog and the live traffic. At that rate a backup of 15 minutes would add about 17 minutes, which was not run.
+- **Reports that were offered meanwhile waited up to 8.4 s** for their acknowledgements, and 7.2 s at the 99th percentile. The median was 135 ms. I did not trace that, and the load's own lateness was not recorded.
+
+An earlier run, with 5M meters and 5,600 readings a second, was open after 48 s and had caught up after 61 s. Its `restore` took 17 s and 179 MB.

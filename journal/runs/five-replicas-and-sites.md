@@ -1,0 +1,46 @@
+# Runs with five replicas, and across sites
+
+All ran on one shared machine. [Layouts](../../docs/layouts.md) has the last figures and their commands.
+
+## Simulations
+
+| simulation | first seeds | runs | failures |
+|---|---|---|---|
+| The replicas', with two bad disks | 52000000 | 10,000 | None |
+| The replicas', as the size changes | 52000000 | 10,000 | None |
+| The cluster's `TestFiveReplicas`, about a third of each kind | 51000000, 51001000, 51002000 | 1,807 | Three |
+
+The goal for the cluster's was 10,000, which takes about ten hours of one core. All of these ran before [the change to turns in an election](../three-sites.md), and the first 627 before that to the door.
+After it, 106 more runs of the cluster's from seed 51003000 passed, as did 500 of each of the replicas' from 53000000.
+
+- Seeds 51000175 and 51001087 said that the accounts called too many readings lost. The model had not counted the frames of a meter that overtakes its backlog. The first seed passes with that one line mended, and fails without it. The second could no longer be replayed, but had such a meter too.
+- In seed 51002121 of `two`, a slow disk of 16 MB filled with its log in a burst, and its node never became ready. The shard served on the others, and the node said that its disk was under the 20 MB that a shard needs. The log had [reserved room that nobody counted](check-of-five.md), which is mended.
+
+## Two of six nodes killed for 20 s
+
+| replicas | shards that took reports | refusals | slowest verdict | late verdicts |
+|---|---|---|---|---|
+| 3 | 18 of 24 | 24,059 | 25.6 s | 12 |
+| 5 | 24 of 24 | 0 | 5.2 s | 0 |
+
+The script's load program no longer compiled, so a copy was adapted in three calls whose signatures had changed. Its faults and its judgement are the same.
+
+## Real processes
+
+`TestAnyTwoOfFive` last waited 2.0 s for two paused nodes, 0.8 s for two killed, 1.4 s for two cut off, and 0.8 and 1.1 s for two wiped and two restored.
+Its limit began at 2 s, and is 3 s, since a station whose standby is the second silent node waits out both.
+
+`TestThreeSites -all-sites` last passed all 12 cases, two at a time, and no site's return cost over 1.3 s. The run before had four at a time on cores that woke up to 100 ms late.
+Two of its cases failed, both at 80 ms, with 2.06 to 2.13 s for cuts in one direction. [Three sites](../three-sites.md) has the earlier failures.
+The kernel had no netem, so a TUN device delayed the packets. A site without power is killed, loses its marks and sends no reset, but keeps its unsynced writes. `TestPowerLoss` drops those.
+
+## Cost
+
+Each cell has the µs of CPU for a report, and the 99th percentile of receipts in ms.
+
+| seed | 3 nodes | 5 nodes, 3 replicas | 5 nodes, 5 replicas |
+|---|---|---|---|
+| 1 | 78, 121 | 98, 122 | 119, 118 |
+| 2 | 79, 116 | 102, 116 | 113, 114 |
+| 3 | 77, 131 | 98, 126 | Cut short by a time limit |
+| 4, on shared cores | | 105, 162 | 123, 602 |
