@@ -37,8 +37,39 @@ With shares of different sizes, a standby displaces only forwarders whose shards
 
 In one run each of `benchmarks/run.sh answers`, the longest pause in answers was 972 ms when the forwarder was killed, and 871 ms when a node was.
 
-A waiting MQTT standby does not test the broker ahead, since it would not notice a restart with other settings.
+## MQTT's extra second
+
+[The release check](runs/sixth-release-check-of-edges.md#takeovers) found that MQTT took 2.4 to 2.9 s after a kill, and 5.0 to 5.3 s after a freeze. These are the steps that only MQTT has, against Mosquitto 2.0.11 over loopback, in four runs each:
+
+| ms | before | before, with the broker's `set_tcp_nodelay true` | now |
+|---|---|---|---|
+| The probe publishes its 5,000 messages | 387 to 821 | 131 to 178 | 146 to 186 |
+| It takes them back | 84 to 118 | 75 to 116 | 70 to 105 |
+| The plain connection, and the fence | 91 to 106 | 9 to 16 | 11 to 16 |
+
+So most of the time was neither work nor a wait that safety needs. Mosquitto leaves Nagle's algorithm on. Whenever it sent a packet that the forwarder does not answer, such as one of the probe's own messages, its `PUBACK`s waited 40 ms for the forwarder's delayed TCP acknowledgement.
+
+| considered | result |
+|---|---|
+| Set `TCP_QUICKACK` before each read. | Chosen. It changes no MQTT packet, and nothing in their order, so it can neither lose nor repeat a reading. It costs a system call for each read, and only Linux has it. |
+| Advise `set_tcp_nodelay true`. | It gains as much, but only for those who read the advice. |
+| Probe while waiting, and keep that connection to show that the broker has not restarted. | Not built. A login ends the connection that has the same client id (MQTT-3.1.4-3). So on a broker that takes the user's name for the id, each probe would cut off the active forwarder, and put readings in doubt. Where connections are limited, it would hold one that the active forwarder needs. And its 5,000 messages would share a subscriber's queue with live readings. |
+| Publish more of the probe at once. | The broker's Receive Maximum forbids that (MQTT-3.3.4-7). Mosquitto's is 20 by default. |
+| Publish readings while the probe runs, or probe with fewer messages. | Rejected. A broker that drops messages would lose readings. |
+
+One guess was wrong. Mosquitto's manual says that SIGHUP reloads `max_queued_messages`, which would make an early probe stale with no connection lost. But 2.0.11 kept its old limit when that was tried.
+
+`BenchmarkTakeover/mqtt` ran three times with each version, in turn, on three cores of an overloaded machine. Each figure is the worst of three takeovers.
+
+| seconds | killed | frozen |
+|---|---|---|
+| Before | 2.03, 1.71, 1.80 | 4.20, 4.20, 4.11 |
+| Now | 1.01, 0.99, 1.13 | 3.65, 3.46, 4.30 |
+
+The fix's first test passed without the fix. It waited until the socket stopped delaying, which the kernel's own timer brings about too. The test now looks at once.
 
 ## What is left
+
+An MQTT takeover still has about 300 round trips, of which 250 are the probe's 5,000 messages in windows of 20. By that count it misses 2 s if the broker is over about 3 ms away. That was not measured, since the machine's kernel lacks `netem`. A probe that publishes on several connections could shorten it, and was not tried.
 
 A forwarder's start asks every shard twice, and each call waits 5 s for one that has no leader. So a takeover should be about 10 s slower while a shard is down for good. That comes from reading, and was not measured.

@@ -112,17 +112,9 @@ func (b *Broker) open(ctx context.Context, clientID string, received func(*packe
 	}
 	dropUnsentOnClose(socket)
 	user := b.url.User.Username()
-	return openSession(ctx, socket, &packets.Connect{
+	return openSession(ctx, prompt{socket}, &packets.Connect{
 		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: clientID, CleanStart: true, KeepAlive: uint16(answerPatience / time.Second),
 		Username: user, UsernameFlag: user != "", Password: []byte(b.config.Password), PasswordFlag: b.config.Password != "",
 		Properties: &packets.Properties{ReceiveMaximum: new(uint16(maxInFlight))}, // so that a probe's messages must wait in the broker's queue
 	}, received)
-}
-
-// dropUnsentOnClose keeps the kernel from sending a closed connection's messages later, when they would follow newer ones.
-func dropUnsentOnClose(socket net.Conn) {
-	if secured, is := socket.(*tls.Conn); is {
-		socket = secured.NetConn()
-	}
-	_ = socket.(*net.TCPConn).SetLinger(0) // fails only if closed, as the login then does
 }
