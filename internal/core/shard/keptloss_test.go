@@ -295,3 +295,25 @@ func TestAFrameWhoseKeysCameInTimeOutwaitsALeaderThatIsHoursBehind(t *testing.T)
 		}
 	}
 }
+
+// A stranger's frames come to a meter's address faster than they are searched, so that station's search there is never over.
+func TestASearchThatAlwaysGetsNewFramesDoesNotStopAllExpiry(t *testing.T) {
+	r, m := (&rig{t: t, limits: Limits{FarWraps: 256}}).start(), newMeter(1, frame.Lean, 0)
+	stranger := m.clone()
+	m.NwkSKey[5]++
+	r.offer(r.heard(newMeter(2, frame.Lean, 0), 0, 0))
+	r.put(m)
+	r.leader.RetryRate = 10_000
+	for fcnt := range uint32(2400) {
+		if r.offer(r.heard(stranger, fcnt, 0)); fcnt == 100 {
+			r.put(newMeter(3, frame.Lean, 0))
+			r.wait(kept.AtMost + kept.Overtime)
+		}
+		r.run(40 * time.Millisecond)
+	}
+	first, end := r.state.kept.DuePositions()
+	if k := r.state.Kept(); k.Behind > 0 || k.Expired != 102 || end-first > 400 || !r.leader.RetriesBehind() {
+		t.Errorf("%d addresses are due: %+v", end-first, k)
+	}
+	r.checkFollower()
+}

@@ -19,12 +19,11 @@ import (
 // which no Window had. It goes on where it stopped. Stations take turns, and so
 // do each one's searches, so a hopeless one holds up no other.
 type farSearch struct {
-	job      *job
-	station  uint64
-	frames   []farFrame // none once it is over
-	turns    int
-	position uint64 // its address is not due before it
-	ofRound  bool
+	job     *job
+	station uint64
+	frames  []farFrame // in the order of their coming, and none once it is over
+	turns   int
+	ofRound bool
 }
 
 type farFrame struct {
@@ -32,6 +31,9 @@ type farFrame struct {
 	report record.Report
 	name   uint64
 	cause  searchCause
+	// position is one from which its address is due. Each frame has its own, since a
+	// search that always gets new ones is never over, and would keep all later addresses due.
+	position uint64
 	// failed counts its trials, and unpaid says that some were.
 	failed int
 	unpaid bool
@@ -155,16 +157,20 @@ func (s *farSearches) begin(j *job, r record.Report, cause searchCause) {
 		s.postpone(j, briefPause)
 		return
 	case at < 0:
-		fresh := &farSearch{job: j, station: station, position: s.dueEnd(), ofRound: ofRound}
+		fresh := &farSearch{job: j, station: station, ofRound: ofRound}
 		if ofRound { // a new frame's own step makes it due
 			s.markDue(j.addr, kept.InHand)
 		}
 		at, here.running, own.queue = len(here.running), append(here.running, fresh), append(own.queue, fresh)
+	case here.running[at].newest().position < s.dueEnd():
+		s.markDue(j.addr, kept.InHand)
 	}
 	one := here.running[at]
-	one.frames = append(one.frames, farFrame{report: slices.Clone(r), name: name, cause: cause})
+	one.frames = append(one.frames, farFrame{report: slices.Clone(r), name: name, cause: cause, position: s.dueEnd()})
 	s.recount(one, 1)
 }
+
+func (one *farSearch) newest() *farFrame { return &one.frames[len(one.frames)-1] }
 
 // takeOver reports whether a search has a frame already. If so, it will not end sooner than one for this cause would.
 func (one *farSearch) takeOver(name uint64, cause searchCause) bool {
@@ -224,7 +230,7 @@ func (s *farSearches) from() uint64 {
 	for _, own := range s.byStation {
 		for _, one := range own.queue {
 			if len(one.frames) > 0 {
-				first = min(first, one.position)
+				first = min(first, one.frames[0].position)
 			}
 		}
 	}
