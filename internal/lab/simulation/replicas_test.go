@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -59,9 +60,9 @@ type afterLeap struct {
 }
 
 type arrears struct {
-	entries            uint64
-	tries              int
-	countedAt, triedAt time.Duration
+	entries, put              uint64
+	tries                     int
+	countedAt, triedAt, putAt time.Duration
 }
 
 type applied struct {
@@ -145,8 +146,11 @@ func (c *cluster) checkCatchesUp(in hosted.Inspection) {
 	if tries := in.State.Kept().Tries; tries != owing.tries {
 		owing.tries, owing.triedAt = tries, c.Now()
 	}
+	if put := shard.LatestOwedPut(in.State); put > owing.put { // which has begun the work again
+		owing.put, owing.putAt = put, c.Now()
+	}
 	// A busy shard writes those entries sooner. It gets the rest of the time only while its tries go on.
-	gainsGround := owing.triedAt > 0 && c.Now()-owing.triedAt < 5*time.Second && c.Now()-c.leaptAt < 20*time.Second
+	gainsGround := owing.triedAt > 0 && c.Now()-owing.triedAt < 5*time.Second && c.Now()-max(c.leaptAt, owing.putAt) < 20*time.Second
 	if c.replicas.owing[after] = owing; owing.entries > mostEntries && !gainsGround {
 		c.fail("stuck: at index %d of shard %d, keys from before the last leap are still owed a try", in.Index, in.Shard)
 	}

@@ -68,10 +68,7 @@ func (s *Store) Tried(before uint64) {
 	tried := s.due[:before-first]
 	s.due, s.firstDue = s.due[before-first:], before
 	if handOn(tried, s.due) {
-		s.owed = 0
-		for _, d := range s.due {
-			s.owed = older(s.owed, d.stamp())
-		}
+		s.owed = oldestStamp(s.due)
 	}
 }
 

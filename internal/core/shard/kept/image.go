@@ -116,6 +116,8 @@ func (s *Store) Check() error {
 		return fmt.Errorf("kept frame %d is not in the first stretch, and would never expire", s.first)
 	case shares > s.stretchBytes():
 		return fmt.Errorf("stations have %d of %d bytes of kept frames", shares, s.stretchBytes())
+	case s.owed != oldestStamp(s.due):
+		return fmt.Errorf("kept frames age by the stamp %x, and the oldest that is due is %x", s.owed, oldestStamp(s.due))
 	}
 	return nil
 }
