@@ -1,6 +1,6 @@
 # A far search that always got new frames stopped all expiry
 
-**Found** while tracing [seed 87000446](../runs/more-seeds-of-release-0.6.md), in which searches held their places among the due addresses for seconds as frames joined them. That seed fails for another reason. Release 0.5 has the same code.
+**Found** while tracing [seed 87000446](../runs/more-seeds-of-release-0.6.md), in which searches held their places among the due addresses for seconds as frames joined them. That seed fails for another reason. Release 0.5 holds those places in the same way.
 
 **How it showed.** On the shard's rig, a station sent a stranger's frames to a meter's address faster than they could be searched. Some other meter was then imported, and 74 hours passed.
 After 2,400 frames, 2,402 addresses were due and no frame had expired. For as long as such traffic lasts under one leader, that list grows, and the shard's kept frames give back no room.
