@@ -60,8 +60,9 @@ spec:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
+          # Updates and evictions go by this probe, and traffic does not.
           readinessProbe:
-            httpGet: {path: /readyz, port: metrics}
+            httpGet: {path: "/readyz?settled", port: metrics}
             periodSeconds: 2
           livenessProbe:
             httpGet: {path: /healthz, port: metrics}

@@ -20,6 +20,12 @@ type Subject interface {
 	Problem() error
 }
 
+// Member is a Subject whose peers rely on it. /readyz?settled asks it, and an earlier release answers that as strictly.
+type Member interface {
+	// Unsettled says why no peer may be stopped although the program does its work, or is nil.
+	Unsettled() error
+}
+
 // Serve answers /metrics, /healthz and /readyz until stop is called. With no address it does nothing.
 func Serve(address string, subject Subject) (stop func(), err error) {
 	if address == "" {
@@ -29,6 +35,12 @@ func Serve(address string, subject Subject) (stop func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
+	server := &http.Server{Handler: pages(subject), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	go func() { _ = server.Serve(listener) }() // it ends with Close
+	return func() { _ = server.Close() }, nil
+}
+
+func pages(subject Subject) http.Handler {
 	const scrapesAtOnce = 4
 	metrics := sync.OnceValue(func() http.Handler {
 		// A compressor would take a megabyte of a gateway's memory, for a page of two kilobytes.
@@ -43,14 +55,16 @@ func Serve(address string, subject Subject) (stop func(), err error) {
 		metrics().ServeHTTP(w, r)
 	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := subject.Problem(); err != nil {
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		err := subject.Problem()
+		if member, is := subject.(Member); is && err == nil && r.URL.Query().Has("settled") {
+			err = member.Unsettled()
+		}
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
 	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	go func() { _ = server.Serve(listener) }() // it ends with Close
-	return func() { _ = server.Close() }, nil
+	return mux
 }

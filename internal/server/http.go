@@ -21,8 +21,18 @@ func (s *server) Metrics() prometheus.Gatherer {
 
 // Problem implements probe.Subject.
 func (s *server) Problem() error {
-	if n := s.node.Load(); n == nil || !n.Ready() {
+	if n := s.node.Load(); n == nil || !n.Serving() {
 		return errors.New("not ready: reweave status says why")
 	}
 	return nil
 }
+
+// Unsettled implements probe.Member.
+func (s *server) Unsettled() error {
+	if n := s.node.Load(); n == nil || !n.Ready() {
+		return errors.New("replicas are moving: stop no node")
+	}
+	return nil
+}
+
+var _ probe.Member = (*server)(nil)

@@ -26,8 +26,8 @@ type Observations struct {
 	Shards, Unreachable uint32
 	// Detour says that a go-between reaches the leaders for it.
 	Detour bool
-	// ReplicasReady says that it is a current voter of every group that is placed on it.
-	ReplicasReady bool
+	// Replicas has one for each group that is placed on it.
+	Replicas []Replica
 
 	Disk Disk
 	// Peers are all the other nodes of the topology, but the removed ones.
@@ -41,7 +41,9 @@ type Observations struct {
 type Assessment struct {
 	// Started says that it has been ready, and Ready that another node may be stopped.
 	Started, Ready bool
-	Door           Door
+	// Serving says that clients may use it. Unlike Ready, it lasts while the node gains replicas.
+	Serving bool
+	Door    Door
 	// Mustering says that the Door is Shut only until the shards have started, which is worth a station's wait.
 	Mustering bool
 	// MoveStations is how many it should send elsewhere now.
@@ -65,16 +67,17 @@ const fullRemembered = 5 * time.Second
 
 // Judge remembers what an Assessment needs of the past. Its zero value is a node that has just started.
 type Judge struct {
-	last     time.Duration
-	started  bool
-	grace    time.Duration // how much longer a shard may lack a leader, as one that changes hands does
-	muster   muster
-	door     door
-	disk     slowness
-	full     time.Duration // for how long its disk still counts as full
-	distance distance
-	crowding crowding
-	peers    map[uint32]Peer
+	last           time.Duration
+	started        bool
+	ready, serving grace
+	holdings       holdings
+	muster         muster
+	door           door
+	disk           slowness
+	full           time.Duration // for how long its disk still counts as full
+	distance       distance
+	crowding       crowding
+	peers          map[uint32]Peer
 }
 
 // Assess should be called every timing.Watch. The clock that gives now must leave
@@ -82,13 +85,8 @@ type Judge struct {
 func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	passed := min(now-j.last, timing.Watch*3/2) // one late look is not a lasting trouble
 	j.last = now
-	j.grace -= passed
-	if !o.ReplicasReady {
-		j.grace = 0
-	} else if o.Unreachable == 0 {
-		j.grace = timing.ChangeOfLeader
-	}
-	ready := j.grace > 0
+	ready := j.ready.judge(o.replicasReady(), o, passed)
+	serving := j.serving.judge(j.holdings.judge(o), o, passed)
 	j.started = j.started || ready
 	j.peers = judgePeers(j.peers, o, passed)
 
@@ -99,7 +97,8 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	if a.Mustering {
 		a.Door = Shut
 	}
-	a.Ready = ready && a.Door != Shut && !o.Stopping
+	a.Serving = serving && a.Door != Shut && !o.Stopping
+	a.Ready = ready && a.Serving
 	a.MoveStations = j.excessStations(o, passed)
 	j.full = max(0, j.full-passed)
 	if o.Disk.Full {

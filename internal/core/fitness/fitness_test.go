@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -16,7 +17,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	return &rig{Observations: Observations{Shards: 6, ReplicasReady: true, Peers: []uint32{2, 3}, Alive: map[uint32]*control.Beacon{2: {}, 3: {}}}}
+	return &rig{Observations: Observations{Shards: 6, Peers: []uint32{2, 3}, Alive: map[uint32]*control.Beacon{2: {}, 3: {}}}}
 }
 
 func (r *rig) look() *Assessment {
@@ -125,11 +126,11 @@ func TestOnlyALastingSlownessShedsLeaders(t *testing.T) {
 
 func TestANodeHandsOverOnlyOnceStartedAndToAFitPeer(t *testing.T) {
 	r := newRig()
-	r.ReplicasReady = false
+	r.Replicas = []Replica{{}}
 	if a := r.look(); a.Unfit != "starting" || a.Shed || a.Ready {
 		t.Errorf("starting: %+v", a)
 	}
-	r.ReplicasReady, r.Disk.Full = true, true
+	r.Replicas, r.Disk.Full = []Replica{{Current: true, Ready: true}}, true
 	if a := r.look(); a.Unfit != "full disk" || !a.Shed {
 		t.Errorf("with a full disk: %+v", a)
 	}
@@ -236,7 +237,7 @@ func TestOnlyANodeThatHearsAMajorityTellsStationsWhoIsLost(t *testing.T) {
 
 func TestANodeThatIsSlowToStartHandsOverToOneThatIsReady(t *testing.T) {
 	r := newRig()
-	r.ReplicasReady = false
+	r.Replicas = []Replica{{}}
 	if r.after(timing.Lull / 2).Shed {
 		t.Error("it sheds in a usual start")
 	}
@@ -283,6 +284,36 @@ func TestASiteThatIsCutOffSendsItsStationsAway(t *testing.T) {
 		r.Peers, r.Unreachable, r.Alive = c.peers, c.unreachable, map[uint32]*control.Beacon{2: {Unreachable: c.unreachable}}
 		if first, then := r.look().Door, r.after(timing.Patience).Door; first != c.first || then != c.then {
 			t.Errorf("%s: the door is %v, and then %v", name, first, then)
+		}
+	}
+}
+
+func TestANodeServesWhileItGainsReplicasButNotWhileItCatchesUp(t *testing.T) {
+	const active, dead = api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DEAD
+	behind := func(group int) Replica { return Replica{Group: group} }
+	current := func(group int) Replica { return Replica{Group: group, Current: true} }
+	ready := func(group int) Replica { return Replica{Group: group, Current: true, Ready: true} }
+	r := newRig()
+	for _, step := range []struct {
+		what           string
+		state          api.NodeState
+		replicas       []Replica
+		serving, ready bool
+	}{
+		{"it has restarted", active, []Replica{ready(0), behind(1)}, false, false},
+		{"it has yet to get a vote back", active, []Replica{ready(0), current(1)}, false, false},
+		{"it learns that it was marked dead", dead, nil, true, true},
+		{"it gets its share back", active, []Replica{ready(0), behind(1)}, false, false},
+		{"it has caught up", active, []Replica{ready(0), ready(1)}, true, true},
+		{"it gains a replica", active, []Replica{ready(0), ready(1), behind(2)}, true, false},
+		{"another node joins one of its groups", active, []Replica{current(0), ready(1), ready(2)}, true, false},
+		{"the gained replica falls behind", active, []Replica{ready(0), ready(1), behind(2)}, false, false},
+		{"that one moves away", active, []Replica{ready(0), ready(1)}, true, true},
+		{"and comes back", active, []Replica{ready(0), ready(1), behind(2)}, true, false},
+	} {
+		r.State, r.Replicas = step.state, step.replicas
+		if a := r.look(); a.Serving != step.serving || a.Ready != step.ready {
+			t.Errorf("%s: serving is %v, and ready is %v", step.what, a.Serving, a.Ready)
 		}
 	}
 }

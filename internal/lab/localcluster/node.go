@@ -64,7 +64,7 @@ var probe = http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Tim
 
 // Ready asks the node whether each of its replicas is a caught-up voter.
 func (n *Node) Ready() bool {
-	response, err := probe.Get("http://" + n.HTTP + "/readyz")
+	response, err := probe.Get("http://" + n.HTTP + "/readyz?settled")
 	if err != nil {
 		return false
 	}

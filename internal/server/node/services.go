@@ -55,6 +55,9 @@ func (n *Node) ClusterStatus(ctx context.Context) *api.ClusterStatus {
 // KeepDays keeps the accounts of past days until ctx ends.
 func (n *Node) KeepDays(ctx context.Context) { n.admin.KeepDays(ctx) }
 
+// Serving reports whether clients may use this node.
+func (n *Node) Serving() bool { return n.watcher.Assessment().Serving }
+
 // Ready reports whether another node may be stopped.
 func (n *Node) Ready() bool { return n.watcher.Assessment().Ready }
 

@@ -160,7 +160,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 	o := &fitness.Observations{
 		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
 		Busy: w.Intake.Level() == admit.Refuse, Stations: w.Intake.Streams(),
-		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), ReplicasReady: w.replicasReady(top),
+		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), Replicas: w.placedReplicas(top),
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas) || hosted.ReadsHang(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
 	}
@@ -177,20 +177,19 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 	return o
 }
 
-func (w *Watcher) replicasReady(top *api.Topology) bool {
+func (w *Watcher) placedReplicas(top *api.Topology) (placed []fitness.Replica) {
 	for group, placement := range topology.Groups(top) {
 		if !slices.Contains(placement.Nodes, w.ID) || !begun(w.Router.Map(), group) {
 			continue
 		}
-		h := w.Replicas.Get(group)
-		if h == nil {
-			return false
+		r := fitness.Replica{Group: group}
+		if h := w.Replicas.Get(group); h != nil {
+			s := h.Reported()
+			r.Current, r.Ready = s.Current || s.Ready, s.Ready && slices.Contains(s.Voters, replica.NodeID(w.ID))
 		}
-		if s := h.Reported(); !s.Ready || !slices.Contains(s.Voters, replica.NodeID(w.ID)) {
-			return false
-		}
+		placed = append(placed, r)
 	}
-	return true
+	return placed
 }
 
 // HandOver waits, for a bounded time, until this node leads nothing and its

@@ -1,0 +1,31 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+func TestNodesServeWhileTheyRebuildALostOnesReplicas(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.usualSync = 4, 4, 20*ms }, func(c *cluster) {
+		lost := c.anyMachine()
+		survivors := slices.DeleteFunc(c.active(), func(m *machine) bool { return m == lost })
+		lost.kill()
+		c.wait(c.deadAfter - time.Second)
+		var unsettled bool
+		c.await("the rebuild", patience, func() bool {
+			settled := true
+			for _, m := range survivors {
+				if !m.life.node.Serving() {
+					c.fail("node %d tells a load balancer to leave it out", m.id)
+				}
+				settled = settled && m.ready()
+			}
+			unsettled = unsettled || !settled // a rolling restart is told to wait
+			return unsettled && settled && topology.Find(c.topology(), lost.id).State == api.NodeState_NODE_STATE_DEAD
+		})
+	})
+}
