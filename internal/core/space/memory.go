@@ -47,6 +47,19 @@ func replicasByNode(top *api.Topology) map[uint32]int {
 	return replicas
 }
 
+// HeldReplicas counts the replicas of live shards that each node has, whether or not they are still placed on it.
+func HeldReplicas(cluster *api.ClusterStatus) map[uint32]uint32 {
+	held, groups, live := map[uint32]uint32{}, topology.Groups(cluster.Topology), topology.LiveShards(cluster.Topology)
+	for _, node := range cluster.Nodes {
+		for _, r := range node.Replicas {
+			if int(r.Group) < len(groups) && slices.Contains(live, groups[r.Group]) {
+				held[node.Id]++
+			}
+		}
+	}
+	return held
+}
+
 // MostReplicas returns how many replicas fit a machine's memory, given what the
 // present ones keep in use, or 0 if that is unknown. Shards are of a size.
 func MostReplicas(memory, used uint64, replicas int) uint32 {

@@ -155,7 +155,10 @@ func (o Operator) Replace(ctx context.Context, oldID uint32, address, zone strin
 	if _, err := o.Add(ctx, address, zone); err != nil {
 		return 0, err
 	}
-	return n.Id, o.Drain(ctx, oldID)
+	if err := o.Drain(ctx, oldID); err != nil {
+		return 0, fmt.Errorf("node %d has been added, but node %d is not draining: %w", n.Id, oldID, err)
+	}
+	return n.Id, nil
 }
 
 // isOtherMember tells a running member from an earlier try's newcomer, which is started only once the old node is leaving.

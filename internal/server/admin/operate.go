@@ -37,7 +37,7 @@ func (s Service) changeTopology(ctx context.Context, change *api.TopologyChange)
 	if err := s.checkSplit(ctx, change); err != nil {
 		return nil, err
 	}
-	if err := s.checkGrowth(change); err != nil {
+	if err := s.checkGrowth(ctx, change); err != nil {
 		return nil, err
 	}
 	if err := s.checkSpare(ctx, cmp.Or(change.GetRemove(), change.GetReplace().GetOld())); err != nil {
