@@ -2585,8 +2585,10 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Why the node did not answer. If set, the fields below are not.
+	// Why the node did not answer. If set, the fields below are not, except perhaps slow.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Set with error, if the node runs and only its status came too late.
+	Slow *SlowNode `protobuf:"bytes,220,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Every replica placed here is a trusted, caught-up voter.
 	Ready   bool    `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	Version string  `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
@@ -2692,6 +2694,13 @@ func (x *NodeStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetSlow() *SlowNode {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetReady() bool {
@@ -2946,6 +2955,60 @@ func (x *NodeStatus) GetForwarders() []*Forwarder {
 	return nil
 }
 
+// SlowNode is what a node has just told its peers unasked, as it does ten times a second.
+type SlowNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups that it leads.
+	Leads         []uint32 `protobuf:"varint,1,rep,packed,name=leads,proto3" json:"leads,omitempty"`
+	DiskFull      bool     `protobuf:"varint,2,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowNode) Reset() {
+	*x = SlowNode{}
+	mi := &file_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowNode) ProtoMessage() {}
+
+func (x *SlowNode) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowNode.ProtoReflect.Descriptor instead.
+func (*SlowNode) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *SlowNode) GetLeads() []uint32 {
+	if x != nil {
+		return x.Leads
+	}
+	return nil
+}
+
+func (x *SlowNode) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
 // SecondPassStatus describes a node's part in searching reports again, after their keys or their siblings have come.
 type SecondPassStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2961,7 +3024,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3036,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3049,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -3027,7 +3090,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3102,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3115,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -3094,7 +3157,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3169,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3182,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -3155,7 +3218,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3230,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3243,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -3229,7 +3292,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3304,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3317,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3339,7 +3402,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3414,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3427,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -3527,7 +3590,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3602,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3615,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -3672,7 +3735,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3747,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3760,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -3959,7 +4022,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4034,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4047,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -4041,7 +4104,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4116,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4129,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -4163,7 +4226,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4238,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4251,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4255,7 +4318,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4330,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4343,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -4485,7 +4548,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4560,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4573,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -4561,7 +4624,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4636,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4649,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -4607,7 +4670,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4682,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4695,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -4658,7 +4721,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4733,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4746,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -4701,7 +4764,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4776,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +4789,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type DiscardSetAsideRequest struct {
@@ -4738,7 +4801,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4813,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4826,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -4781,7 +4844,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +4856,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +4869,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type AcceptLossRequest struct {
@@ -4821,7 +4884,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +4896,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +4909,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -4873,7 +4936,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +4948,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +4961,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5135,11 +5198,12 @@ const file_admin_proto_rawDesc = "" +
 	"\fwhole_roster\x18\x1f \x01(\bR\vwholeRoster\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xd6\f\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\x81\r\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12)\n" +
+	"\x04slow\x18\xdc\x01 \x01(\v2\x14.reweave.v1.SlowNodeR\x04slow\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x19\n" +
 	"\buptime_s\x18\x05 \x01(\x01R\auptimeS\x12\x1f\n" +
@@ -5180,7 +5244,10 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"forwarders\x18\x8d\x01 \x03(\v2\x15.reweave.v1.ForwarderR\n" +
 	"forwardersB\x15\n" +
-	"\x13_spare_memory_bytes\"Y\n" +
+	"\x13_spare_memory_bytes\"=\n" +
+	"\bSlowNode\x12\x14\n" +
+	"\x05leads\x18\x01 \x03(\rR\x05leads\x12\x1b\n" +
+	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\"Y\n" +
 	"\x10SecondPassStatus\x12\x17\n" +
 	"\areach_s\x18\x01 \x01(\x01R\x06reachS\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\rR\x04owed\x12\x18\n" +
@@ -5385,7 +5452,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(*Meter)(nil),                   // 1: reweave.v1.Meter
@@ -5419,50 +5486,51 @@ var file_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),           // 29: reweave.v1.StatusRequest
 	(*ClusterStatus)(nil),           // 30: reweave.v1.ClusterStatus
 	(*NodeStatus)(nil),              // 31: reweave.v1.NodeStatus
-	(*SecondPassStatus)(nil),        // 32: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 33: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 34: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 35: reweave.v1.Credentials
-	(*Holder)(nil),                  // 36: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 37: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 38: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 39: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 40: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 41: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 42: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 43: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 44: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 45: reweave.v1.Split
-	(*Replacement)(nil),             // 46: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 47: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 48: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 49: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 50: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 51: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 52: reweave.v1.AcceptLossResponse
-	nil,                             // 53: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 54: reweave.v1.Profile
-	(*Reading)(nil),                 // 55: reweave.v1.Reading
-	(*Verdict)(nil),                 // 56: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 57: reweave.v1.Forgotten
-	(*Topology)(nil),                // 58: reweave.v1.Topology
-	(*Forwarder)(nil),               // 59: reweave.v1.Forwarder
-	(Reason)(0),                     // 60: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 61: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 62: reweave.v1.Position
-	(*Spool)(nil),                   // 63: reweave.v1.Spool
-	(*Resending)(nil),               // 64: reweave.v1.Resending
-	(*Node)(nil),                    // 65: reweave.v1.Node
-	(*Revocation)(nil),              // 66: reweave.v1.Revocation
-	(*Backups)(nil),                 // 67: reweave.v1.Backups
-	(*NamedCount)(nil),              // 68: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 69: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 70: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 71: reweave.v1.Corrections
-	(*Accounts)(nil),                // 72: reweave.v1.Accounts
+	(*SlowNode)(nil),                // 32: reweave.v1.SlowNode
+	(*SecondPassStatus)(nil),        // 33: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 34: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 35: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 36: reweave.v1.Credentials
+	(*Holder)(nil),                  // 37: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 38: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 39: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 40: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 41: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 42: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 43: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 44: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 45: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 46: reweave.v1.Split
+	(*Replacement)(nil),             // 47: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 48: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 49: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 50: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 51: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 52: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 53: reweave.v1.AcceptLossResponse
+	nil,                             // 54: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 55: reweave.v1.Profile
+	(*Reading)(nil),                 // 56: reweave.v1.Reading
+	(*Verdict)(nil),                 // 57: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 58: reweave.v1.Forgotten
+	(*Topology)(nil),                // 59: reweave.v1.Topology
+	(*Forwarder)(nil),               // 60: reweave.v1.Forwarder
+	(Reason)(0),                     // 61: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 62: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 63: reweave.v1.Position
+	(*Spool)(nil),                   // 64: reweave.v1.Spool
+	(*Resending)(nil),               // 65: reweave.v1.Resending
+	(*Node)(nil),                    // 66: reweave.v1.Node
+	(*Revocation)(nil),              // 67: reweave.v1.Revocation
+	(*Backups)(nil),                 // 68: reweave.v1.Backups
+	(*NamedCount)(nil),              // 69: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 70: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 71: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 72: reweave.v1.Corrections
+	(*Accounts)(nil),                // 73: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	54, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	55, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	5,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	18, // 2: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
 	1,  // 3: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
@@ -5471,99 +5539,100 @@ var file_admin_proto_depIdxs = []int32{
 	1,  // 6: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
 	16, // 7: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
 	19, // 8: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	54, // 9: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	55, // 9: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 10: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	5,  // 11: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	54, // 12: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	55, // 12: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	21, // 13: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	42, // 14: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	43, // 14: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
 	20, // 15: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
 	18, // 16: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	55, // 17: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	56, // 18: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	55, // 19: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	56, // 17: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	57, // 18: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	56, // 19: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	18, // 20: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	55, // 21: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	56, // 22: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	55, // 23: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	57, // 24: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	42, // 25: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	56, // 21: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	57, // 22: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	56, // 23: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	58, // 24: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	43, // 25: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	28, // 26: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	19, // 27: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	42, // 28: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	58, // 29: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	43, // 28: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	59, // 29: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	31, // 30: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	37, // 31: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	41, // 32: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	42, // 33: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	55, // 34: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	35, // 35: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	34, // 36: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	33, // 37: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	32, // 38: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	59, // 39: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	60, // 40: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	36, // 41: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	39, // 42: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	40, // 43: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	38, // 44: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	61, // 45: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	53, // 46: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	11, // 47: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	62, // 48: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	63, // 49: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	64, // 50: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	54, // 51: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	65, // 52: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	46, // 53: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	66, // 54: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	45, // 55: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	44, // 56: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	67, // 57: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	67, // 58: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	68, // 59: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	65, // 60: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	6,  // 61: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	8,  // 62: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 63: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	12, // 64: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	12, // 65: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	17, // 66: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	3,  // 67: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	22, // 68: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	24, // 69: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	69, // 70: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	26, // 71: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	14, // 72: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	70, // 73: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	29, // 74: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	43, // 75: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	51, // 76: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	47, // 77: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	49, // 78: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	7,  // 79: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	9,  // 80: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	2,  // 81: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	13, // 82: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	13, // 83: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	18, // 84: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	4,  // 85: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	23, // 86: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	25, // 87: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	71, // 88: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	27, // 89: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	15, // 90: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	72, // 91: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	30, // 92: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	58, // 93: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	52, // 94: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	48, // 95: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	50, // 96: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	79, // [79:97] is the sub-list for method output_type
-	61, // [61:79] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	32, // 31: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
+	38, // 32: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	42, // 33: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	43, // 34: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	56, // 35: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	36, // 36: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	35, // 37: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	34, // 38: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	33, // 39: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	60, // 40: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	61, // 41: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	37, // 42: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	40, // 43: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	41, // 44: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	39, // 45: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	62, // 46: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	54, // 47: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	11, // 48: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	63, // 49: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	64, // 50: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	65, // 51: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	55, // 52: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	66, // 53: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	47, // 54: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	67, // 55: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	46, // 56: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	45, // 57: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	68, // 58: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	68, // 59: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	69, // 60: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	66, // 61: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	6,  // 62: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	8,  // 63: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 64: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	12, // 65: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	12, // 66: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	17, // 67: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	3,  // 68: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	22, // 69: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	24, // 70: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	70, // 71: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	26, // 72: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	14, // 73: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	71, // 74: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	29, // 75: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	44, // 76: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	52, // 77: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	48, // 78: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	50, // 79: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	7,  // 80: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	9,  // 81: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	2,  // 82: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	13, // 83: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	13, // 84: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	18, // 85: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	4,  // 86: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	23, // 87: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	25, // 88: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	72, // 89: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	27, // 90: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	15, // 91: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	73, // 92: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	30, // 93: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	59, // 94: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	53, // 95: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	49, // 96: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	51, // 97: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	80, // [80:98] is the sub-list for method output_type
+	62, // [62:80] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -5580,8 +5649,8 @@ func file_admin_proto_init() {
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[30].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[37].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[42].OneofWrappers = []any{
+	file_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[43].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -5600,7 +5669,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

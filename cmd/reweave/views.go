@@ -84,7 +84,7 @@ func (c *connection) statusAbout(ctx context.Context, id uint32) (*api.ClusterSt
 
 // bestWitness returns the widest view that reaches a node, or else the widest of all. Its own topology may be stale, so it gets the newest.
 func bestWitness(views []view, id uint32) *api.ClusterStatus {
-	witnesses := slices.DeleteFunc(slices.Clone(views), func(v view) bool { return !topology.Answers(v.status, id) })
+	witnesses := slices.DeleteFunc(slices.Clone(views), func(v view) bool { return !topology.Runs(v.status, id) })
 	if len(witnesses) == 0 {
 		witnesses = views
 	}

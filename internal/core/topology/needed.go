@@ -11,6 +11,11 @@ func Answers(status *api.ClusterStatus, id uint32) bool {
 	return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Id == id && n.Error == "" })
 }
 
+// Runs reports whether a node gave its status, or was only slow to.
+func Runs(status *api.ClusterStatus, id uint32) bool {
+	return Answers(status, id) || slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Id == id && n.Slow != nil })
+}
+
 // GroupsNeeding returns the groups that cannot commit without a node, and of which it may hold a part.
 func GroupsNeeding(status *api.ClusterStatus, id uint32) (needing []uint32) {
 	if n := Find(status.Topology, id); n == nil || n.State == removed {

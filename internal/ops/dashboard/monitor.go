@@ -18,7 +18,7 @@ import (
 
 const (
 	pollEvery        = time.Second
-	pollTimeout      = 5 * time.Second
+	pollTimeout      = 20 * time.Second // two opinions, each of which may wait twice for a slow node
 	keptPoints       = 300
 	listedRecoveries = 8
 )

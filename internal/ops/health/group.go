@@ -74,9 +74,13 @@ func groupsOf(status *api.ClusterStatus) []Group {
 	leaderTerm := make([]uint64, len(groups))
 	views := make([]map[uint32]*api.ReplicaStatus, len(groups)) // by node
 	roomy, awaitsLevel := map[uint32]bool{}, map[uint32]bool{}
+	slowLeaders := map[uint32]uint32{} // by group
 	for _, node := range status.Nodes {
-		awaitsLevel[node.Id] = awaitsRaise(node.Level, topology.LevelOf(status.Topology))
-		roomy[node.Id] = node.Error == "" && !node.DiskFull
+		awaitsLevel[node.Id] = node.Error == "" && awaitsRaise(node.Level, topology.LevelOf(status.Topology))
+		roomy[node.Id] = node.Error == "" && !node.DiskFull || node.Slow != nil && !node.Slow.DiskFull
+		for _, group := range node.Slow.GetLeads() {
+			slowLeaders[group] = node.Id
+		}
 		for _, r := range node.Replicas {
 			if int(r.Group) >= len(groups) {
 				continue
@@ -113,7 +117,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 		if g.Leader == 0 && len(g.Ready) == len(g.Placed) {
 			g.Leader = g.Furthest.GetLeader() // it changed hands between two nodes' answers
 		}
-		g.Leader = cmp.Or(g.Leader, leaderSinceItAnswered(views[i]))
+		g.Leader = cmp.Or(g.Leader, leaderSinceItAnswered(views[i]), slowLeaders[g.ID])
 		g.spare = spareVoters(g.Leader, views[i], status.Nodes)
 		if g.Leader != 0 && g.takesReports() {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })

@@ -66,7 +66,7 @@ type Node struct {
 	ID      uint32 `json:"id"`
 	Address string `json:"address"`
 	Zone    string `json:"zone"`
-	// State is up, not ready, draining or down.
+	// State is up, not ready, draining, slow or down. A slow node runs, but gave no status in time.
 	State              string    `json:"state"`
 	Error              string    `json:"error,omitempty"`
 	Version            string    `json:"version"`
@@ -192,6 +192,8 @@ func nodeOf(s *api.NodeStatus, top *api.Topology) Node {
 		ResidentBytes: s.ResidentBytes, DiskFreeBytes: s.DiskFreeBytes, DiskTotalBytes: s.DiskTotalBytes,
 	}
 	switch {
+	case s.Slow != nil:
+		n.State = "slow"
 	case s.Error != "":
 		n.State = "down"
 	case listed.GetState() == api.NodeState_NODE_STATE_DRAINING:

@@ -56,16 +56,21 @@ const (
 
 // problemsOf lists the problems, the gravest first.
 func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
-	var down []uint32
+	var down, slow []uint32
 	for _, n := range r.Nodes {
-		if n.Error != "" {
+		switch n.State {
+		case "down":
 			down = append(down, n.ID)
+		case "slow":
+			slow = append(slow, n.ID)
 		}
 	}
 	var leaderless, split, full, stalled, behind []Group
 	for _, g := range r.Groups {
-		// A replica on a node that is down is that node's problem.
-		lags := func(node uint32) bool { return !slices.Contains(g.Ready, node) && !slices.Contains(down, node) }
+		// A replica on a node that is down or slow is that node's problem.
+		lags := func(node uint32) bool {
+			return !slices.Contains(g.Ready, node) && !slices.Contains(down, node) && !slices.Contains(slow, node)
+		}
 		switch {
 		case g.Leader == 0:
 			leaderless = append(leaderless, g)
@@ -103,7 +108,12 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 	}
 	problems = append(problems, recoveryProblems(r, status.Topology, now)...)
 	for _, n := range r.Nodes {
-		if n.Error == "" {
+		if n.State == "slow" {
+			problems = append(problems, Problem{Kind: "node_slow", subject: fmt.Sprint(n.ID), State: Degraded, Details: []string{n.Error}, Risk: Safe, Data: allStored,
+				What: fmt.Sprintf("Node %d (%s) runs, but is slow to give its status, so its replicas and stations are not counted.", n.ID, n.Address),
+				Do:   "Check its load and its links, and stop no other node meanwhile."})
+		}
+		if n.State != "down" {
 			continue
 		}
 		p := Problem{Kind: "node_down", subject: fmt.Sprint(n.ID), State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},

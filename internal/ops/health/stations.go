@@ -117,6 +117,9 @@ func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
 	silence := (now.Sub(time.UnixMilli(lastMs)) - lastOutage(status, now).since(lastMs)).Truncate(time.Second)
 	var due, usualPause float64
 	for _, n := range status.Nodes {
+		if n.Slow != nil {
+			return nil // it may be taking reports
+		}
 		usualPause = max(usualPause, n.SilenceAfterS)
 		reports, seconds := reportsOf(n, silence)
 		due += float64(reports) / max(seconds, 1) * silence.Seconds()
@@ -133,6 +136,9 @@ func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
 func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
 	lastMs, connected := map[uint64]int64{}, map[uint64]bool{}
 	for _, n := range status.Nodes {
+		if n.Slow != nil {
+			return nil // any station may be connected to it
+		}
 		for _, s := range n.Stations {
 			lastMs[s.Station], connected[s.Station] = max(lastMs[s.Station], s.LastReportUnixMs), connected[s.Station] || s.Connected
 		}

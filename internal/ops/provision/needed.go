@@ -18,7 +18,7 @@ const electionPatience = 10 * time.Second
 // would give up what only its disk holds, which is for accept-loss alone to do. The cluster checks that too, but does not wait for elections.
 func (o Operator) upOrSpare(ctx context.Context, status *api.ClusterStatus, id uint32) (up bool, err error) {
 	for giveUp := time.Now().Add(electionPatience); ; {
-		if topology.Answers(status, id) {
+		if topology.Runs(status, id) {
 			return true, nil
 		}
 		groups := topology.GroupsNeeding(status, id)

@@ -163,7 +163,7 @@ func (o Operator) Replace(ctx context.Context, oldID uint32, address, zone strin
 
 // isOtherMember tells a running member from an earlier try's newcomer, which is started only once the old node is leaving.
 func isOtherMember(status *api.ClusterStatus, old *api.Node, id uint32) bool {
-	return old.State != api.NodeState_NODE_STATE_DRAINING && old.State != api.NodeState_NODE_STATE_REMOVED && topology.Answers(status, id)
+	return old.State != api.NodeState_NODE_STATE_DRAINING && old.State != api.NodeState_NODE_STATE_REMOVED && topology.Runs(status, id)
 }
 
 // newcomer returns the node that an earlier try put at an address, or else a new one.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -62,8 +61,6 @@ func (s Service) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.Clus
 
 // askGoBetweens fills in the nodes that this one does not hear, by way of one that does.
 func (s Service) askGoBetweens(ctx context.Context, r *api.StatusRequest, nodes []*api.NodeStatus) {
-	ctx, cancel := s.Process.WithTimeout(ctx, time.Second)
-	defer cancel()
 	direct, calls := slices.Clone(nodes), loop.NewGroup(s.Process)
 	for i, missing := range direct {
 		if missing.Error == "" || s.hears(missing.Id) {
@@ -74,7 +71,7 @@ func (s Service) askGoBetweens(ctx context.Context, r *api.StatusRequest, nodes 
 		}
 		if via := slices.IndexFunc(direct, hears); via >= 0 {
 			calls.Go(func() {
-				if relayed, err := peers.Ask(ctx, s.Peers, direct[via].Id, control.PeerClient.RelayStatus, &control.RelayStatusRequest{Node: missing.Id, Request: r}); err == nil {
+				if relayed, err := peers.Ask(ctx, s.Peers, direct[via].Id, control.PeerClient.RelayStatus, &control.RelayStatusRequest{Node: missing.Id, Request: r}); err == nil && (relayed.Error == "" || relayed.Slow != nil) {
 					nodes[i] = relayed
 				}
 			})
@@ -88,26 +85,16 @@ func (n *Node) hears(peer uint32) bool { return n.Mesh.Alive(peer) && !n.Router.
 
 // RelayStatus implements control.PeerServer.
 func (p PeerService) RelayStatus(ctx context.Context, r *control.RelayStatusRequest) (*api.NodeStatus, error) {
-	return peers.Ask(ctx, p.Peers, r.Node, control.PeerClient.GetStatus, cmp.Or(r.Request, new(api.StatusRequest)))
+	return p.Peers.Status(ctx, r.Node, cmp.Or(r.Request, new(api.StatusRequest))), nil
 }
 
 func (s Service) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.ClusterStatus {
-	ctx, cancel := s.Process.WithTimeout(ctx, time.Second)
-	defer cancel()
 	cluster := &api.ClusterStatus{Topology: s.Layout.Get()}
 	nodes := slices.DeleteFunc(slices.Clone(cluster.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	cluster.Nodes = make([]*api.NodeStatus, len(nodes))
 	calls := loop.NewGroup(s.Process)
 	for i, node := range nodes {
-		calls.Go(func() {
-			peer, err := s.Peers.Client(node.Id)
-			if err == nil {
-				cluster.Nodes[i], err = peer.GetStatus(ctx, r)
-			}
-			if err != nil {
-				cluster.Nodes[i] = &api.NodeStatus{Id: node.Id, Error: status.Convert(err).Message()}
-			}
-		})
+		calls.Go(func() { cluster.Nodes[i] = s.Peers.Status(ctx, node.Id, r) })
 	}
 	_ = calls.Wait() // none of them fails
 	return cluster

@@ -38,9 +38,13 @@ func (p *Peers) Client(id uint32) (control.PeerClient, error) {
 		return control.NewPeerClient(direct{server: p.Own}), nil
 	}
 	if !p.Mesh.Alive(id) {
-		return nil, status.Errorf(codes.Unavailable, "node %d gets no answer from it", p.Self)
+		return nil, p.unheard()
 	}
 	return p.Connect(id, p.Mesh.Epoch(id))
+}
+
+func (p *Peers) unheard() error {
+	return status.Errorf(codes.Unavailable, "node %d gets no answer from it", p.Self)
 }
 
 // Method is one of control.PeerClient's.
