@@ -145,9 +145,12 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 type ReportBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	// How long these reports have waited at the station. Over 10,000 ms they are
+	// How long the first report has waited at the station. Over 10,000 ms the batch is
 	// backlog, which a busy node refuses before live traffic.
 	WaitedMs uint32 `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// For each report from the second on: how long after the one before it it was heard, which may be negative.
+	// Zeros at the end may be left out. A node of release 0.5 dates all reports as the first.
+	GapsMs []int32 `protobuf:"zigzag32,8,rep,packed,name=gaps_ms,json=gapsMs,proto3" json:"gaps_ms,omitempty"`
 	// Where the station stands, for the map. Once a stream is enough.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The station sends its reports to another node, and keeps this stream for when
@@ -219,6 +222,13 @@ func (x *ReportBatch) GetWaitedMs() uint32 {
 		return x.WaitedMs
 	}
 	return 0
+}
+
+func (x *ReportBatch) GetGapsMs() []int32 {
+	if x != nil {
+		return x.GapsMs
+	}
+	return nil
 }
 
 func (x *ReportBatch) GetPosition() *Position {
@@ -1123,10 +1133,11 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\fresend.proto\x1a\x0etopology.proto\"\xde\x03\n" +
+	"reweave.v1\x1a\fresend.proto\x1a\x0etopology.proto\"\xf7\x03\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
-	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
+	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x12\x17\n" +
+	"\agaps_ms\x18\b \x03(\x11R\x06gapsMs\x120\n" +
 	"\bposition\x18\x03 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\bR\astandby\x12\x1d\n" +
 	"\n" +

@@ -16,7 +16,7 @@ const (
 	// backlogWindow bounds the backlog in flight, and so how much of it a live
 	// report can find ahead of it in the socket.
 	backlogWindow = 1024
-	// One waited_ms stands for a whole batch, so its reports are about one age.
+	// A batch's reports are about one age, since a node admits them all by the first one's, and one of release 0.5 dates them by it.
 	liveSpread    = 100 * time.Millisecond
 	backlogSpread = 5 * time.Second
 )
@@ -148,16 +148,29 @@ func (s *Station) backlogRoom(l *link) int {
 // fill takes reports whose lot is at most last, of which from must have one.
 func (b *batch) fill(from, to *queue, limit int, last api.Lot, spread time.Duration, now time.Time) {
 	p := from.head.drawn(last)
-	first := p.heard
-	waitedMs := now.Sub(first).Milliseconds()
+	firstWait := now.Sub(p.heard)
+	waitedMs := firstWait.Milliseconds()
 	b.trailer.WaitedMs = uint32(min(waitedMs, math.MaxUint32))
 	b.trailer.WaitedLongerS = uint32(min(max(0, waitedMs-math.MaxUint32)/1000, math.MaxUint32))
 	b.trailer.WaitUncertain, b.trailer.Recalled = p.uncertain, p.isRecalled()
-	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread && p.uncertain == b.trailer.WaitUncertain && p.isRecalled() == b.trailer.Recalled {
+	gaps := b.trailer.GapsMs[:0]
+	for p != nil && len(b.ids) < limit && p.uncertain == b.trailer.WaitUncertain && p.isRecalled() == b.trailer.Recalled {
+		if len(b.ids) > 0 {
+			wait := now.Sub(p.heard)
+			if (wait - firstWait).Abs() > spread {
+				break
+			}
+			ownMs := wait.Milliseconds() // the waits are rounded, and not the gaps, whose errors would add up
+			gaps, waitedMs = append(gaps, int32(waitedMs-ownMs)), ownMs
+		}
 		b.wire, b.ids = append(b.wire, p.wire...), append(b.ids, p.id)
 		next := p.next.drawn(last)
 		to.push(p)
 		p.sent = true
 		p = next
 	}
+	for len(gaps) > 0 && gaps[len(gaps)-1] == 0 {
+		gaps = gaps[:len(gaps)-1]
+	}
+	b.trailer.GapsMs = gaps
 }

@@ -151,9 +151,7 @@ func TestARepeatedErasureSparesWhatTheMeterSentOnceItWasRegisteredAgain(t *testi
 	s.run("restore --accept-repeats --backup-key backup.key "+shelf+" new", "later erasure of 1 meter")
 	s.serveRestored()
 	s.put(m)
-	// Each goes alone, since a batch of backlog is dated by its first report, and may span 5 s.
-	s.check(errors.Join(station.Offer(m.report(1), before), station.Flush(s.oneStep())))
-	s.check(errors.Join(station.Offer(m.report(2), after), station.Flush(s.oneStep())))
+	s.check(errors.Join(station.Offer(m.report(1), before), station.Offer(m.report(2), after), station.Flush(s.oneStep())))
 	if got := counters(s.delivered(1)); got != "map[2:1]" {
 		t.Errorf("the feed has the counters %s", got)
 	}

@@ -12,7 +12,7 @@ import (
 // span is the times from one up to another, both included, in Unix ms.
 type span struct{ from, to int64 }
 
-// A backlog's times are good to 5 s. Those that are only guesses get more.
+// The times of a backlog from an agent of release 0.5 are good to 5 s. Those that are only guesses get more.
 const slack, guessSlack = 8 * time.Second, time.Hour
 
 // heardWithin returns when a report's transmission may have been on the air.

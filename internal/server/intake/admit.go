@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -35,28 +34,6 @@ type station struct {
 	reports, damaged, refused uint64
 	lastReportMs              int64
 	lastBacklogMs             int64
-}
-
-const mostWaitedLongerS = 365 * 24 * 3600
-
-// heardTime is when a batch's reports were heard.
-type heardTime struct {
-	unixMs    int64
-	zeroMs    int64 // as in outbox
-	uncertain bool
-	late      bool // their siblings may have come and gone
-}
-
-// StoreUncertainTimes lets reports say from now on that their times are guesses, or that they came late. Every node must understand that.
-func (in *Intake) StoreUncertainTimes() { in.uncertainTimes.Store(true) }
-
-func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64, now time.Duration) heardTime {
-	return heardTime{
-		zeroMs:    cameAtMs - now.Milliseconds(),
-		unixMs:    in.recall.Load().date(batch, cameAtMs-int64(batch.WaitedMs)-1000*int64(min(batch.WaitedLongerS, mostWaitedLongerS))),
-		uncertain: (batch.WaitUncertain || batch.WaitedLongerS > mostWaitedLongerS) && in.uncertainTimes.Load(),
-		late:      (int64(batch.WaitedMs) > timing.UplinkLag.Milliseconds() || batch.WaitedLongerS > 0 || batch.WaitUncertain) && in.uncertainTimes.Load(),
-	}
 }
 
 // admit queues a batch's reports for their shards, or refuses them.
@@ -102,7 +79,10 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	allowance.Refill(now, rate)
 	defer func(before uint64) { in.gauge.Add(int64(st.reports - before)) }(st.reports)
 	shards := in.cfg.Shards()
-	for _, r := range batch.Reports {
+	for i, r := range batch.Reports {
+		if 0 < i && i <= len(batch.GapsMs) {
+			heardAt.advance(batch.GapsMs[i-1])
+		}
 		reason := busy
 		var kind record.Kind
 		if err := cmp.Or(record.CheckReport(r), s.agent.Sign(r)); err != nil {
@@ -123,7 +103,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			cost := st.recent.cost(r.Frame, now, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
-				reason = in.queue(shards, s, ahead, kind, r, heardAt)
+				reason = in.queue(shards, s, ahead, kind, r, &heardAt)
 			}
 			if reason == taken {
 				ahead++
@@ -146,7 +126,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 }
 
 // queue takes a report from a stream that has `ahead` in flight.
-func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.Kind, r *api.Report, heardAt heardTime) api.RefusalReason {
+func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.Kind, r *api.Report, heardAt *heardTime) api.RefusalReason {
 	key := kind.Key(r)
 	box := &in.outboxes[shards.OfKey(key)]
 	box.mu.Lock()
@@ -160,11 +140,11 @@ func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.
 	}
 	box.add(sender{s, r.Id, key}, heardAt.zeroMs)
 	start := len(box.reports)
-	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt.unixMs)
-	if heardAt.uncertain {
+	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt.unixMs())
+	if heardAt.uncertain() {
 		record.Report(box.reports[start:]).DoubtTime()
 	}
-	if heardAt.late && kind.Damaged {
+	if kind.Damaged && heardAt.late() {
 		record.Report(box.reports[start:]).MarkLate()
 	}
 	return taken

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"errors"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,10 +15,13 @@ import (
 type decoder struct {
 	batch   api.ReportBatch
 	reports []*api.Report
+	gaps    []int32
 	bloated bool // a report is far too large to keep its memory
 }
 
-const reportsField = 1
+const reportsField, gapsField = 1, 8
+
+var errTooManyGaps = errors.New("it has more gaps than a batch may have reports")
 
 // decode returns a batch that is valid until the next call, or a gRPC status.
 func (d *decoder) decode(data []byte) (*api.ReportBatch, error) {
@@ -24,6 +29,7 @@ func (d *decoder) decode(data []byte) (*api.ReportBatch, error) {
 		return nil, tooLarge(uint64(len(data)))
 	}
 	d.batch.Reset()
+	d.batch.GapsMs = d.gaps[:0]
 	if d.bloated {
 		d.reports, d.bloated = nil, false
 	}
@@ -34,6 +40,8 @@ func (d *decoder) decode(data []byte) (*api.ReportBatch, error) {
 		switch {
 		case size < 0:
 			err = protowire.ParseError(size)
+		case number == gapsField && (kind == protowire.BytesType || kind == protowire.VarintType):
+			err = d.addGaps(data[:size])
 		case number != reportsField || kind != protowire.BytesType:
 			err = d.batch.UnmarshalVT(data[:size])
 		case count == api.MaxBatchReports:
@@ -56,6 +64,27 @@ func (d *decoder) decode(data []byte) (*api.ReportBatch, error) {
 	}
 	d.batch.Reports = d.reports[:count]
 	return &d.batch, nil
+}
+
+// addGaps takes a field with one gap, or with many packed. The generated code would allocate for each batch, and without a limit.
+func (d *decoder) addGaps(field []byte) error {
+	_, kind, tagSize := protowire.ConsumeTag(field)
+	values, gaps := field[tagSize:], d.batch.GapsMs
+	if kind == protowire.BytesType {
+		values, _ = protowire.ConsumeBytes(values)
+	}
+	for len(values) > 0 {
+		value, size := protowire.ConsumeVarint(values)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if len(gaps) == api.MaxBatchReports {
+			return errTooManyGaps
+		}
+		gaps, values = append(gaps, int32(protowire.DecodeZigZag(uint64(uint32(value))))), values[size:]
+	}
+	d.batch.GapsMs, d.gaps = gaps, gaps
+	return nil
 }
 
 func tooLarge(size uint64) error {

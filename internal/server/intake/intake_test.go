@@ -27,12 +27,12 @@ const testShards = 4
 // rig is an intake whose shards answer at once, but for those that are stuck.
 type rig struct {
 	*Intake
-	t     *testing.T
+	t     testing.TB
 	stuck func(shard int) bool
 	ids   uint64
 }
 
-func newRig(t *testing.T, rate int) *rig {
+func newRig(t testing.TB, rate int) *rig {
 	r := &rig{t: t, stuck: func(int) bool { return false }}
 	r.Intake = New(Config{
 		Format: frame.Default(), Shards: shardmap.Even(testShards).Fixed, StationRate: rate, Servers: func() []string { return nil }, SameZone: func() []string { return nil },
@@ -243,8 +243,10 @@ func TestFramedMessagesMayBeCutAnywhere(t *testing.T) {
 }
 
 func FuzzDecodeAgreesWithProtobuf(f *testing.F) {
-	seed, _ := (&api.ReportBatch{WaitedMs: 5, Position: &api.Position{Latitude: 1}, Reports: []*api.Report{{Id: 1, Frame: []byte("ab"), Marks: 3}, {}}}).MarshalVT()
+	seed, _ := (&api.ReportBatch{WaitedMs: 5, GapsMs: []int32{-300}, Position: &api.Position{Latitude: 1}, Reports: []*api.Report{{Id: 1, Frame: []byte("ab"), Marks: 3}, {}}}).MarshalVT()
 	f.Add(seed)
+	f.Add([]byte{gapsField << 3, 3, gapsField<<3 | 2, 6, 4, 0xff, 0xff, 0xff, 0xff, 0x7f}) // one gap by itself, and a packed one of over 32 bits
+	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var d decoder
 		_, _ = d.decode(seed) // nothing of one batch may show in the next

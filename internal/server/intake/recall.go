@@ -19,12 +19,12 @@ func recallOf(top *api.Topology) *recall {
 	return &recall{asked, topology.HeardUntilMs(restore)}
 }
 
-// date keeps a recalled report from passing for one that is newer than the restore, as it might by a wrong clock or a guessed wait.
-func (r *recall) date(batch *api.ReportBatch, unixMs int64) int64 {
+// latestMs keeps a recalled report from passing for one that is newer than the restore, as it might by a wrong clock or a guessed wait.
+func (r *recall) latestMs(batch *api.ReportBatch, cameAtMs int64) int64 {
 	if batch.Recalled && r.asked != nil {
-		return min(unixMs, r.untilMs)
+		return min(cameAtMs, r.untilMs)
 	}
-	return unixMs
+	return cameAtMs
 }
 
 // answer returns a station's without any unknown fields, which may be large, or nil if it is to another restore.
