@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
+)
+
+// loneFarFrameComes reports whether one is delivered in the three days that it is kept, after a stranger has sent a
+// tagged frame at the address of each of some unheard meters. The shard has a 15,000th of a cluster's least income,
+// and repair spends all that it may.
+func loneFarFrameComes(t *testing.T, strangers uint64) bool {
+	r, m := withoutFarBudget(t)
+	for i := range strangers {
+		unheard := newMeter(10+i, frame.Lean, 0)
+		r.put(unheard)
+		r.offer(r.heard(neighbourOf(unheard, 3), 1000, 0))
+	}
+	r.run(time.Minute)
+	r.offer(r.heard(m, 5000, 0))
+	r.run(time.Minute)
+	r.wantCounters(m, 0)
+	r.leader.Budget.SetRate(r.now, 2)
+	wrong, meters := r.heard(neighbourOf(m, 3), 0, 0).Frame, []verify.Meter{{Session: &m.session}}
+	for station := uint64(0); r.now < 74*time.Hour && len(r.readings) < 2; r.wait(time.Second) {
+		for r.leader.Budget.Candidate(r.now, station%64, frame.Default().Layout(frame.Lean), wrong, meters, false, 0).Failed > 0 {
+			station++
+		}
+	}
+	return len(r.readings) == 2
+}
+
+func TestALoneFarFrameIsSavedUpForBehindStrangers(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	if !loneFarFrameComes(t, 8) {
+		t.Error("a few strangers' frames kept it waiting until it expired")
+	}
+	knownbug.Expect(t, "strangers-spend-the-savings", func() error {
+		if !loneFarFrameComes(t, 256) {
+			return errors.New("an intact frame of a registered meter expired")
+		}
+		return nil
+	})
+}
