@@ -102,7 +102,10 @@ func (n *node) mountSmallDisk() {
 	n.rig.must(os.MkdirAll(n.data(), 0o700))
 	first := n.copyDisk()
 	n.rig.must(syscall.Mount("tmpfs", n.data(), "tmpfs", 0, fmt.Sprintf("size=%d,mode=700", n.rig.diskBytes)))
-	n.rig.Cleanup(func() { n.rig.must(syscall.Unmount(n.data(), syscall.MNT_DETACH)) })
+	n.rig.Cleanup(func() {
+		n.process.Kill() // or else it logs that its files have gone
+		n.rig.must(syscall.Unmount(n.data(), syscall.MNT_DETACH))
+	})
 	n.rig.command("cp", "-a", first+"/.", n.data())
 }
 

@@ -1,7 +1,9 @@
 package tablefile
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -17,12 +19,14 @@ func (l *File) Scrub() error {
 		return nil
 	}
 	if l.damaged.Load() != mark.Generation {
-		if err := l.scrubTowards(*mark); !vfs.Damaged(err) || l.published.Load() != mark { // it may have been replaced meanwhile
+		err := l.scrubTowards(*mark)
+		if !vfs.Damaged(err) || l.published.Load() != mark { // it may have been replaced meanwhile
 			return nil
 		}
 		l.damaged.Store(mark.Generation)
+		l.damage = fmt.Errorf("%s: %w", l.path(mark.Generation), err)
 	}
-	return fmt.Errorf("%s: %w", l.path(mark.Generation), ErrCorrupt)
+	return l.damage
 }
 
 func (l *File) scrubTowards(end Mark) error {
@@ -35,7 +39,9 @@ func (l *File) scrubTowards(end Mark) error {
 	}
 	defer file.Close()
 	found := l.scrubbed
-	if _, err := (summed{file, &found}).Read(vfs.Buffer(int(min(scrubBytes, end.Bytes-found.Bytes)))); err != nil {
+	if _, err := (summed{file, &found}).Read(vfs.Buffer(int(min(scrubBytes, end.Bytes-found.Bytes)))); errors.Is(err, io.EOF) {
+		return ErrCorrupt // it is shorter than its mark
+	} else if err != nil {
 		return err
 	}
 	if l.scrubbed = found; found.Bytes < end.Bytes {

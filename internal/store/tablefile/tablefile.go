@@ -52,6 +52,7 @@ type File struct {
 	published atomic.Pointer[Mark] // for Scrub, or nil if there is no file
 	scrubbed  Mark                 // how far Scrub has come
 	damaged   atomic.Uint64        // the last generation that it has found so
+	damage    error                // what it found there
 }
 
 // New returns an empty table file. Read attaches a file that is there already.

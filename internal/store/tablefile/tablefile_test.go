@@ -171,3 +171,15 @@ func TestScrubFindsRotAnywhereAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestScrubBlamesNoChecksumForAMissingFile(t *testing.T) {
+	s, err := open(fake.New(1))
+	if err := errors.Join(err, s.checkpoint(true), s.files.RemoveAll(dir)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if err := s.Scrub(); !errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) || s.Limit(s.Bytes()) != 0 {
+			t.Fatalf("it gave %v, and a limit of %d", err, s.Limit(s.Bytes()))
+		}
+	}
+}
