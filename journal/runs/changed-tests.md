@@ -53,7 +53,7 @@ Another model checked the changes from 8a898b7b on, and among them the three loo
 
 ## A fourth check
 
-A model that wrote none of the fixes read every change to an existing test from 03077ee7 to 2142fce9. Two had become less strict than they need be, and were mended. Nobody else has checked the mends.
+A model that wrote none of the fixes read every change to an existing test from 03077ee7 to 2142fce9. Two had become less strict than they need be, and were mended.
 
 - **`TestStationMovesWithoutResending`** let a wait of 300 ms excuse a station that came back to the node that it left. A station dials that node again only after giving it up as silent, so only a wait of that length is an excuse now.
 - **The simulation's limit on a kept frame's age** had begun to add `Behind`, which the shard itself computes, so a stamp that never cleared would pass. The old limit cannot return, since a leap rightly puts a shard behind, for up to 384 entries in the default random runs. A shard may now say so for at most 1,280 entries after a leap. A planted stamp that never clears failed `TestSingleFaults` within 30 seeds, and 200 runs of new seeds passed without it.
@@ -74,3 +74,16 @@ The other changes add cases or assertions, turn expected failures into plain tes
 
 The new and changed tests that wait for a real clock ran at least 15 times each on a loaded machine, and most also under the race detector. None failed. The four tests of splits in `internal/replica`, of which one is an expected failure, also passed 165 runs in which the process was stopped at random for up to 1.5 s.
 No new test depends on the time of day: those of tomorrow's partition set the forwarder's clock, and any other forwarder first looks ahead after five minutes.
+
+## A fifth check
+
+A model that wrote none of them checked the fourth check's two mends, and every change to an existing test in `test/faults` and `internal/store/feed` from 6157d417 to 3315c11d. None of those changes touches a time limit, a workload or a seed.
+
+| test | judgement |
+|---|---|
+| `TestStationMovesWithoutResending` | The mend is sound. A station that was made to dial the node that it leaves failed 20 runs of 20, and the real one passed 20. |
+| The simulation's limit on a kept frame's age | The mend is sound, also with its later allowance of 20 s for a busy shard. A planted stamp that never clears failed 2 of the first 40 seeds of `TestSingleFaults` by this check. All 40 pass without it. |
+| `offerToNobody` | It is stricter at an address that no meter has had, where only `unknown_meter` now passes. Elsewhere it also allows `unconfirmed`, for a frame with a good CRC whose verdict names no meter. That is milder, but the old list was wrong, since [such a verdict is required](../bugs/verdicts-confirm-a-guessed-mic.md). A delivery still fails it. |
+| `readFromNode` | It is as strict. Its cursor now names its history, as a real client's does. |
+| `TestAFeedThatWasTrimmedPastItsCheckpointRestarts` | It is as strict. Its start became a helper, which waits for the writes that the checkpoint needs anyway. |
+| The rig's delays, sites and registrations | They add settings and a count of bytes, and leave the old tests' values as they were. |
