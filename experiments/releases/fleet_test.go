@@ -31,9 +31,11 @@ func payload(meter int, fcnt uint32) string {
 	return fmt.Sprintf("reading %10d of the meter %8d", fcnt, meter)
 }
 
-func (s *site) register(program string, f fleet) {
+func (s *site) register(program string, f fleet) { s.registerFirst(meters, program, f) }
+
+func (s *site) registerFirst(count int, program string, f fleet) {
 	list := []byte("dev_eui,dev_addr,nwk_s_key,app_s_key,last_fcnt,profile,fport,confirmed,adr\n")
-	for meter := range meters {
+	for meter := range count {
 		m := f.session(meter)
 		list = fmt.Appendf(list, "70b3d57ed000%04x,%v,%x,%x,0,%v,1,false,false\n", meter, m.Addr, m.NwkSKey[:], m.AppSKey[:], m.Profile)
 	}

@@ -34,7 +34,7 @@ func sources(t *testing.T) map[string]map[string]*ast.File {
 func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 	const formats = "codec invariant record table "
 	may := map[string]string{
-		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "entry": formats,
+		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "draft": "codec record", "entry": formats,
 		"sessions": formats, "cold": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats, "passes": formats, "bookmarks": formats, "repeats": formats,
 		"kept":   formats + "counters", // for its receipts
 		"leader": formats + "entry arrivals sessions cold counters kept held stats retry passes bookmarks",

@@ -88,7 +88,8 @@ type RestoredShard struct{ s *Shard }
 // Receive reads a shard's snapshot. The caller closes the result.
 func (r Restorer) Receive(number int, snapshot io.Reader) (RestoredShard, error) {
 	s := newShard(&Group{env: r.env, number: number})
-	install, err := s.receive(snapshot)
+	state := s.newState()
+	install, err := s.receiveAround(snapshot, state, func(r io.Reader) error { return shard.ReadBackup(state, r) })
 	if err != nil {
 		RestoredShard{s}.Close()
 		return RestoredShard{}, err

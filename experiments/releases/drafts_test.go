@@ -1,0 +1,94 @@
+package releases
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"fernmoor.example/reweave/internal/lab/await"
+)
+
+var keepBackup = flag.String("keep-backup", "", "a `file` for the backup that 6699bf9 takes")
+
+// The backup has used counters, gaps below the window, readings that PostgreSQL lacks, and the kept frames of 20 meters.
+func TestTheFirstBackupsRestore(t *testing.T) {
+	const known = meters - 20
+	s, f := newSite(t, "6699bf9"), profiles[:4]
+	s.registerFirst(known, s.earlier, f)
+	s.forwardToPostgres()
+	s.followWithTail()
+	kept := map[string]bool{}
+	send := func(counters ...uint32) {
+		s.send(f, counters...)
+		for _, fcnt := range counters {
+			for meter := known; meter < meters; meter++ {
+				delete(s.sent, payload(meter, fcnt))
+				kept[payload(meter, fcnt)] = true
+			}
+		}
+		s.wantEachOnce("before the backup")
+	}
+	used := []uint32{1, 2, 50, 51, 100, 101, 150, 151}
+	for pair := range slices.Chunk(used, 2) { // a plain meter's jump takes two frames
+		send(pair...)
+	}
+	table := s.targets["PostgreSQL"]
+	delete(s.targets, "PostgreSQL")
+	must(0, s.forwarders[0].Stop(t.Context()))
+	send(152)
+	s.repeat(s.earlier, "backup", "backup")
+	if *keepBackup != "" {
+		must(0, os.WriteFile(*keepBackup, must(os.ReadFile(s.path("backup"))), 0o644))
+	}
+
+	s.replaceFromBackup(f)
+	s.targets["PostgreSQL"] = table
+	maps.Copy(s.sent, kept)
+	s.wantEachOnce("from the backup alone")
+	s.send(f, append(used, 152, 3, 149, 153)...)
+	s.wantEachOnce("once restored")
+	s.do(s.this, "cluster", "finalize", "--yes")
+	s.killNodes()
+	s.restart(s.this, s.nodes...)
+	s.repeat(s.this, "status", "--nodes-only")
+	s.send(f, append(used, 152, 3, 149, 153, 4, 154)...)
+	s.wantEachOnce("once final and restarted")
+}
+
+// This is why the drafts' disks stay refused. Nodes that were stopped in order have only their logs, which two builds
+// both accept. One takes a late frame that the other had turned away, so offsets move, and a cursor gives readings again.
+func TestTwoDraftsMakeOtherReadingsOfOneLog(t *testing.T) {
+	s, f := newSite(t, "8d0579b"), profiles[1:3]
+	s.register(s.earlier, f)
+	s.followWithTail()
+	for _, fcnt := range []uint32{1, 60, 120, 180} {
+		s.send(f, fcnt)
+		s.wantEachOnce("at first")
+	}
+	const tooOld = 20
+	s.send(f, tooOld, 181)
+	for meter := range meters {
+		delete(s.sent, payload(meter, tooOld))
+	}
+	s.wantEachOnce("before the stop")
+	for _, n := range s.nodes {
+		must(0, n.Stop(t.Context()))
+	}
+	for _, dir := range []string{"feeds", "replicas/checkpoints"} {
+		if files := must(filepath.Glob(s.path("prod/node*/data", dir, "*"))); len(files) > 0 {
+			t.Errorf("a replay could be checked against %v", files)
+		}
+	}
+
+	s.restart(filepath.Join(*programs, "abef19f", "reweave"), s.nodes...)
+	s.repeat(s.earlier, "consumers", "list")
+	var got []string
+	await.Until(t, "more readings", func() bool { got = s.targets["tail"](); return len(got) > len(s.sent) })
+	repeats := len(got) - len(slices.Compact(slices.Sorted(slices.Values(got))))
+	if t.Logf("%d readings became %d, of which %d are repeats", len(s.sent), len(got), repeats); repeats == 0 {
+		t.Error("the cursors held")
+	}
+}
