@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -185,3 +186,59 @@ func TestANodeThatSendsAStationAwayDoesNotHoldItBackAtTheNext(t *testing.T) {
 }
 
 func (script) node() *x509.Certificate { return nil }
+
+func TestRefusalsHoldBackWhatTheyName(t *testing.T) {
+	const refused, live, backlog = 2, 3, 4
+	for name, c := range map[string]struct {
+		reason api.RefusalReason
+		age    time.Duration // of the refused report
+		early  []uint64
+	}{
+		"station limit":      {api.RefusalReason_REFUSAL_REASON_STATION_LIMIT, time.Hour, nil},
+		"overloaded live":    {api.RefusalReason_REFUSAL_REASON_OVERLOADED, 0, nil},
+		"overloaded backlog": {api.RefusalReason_REFUSAL_REASON_OVERLOADED, time.Hour, []uint64{live}},
+		"shard unavailable":  {api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, 0, []uint64{live, backlog}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onScene(t, func(s *scene) {
+				offer := func(id uint64, age time.Duration) {
+					check(s.t, s.Offer(&api.Report{Id: id, Frame: []byte{1}}, time.Now().Add(-age)))
+				}
+				s.acknowledge(1, 2)
+				offer(refused, c.age)
+				s.at(10)
+				s.first.receipts <- &api.Receipt{Refused: []*api.Refusal{{Ids: []uint64{refused}, Reason: c.reason, RetryAfterMs: 1000}}}
+				s.at(11)
+				offer(live, 0)
+				offer(backlog, time.Hour)
+				sent := s.acknowledge(12, 1010)
+				if !slices.Equal(sent, c.early) {
+					s.t.Errorf("sent %v before the retry time", sent)
+				}
+				sent = append(sent, s.acknowledge(1010, 3000)...)
+				if slices.Sort(sent); !slices.Equal(sent, []uint64{refused, live, backlog}) {
+					s.t.Errorf("sent %v in all", sent)
+				}
+			})
+		})
+	}
+}
+
+// acknowledge has the first node take all that it is sent between two times, and returns those ids.
+func (s *scene) acknowledge(fromMs, toMs int) (all []uint64) {
+	for ms := fromMs; ms < toMs; ms++ {
+		s.at(ms)
+		receipt := &api.Receipt{}
+		s.mu.Lock()
+		for id, p := range s.reports {
+			if s.first.link.carries(p) {
+				receipt.Acked = append(receipt.Acked, id)
+			}
+		}
+		s.mu.Unlock()
+		slices.Sort(receipt.Acked)
+		all = append(all, receipt.Acked...)
+		s.first.receipts <- receipt
+	}
+	return all
+}

@@ -153,49 +153,6 @@ func TestStationStaysWhenThereIsNowhereToMove(t *testing.T) {
 	}
 }
 
-func TestRefusalsHoldBackWhatTheyName(t *testing.T) {
-	t.Parallel()
-	const wait = time.Second
-	type kinds struct{ live, backlog bool }
-	for name, c := range map[string]struct {
-		reason  api.RefusalReason
-		backlog bool // the refused report is
-		held    kinds
-	}{
-		"station limit":      {api.RefusalReason_REFUSAL_REASON_STATION_LIMIT, true, kinds{true, true}},
-		"overloaded live":    {api.RefusalReason_REFUSAL_REASON_OVERLOADED, false, kinds{true, true}},
-		"overloaded backlog": {api.RefusalReason_REFUSAL_REASON_OVERLOADED, true, kinds{false, true}},
-		"shard unavailable":  {api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, false, kinds{}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var refusedAt atomic.Pointer[time.Time]
-			var early journal[uint64]
-			node := newFakeNode(t).serveStations(Framed, func(b *api.ReportBatch) *api.Receipt {
-				if now := time.Now(); refusedAt.CompareAndSwap(nil, &now) {
-					return &api.Receipt{Refused: []*api.Refusal{{Ids: idsOf(b), Reason: c.reason, RetryAfterMs: uint32(wait.Milliseconds())}}}
-				}
-				if time.Since(*refusedAt.Load()) < wait {
-					early.add(idsOf(b)...)
-				}
-				return ackAll(b)
-			})
-			refused := make(chan bool, 1)
-			s := startStation(t, StationOptions{OnRefusal: func(*api.Refusal) { refused <- true }}, node)
-			heard := map[bool]time.Time{true: time.Now().Add(-time.Hour)}
-			s.offer(0, 1, heard[c.backlog])
-			<-refused
-			s.offer(1, 2, heard[false])
-			s.offer(2, 3, heard[true])
-			s.expect(3)
-			sent := early.all()
-			if got := (kinds{!slices.Contains(sent, 1), !slices.Contains(sent, 2)}); got != c.held || slices.Contains(sent, 0) {
-				t.Errorf("sent %v before the retry time", sent)
-			}
-		})
-	}
-}
-
 func TestAMalformedReportIsDroppedAndTold(t *testing.T) {
 	t.Parallel()
 	var told journal[uint64]

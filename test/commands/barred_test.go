@@ -32,6 +32,11 @@ func (f *formerNode) GetTopology(context.Context, *api.GetTopologyRequest) (*api
 	return f.topology, nil
 }
 
+// GetTicket may be asked of it while the other node is slow to give its opinion. That entrusts it with nothing.
+func (f *formerNode) GetTicket(context.Context, *api.GetTicketRequest) (*api.Ticket, error) {
+	return &api.Ticket{}, nil
+}
+
 func (f *formerNode) PutMeters(context.Context, *api.PutMetersRequest) (*api.PutMetersResponse, error) {
 	f.entrusted.Add(1)
 	return &api.PutMetersResponse{}, nil

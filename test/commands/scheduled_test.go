@@ -35,6 +35,13 @@ import (
 func (s *site) schedule(credential, place string) *localcluster.Process {
 	s.Helper()
 	before := s.lastBackup(place)
+	p := s.startScheduler(credential, place)
+	s.awaitBackup(place, before)
+	return p
+}
+
+func (s *site) startScheduler(credential, place string) *localcluster.Process {
+	s.Helper()
 	p := &localcluster.Process{Log: filepath.Join(s.TempDir(), "log"), Argv: []string{program, "backups", "run", "--credential", credential, place}}
 	s.check(p.Start())
 	s.Cleanup(func() {
@@ -42,7 +49,6 @@ func (s *site) schedule(credential, place string) *localcluster.Process {
 			s.Log(p.LogTail())
 		}
 	})
-	s.awaitBackup(place, before)
 	return p
 }
 
