@@ -20,8 +20,7 @@ import (
 func (s *site) scheduleInVain(credential, place, why string) {
 	s.Helper()
 	before := s.lastBackup(place)
-	p := &localcluster.Process{Log: filepath.Join(s.TempDir(), "log"), Argv: []string{program, "backups", "run", "--credential", credential, place}}
-	s.check(p.Start())
+	p := s.startScheduler(credential, place)
 	defer p.Kill()
 	await.Until(s, "the scheduler to refuse", func() bool {
 		if now := s.lastBackup(place); now != before {
@@ -94,9 +93,11 @@ func TestASchedulerThatOutlivesItsClusterDoesNotKeepThePlace(t *testing.T) {
 	s.run("backups setup --new-key backup.key --every 1h " + shelf)
 	s.schedule(backup.CredentialIn(s.Dir), shelf)
 	s.killNodes()
+	lost := s.lastBackup(shelf) // either scheduler may store the next, as soon as the restored cluster is open
 	s.run("restore --accept-repeats --backup-key backup.key " + shelf + " new")
 	s.serveRestored()
-	s.schedule(filepath.Join(s.work, "new/backup.pem"), shelf)
+	s.startScheduler(filepath.Join(s.work, "new/backup.pem"), shelf)
+	s.awaitBackup(shelf, lost)
 }
 
 func TestARehearsalLeavesThePlaceToALiveClusterWithNoScheduler(t *testing.T) {
