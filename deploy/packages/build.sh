@@ -13,7 +13,7 @@ cd "$(dirname "$0")/../.."
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 go build -modfile deploy/packages/tools.mod -o "$work" github.com/goreleaser/nfpm/v2/cmd/nfpm
-version=$(sed -n 's/^const releaseNumber = "\(.*\)"$/\1/p' cmd/reweave/version.go)
+version=$(sed -n 's/^const Number = "\(.*\)"$/\1/p' internal/release/release.go)
 
 # package builds one program for the architecture in $arch and $target.
 package() {

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/release"
 )
 
 // Main parses the command line into a kong grammar, and runs its command. That
@@ -22,9 +22,8 @@ func Main(grammar any, name, description string) {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	build, _ := debug.ReadBuildInfo()
 	cmd := kong.Parse(grammar, kong.Name(name), kong.Description(description),
-		kong.Vars{"version": build.Main.Version}, kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.Vars{"version": release.Version()}, kong.BindTo(ctx, (*context.Context)(nil)))
 	cmd.FatalIfErrorf(cmd.Run())
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/release"
 )
 
 func TestWithJSONACommandPrintsNothingElse(t *testing.T) {
@@ -94,4 +95,11 @@ func TestTailFiltersByMeterAndTime(t *testing.T) {
 	s.refused(one, "keeps the place for the meters [70b3d57ed0000001]")
 	s.refused(all+" --meter W,1", "keeps the place for all meters")
 	s.refused("tail --since 1h --until 2h", "--until is before --since")
+}
+
+func TestTheProgramAndItsNodesNameTheirRelease(t *testing.T) {
+	s := newSite(t)
+	s.run("version", "reweave "+release.Number)
+	s.run("--version", release.Number)
+	s.run("status --json", `"`+release.Number)
 }

@@ -16,8 +16,8 @@ var releaseRow = regexp.MustCompile(`(?m)^\| (\d+\.\d+)[^|]*\| ([^|]+) \| ([^|]+
 func TestTheNewestReleaseIsThisProgramsAndLeadsTheChangelog(t *testing.T) {
 	pages := read(t, ".md")
 	row := releaseRow.FindStringSubmatch(pages[releasesPage])
-	const program = "cmd/reweave/version.go"
-	if !strings.Contains(read(t, program)[program], fmt.Sprintf("releaseNumber = %q", row[1])) || row[3] != fmt.Sprint(levels.Newest) {
+	const program = "internal/release/release.go"
+	if !strings.Contains(read(t, program)[program], fmt.Sprintf("Number = %q", row[1])) || row[3] != fmt.Sprint(levels.Newest) {
 		t.Errorf("the program is not release %s with level %s", row[1], row[3])
 	}
 	if !strings.HasPrefix(pages["CHANGELOG.md"], "# Changelog\n\n## "+row[1]) {

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"runtime/debug"
 	"runtime/metrics"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -20,16 +18,10 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/release"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/peers"
 )
-
-var version = sync.OnceValue(func() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
-})
 
 func usage() (cpuSeconds float64, resident uint64) {
 	var used syscall.Rusage
@@ -104,7 +96,7 @@ func (s Service) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.C
 func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	d := n.Replicas.Disk()
 	s := &api.NodeStatus{
-		Id: n.ID, Ready: n.Assessment().Ready, Version: version(), UptimeS: n.Process.Now().Seconds(),
+		Id: n.ID, Ready: n.Assessment().Ready, Version: release.Version(), UptimeS: n.Process.Now().Seconds(),
 		DiskFreeBytes: d.Free, DiskTotalBytes: d.Total, DiskFull: d.Full, Alerts: slices.Concat(hosted.Alerts(n.Replicas), n.notices()),
 		StationConnections: uint32(n.Intake.Streams()), Level: levels.Newest, ClusterLevel: topology.LevelOf(n.Layout.Get()),
 	}
