@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"log"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -50,6 +51,12 @@ type cli struct {
 }
 
 func main() {
+	if len(os.Args) == 2 && os.Args[1] == asServer {
+		if err := serve(os.Stdin, os.Stdout); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	debug.SetGCPercent(400) // thousands of agents share this heap, and each collection holds them all up
@@ -102,7 +109,7 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 	defer admin.Close()
 
 	meters := &meters{radio: radio, oneWay: c.RoundTrip / 2}
-	server, err := startServer(meters.arrived)
+	server, err := startRemoteServer()
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +125,7 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 		Traffic: traffic, Local: cluster, Auditor: gateways.auditor, Sink: gateways, KillAt: c.KillAt,
 		Before: func(ctx context.Context, registered *sim.Fleet) error {
 			meters.fleet = *registered // its keys and headers do not follow the run's seed
-			if err := gateways.start(ctx, cluster, sim.Sites(c.Seed, c.Stations), spools, server.address()); err != nil {
+			if err := gateways.start(ctx, cluster, sim.Sites(c.Seed, c.Stations), spools, server.address); err != nil {
 				return err
 			}
 			if err := skipEarlier(ctx, admin); err != nil {
@@ -127,7 +134,7 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 			if accountsBefore, err = tally(ctx, admin); err != nil {
 				return err
 			}
-			return forwarders.start(ctx, c, cluster, server.address())
+			return forwarders.start(ctx, c, cluster, server.address)
 		},
 		During: func(ctx context.Context, start time.Time, _ sim.Fleet) error {
 			meters.start.Store(&start)
@@ -138,6 +145,9 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 		},
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := server.finish(meters.arrived); err != nil {
 		return nil, err
 	}
 	topology, err := admin.Topology(ctx)

@@ -154,11 +154,11 @@ func (m *meters) encoded(id sim.ReadingID, phyPayload []byte) {
 	visit(&m.byID, id, func(r *reading) { m.byFrame.Store(string(phyPayload), r) })
 }
 
-// arrived says that the server has a copy.
-func (m *meters) arrived(phyPayload []byte, gateway uint64, tmst uint32) {
-	now := m.now()
-	visit(&m.byFrame, string(phyPayload), func(r *reading) {
-		switch a, c := r.find(gateway, tmst); {
+// arrived takes the server's copies in the order in which it got them.
+func (m *meters) arrived(got arrival) {
+	now := time.Unix(0, got.UnixNano).Sub(*m.start.Load())
+	visit(&m.byFrame, string(got.PHYPayload), func(r *reading) {
+		switch a, c := r.find(got.Gateway, got.Tmst); {
 		case a == nil:
 		case a.first == nil:
 			a.first, a.arrived, a.bestRSSI = c, now, c.RSSI

@@ -34,15 +34,30 @@ var tooLate = []byte(`{"txpk_ack":{"error":"TOO_LATE"}}`)
 
 // server is a mock network server. It answers each transmission of a confirmed
 // frame, as The Things Stack does, and tries RX2 if it was too late for RX1, as ChirpStack does.
+//
+// One goroutine reads and acknowledges, several parse, and one decides. They share no lock, since the queue
+// for one would hold up the acknowledgements, and a forwarder sends only as fast as it gets those.
 type server struct {
-	conn    *net.UDPConn
-	arrived func(phyPayload []byte, gateway uint64, tmst uint32)
+	conn *net.UDPConn
 
-	mu      sync.Mutex
-	routes  map[uint64]netip.AddrPort
-	uplinks map[onChannel]*uplink
-	token   uint16
-	inRX1   [1 << 16]*uplink // by token
+	// The rest belongs to run.
+	routes              map[uint64]netip.AddrPort
+	uplinks             map[onChannel]*uplink
+	collecting, cooling []timed // oldest first
+	token               uint16
+	inRX1               [1 << 16]*uplink // by token
+}
+
+type timed struct {
+	*uplink
+	firstAt time.Time
+}
+
+// message is a datagram on its way through the server.
+type message struct {
+	semtech.Datagram
+	from netip.AddrPort
+	push semtech.Push
 }
 
 type onChannel struct {
@@ -58,17 +73,12 @@ type uplink struct {
 	rssi    int32
 }
 
-func startServer(arrived func([]byte, uint64, uint32)) (*server, error) {
-	const readers = 4
+func newServer() (*server, error) {
 	conn, err := listen()
 	if err != nil {
 		return nil, err
 	}
-	s := &server{conn: conn, arrived: arrived, routes: map[uint64]netip.AddrPort{}, uplinks: map[onChannel]*uplink{}}
-	for range readers {
-		go receive(conn, s.handle)
-	}
-	return s, conn.SetReadBuffer(16 << 20)
+	return &server{conn: conn, routes: map[uint64]netip.AddrPort{}, uplinks: map[onChannel]*uplink{}}, conn.SetReadBuffer(16 << 20)
 }
 
 func listen() (*net.UDPConn, error) {
@@ -97,47 +107,87 @@ func (s *server) address() string { return s.conn.LocalAddr().String() }
 
 func (s *server) close() { s.conn.Close() }
 
-func (s *server) handle(d semtech.Datagram, from netip.AddrPort) {
-	const confirmedUp = 0x80
-	if d.Kind == semtech.PushData {
-		send(s.conn, d.Ack(), from)
-		push, _ := semtech.ParsePush(d.JSON) // and then it has no uplinks
-		for _, u := range push.Uplinks {
-			r := u.Report
-			if s.arrived(r.Frame, d.Gateway, r.Tmst); r.Frame[0] == confirmedUp {
-				s.collect(uplink{onChannel{string(r.Frame), r.FrequencyHz}, d.Gateway, r.Tmst, r.RssiDbm})
+// run tells arrived of each copy, and returns once the server is closed.
+func (s *server) run(arrived func(arrival)) {
+	messages, ticks := s.read(), time.Tick(time.Millisecond)
+	for {
+		select {
+		case m, open := <-messages:
+			if !open {
+				return
 			}
+			s.handle(m, arrived)
+		case now := <-ticks:
+			s.advance(now)
 		}
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if d.Kind == semtech.PullData {
-		s.routes[d.Gateway] = from
-		send(s.conn, d.Ack(), from)
-	} else if u := s.inRX1[d.Token]; u != nil && bytes.Equal(d.JSON, tooLate) {
-		s.answer(u, rx2)
 	}
 }
 
-func (s *server) collect(u uplink) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *server) read() <-chan message {
+	const parsers, queued = 4, 1 << 14
+	raw, parsed := make(chan message, queued), make(chan message, queued)
+	var parsing sync.WaitGroup
+	for range parsers {
+		parsing.Go(func() {
+			for m := range raw {
+				if m.Kind == semtech.PushData {
+					m.push, _ = semtech.ParsePush(m.JSON) // and then it has no uplinks
+				}
+				parsed <- m
+			}
+		})
+	}
+	go func() {
+		receive(s.conn, func(d semtech.Datagram, from netip.AddrPort) {
+			if d.Kind != semtech.TxAck {
+				send(s.conn, d.Ack(), from)
+			}
+			d.JSON = bytes.Clone(d.JSON)
+			raw <- message{Datagram: d, from: from}
+		})
+		close(raw)
+		parsing.Wait()
+		close(parsed)
+	}()
+	return parsed
+}
+
+func (s *server) handle(m message, arrived func(arrival)) {
+	const confirmedUp = 0x80
+	switch m.Kind {
+	case semtech.PushData:
+		now := time.Now()
+		for _, u := range m.push.Uplinks {
+			r := u.Report
+			if arrived(arrival{r.Frame, m.Gateway, r.Tmst, now.UnixNano()}); r.Frame[0] == confirmedUp {
+				s.collect(uplink{onChannel{string(r.Frame), r.FrequencyHz}, m.Gateway, r.Tmst, r.RssiDbm}, now)
+			}
+		}
+	case semtech.PullData:
+		s.routes[m.Gateway] = m.from
+	default:
+		if u := s.inRX1[m.Token]; u != nil && bytes.Equal(m.JSON, tooLate) {
+			s.answer(u, rx2)
+		}
+	}
+}
+
+func (s *server) collect(u uplink, now time.Time) {
 	if best := s.uplinks[u.onChannel]; best == nil {
-		s.uplinks[u.onChannel] = &u
-		s.after(collectFor, func() { s.answer(new(u), rx1) })
-		s.after(collectFor+coolDown, func() { delete(s.uplinks, u.onChannel) })
+		s.uplinks[u.onChannel], s.collecting = &u, append(s.collecting, timed{&u, now})
 	} else if u.rssi > best.rssi {
 		*best = u
 	}
 }
 
-func (s *server) after(d time.Duration, f func()) {
-	time.AfterFunc(d, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		f()
-	})
+func (s *server) advance(now time.Time) {
+	for ; len(s.collecting) > 0 && now.Sub(s.collecting[0].firstAt) >= collectFor; s.collecting = s.collecting[1:] {
+		s.answer(new(*s.collecting[0].uplink), rx1)
+		s.cooling = append(s.cooling, s.collecting[0])
+	}
+	for ; len(s.cooling) > 0 && now.Sub(s.cooling[0].firstAt) >= collectFor+coolDown; s.cooling = s.cooling[1:] {
+		delete(s.uplinks, s.cooling[0].onChannel)
+	}
 }
 
 func (s *server) answer(u *uplink, w window) {
