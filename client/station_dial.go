@@ -270,5 +270,9 @@ func connect(ctx context.Context, server string) (*net.TCPConn, time.Duration, e
 	if err != nil {
 		return nil, 0, err
 	}
-	return conn.(*net.TCPConn), min(took, 100*time.Millisecond), nil
+	// A node dates a batch by its arrival. So the kernel must not go on sending one after the link has been closed, or its
+	// process killed: it would arrive when an outage ends, and its reports would pass for new.
+	tcp := conn.(*net.TCPConn)
+	_ = tcp.SetLinger(0) // fails only if the connection has ended, as the handshake then does
+	return tcp, min(took, 100*time.Millisecond), nil
 }
