@@ -260,6 +260,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [thirty-minutes-with-faults](runs/thirty-minutes-with-faults.md) | A mixed fleet of 27 million meters, for half an hour. |
 | [disaster-at-27-million](runs/disaster-at-27-million.md) | Every disk is lost, and no reading. |
 | [growth-on-twelve-machines](runs/growth-on-twelve-machines.md) | 270 million meters on separate machines. |
+| [manual-of-release-0.6](runs/manual-of-release-0.6.md) | The manual against the program, and the figures that were scored again or cut. |
 | [figures-of-release-0.6](runs/figures-of-release-0.6.md) | Every run behind the manual's figures. |
 
 ## Bugs

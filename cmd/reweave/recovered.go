@@ -117,7 +117,7 @@ func completeNames(ctx context.Context, admin *client.Client, names []string) er
 
 type credentialAdmitCmd struct {
 	connection
-	Role   pki.Role `arg:"" optional:"" help:"station, agent, consumer, admin or node."`
+	Role   pki.Role `arg:"" optional:"" help:"station, agent, consumer, viewer, admin or node."`
 	Names  []string `arg:"" optional:"" name:"name" help:"Every credential of these is admitted, unless the cluster knows that it is revoked."`
 	Serial []string `help:"Admit just the credentials with these serial numbers, from the first line of their files."`
 	All    bool     `help:"Admit every credential. First repeat each revocation that the cluster has lost."`
