@@ -91,3 +91,37 @@ func TestAFailureBesideAnOldReadingPaysJustWhenAMatchIsBelieved(t *testing.T) {
 		}
 	}
 }
+
+// A meter that counts from 0 again sends frames whose low bits fall on its own old counters, where each fails.
+func TestFailuresAtOneAddressStopNoLoneOldFrameAtAnother(t *testing.T) {
+	t.Parallel()
+	for _, stations := range []uint32{1, 4, 30} {
+		b, rebooted, sound := verify.NewBudget(0, 0), meter(frame.Plain, 1, 1<<16+12_000), meter(frame.Plain, 2, 40_000)
+		sound.Session.Addr = rebooted.Session.Addr + 1
+		rebooted.Gaps = unused(func(uint32) bool { return true })
+		sound.Gaps = rebooted.Gaps
+		believed := func(m verify.Meter, data []byte, station uint32, waited time.Duration) bool {
+			return b.CleanPlain(0, verify.Frame{Layout: plain, Data: data, Station: verify.Station(station), Meters: []verify.Meter{m}, Waited: waited}).OK
+		}
+		for fcnt := range uint32(1000) {
+			believed(rebooted, bare(rebooted, fcnt), fcnt%stations, 0)
+		}
+		for i, c := range []struct {
+			name   string
+			meter  verify.Meter
+			waited time.Duration
+			want   bool
+		}{
+			{"another meter's live frame", sound, 0, true},
+			{"its own backlog", rebooted, 3000 * 15 * time.Minute, true},
+			{"its own live frame", rebooted, 0, false},
+		} {
+			fcnt, before := c.meter.Next-3000+uint32(i), b.Totals().PlainFailedTrials
+			got := believed(c.meter, bare(c.meter, fcnt), 0, c.waited)
+			believed(c.meter, forgedAt(c.meter, fcnt), 0, c.waited)
+			if paid := b.Totals().PlainFailedTrials > before; got != c.want || paid != c.want {
+				t.Errorf("%d stations, after %d failures, %s: believed %t, charged %t", stations, before, c.name, got, paid)
+			}
+		}
+	}
+}

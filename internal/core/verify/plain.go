@@ -60,12 +60,14 @@ type plainBuckets struct {
 	putFailedAt         time.Duration
 	// charged has the failed trials that are paid for: the same one is no new
 	// risk. contested has the stations that heard an unverified frame near a meter's counter.
-	charged, contested Seen
-	matches            func(l *frame.Layout, data []byte, s *frame.Session, fcnt uint32) bool
-	beginsRight        func(data []byte, s *frame.Session, fcnt uint32) bool
-	refunds            refunds
-	repairs            repairs
-	guesses            []guess // scratch
+	// failedFarBack has those whose frame was charged on an old counter at an address.
+	charged, contested, failedFarBack Seen
+
+	matches     func(l *frame.Layout, data []byte, s *frame.Session, fcnt uint32) bool
+	beginsRight func(data []byte, s *frame.Session, fcnt uint32) bool
+	refunds     refunds
+	repairs     repairs
+	guesses     []guess // scratch
 }
 
 func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
@@ -274,6 +276,9 @@ func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested g
 			}
 			for range trials {
 				b.pay(d)
+			}
+			if which == old {
+				p.failedFarBack.Add(nil, uint64(f.Layout.Addr(f.Data)), f.Station)
 			}
 			if paid++; which == imported && trials > 0 {
 				*c = p.cautionDue()

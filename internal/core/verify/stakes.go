@@ -110,6 +110,10 @@ func farFetched(which int, ahead int64, waited time.Duration) (part float64) {
 	return 0
 }
 
+// afterAFailure raises that part for a station that has been charged for an old counter at the address, unless its reserve is raised already.
+// A stranger or a meter that counts again fails with every frame, and would alone take all that live frames may at any address.
+const afterAFailure = 1.5
+
 // fillsGap reports whether a backlog's frame lies beside a closed counter, which explains any depth: its meter has jumped, or sends often.
 // Few open counters do, and few frames come in backlogs, so other meters' seldom pass for one.
 //
@@ -145,7 +149,11 @@ func (p *plainBuckets) payers(now time.Duration, f Frame, g guess, staked stakes
 			continue
 		}
 		ahead := int64(g.fcnt) - int64(f.Meters[g.meter].Next)
-		if g.grounds&bit != 0 && (allows(farFetched(which, ahead, f.Waited)) || which == old && fillsGap(f, g)) {
+		further := farFetched(which, ahead, f.Waited)
+		if which == old && further > 0 && contested&bit == 0 && p.failedFarBack.Has(nil, uint64(f.Layout.Addr(f.Data)), f.Station) {
+			further *= afterAFailure
+		}
+		if g.grounds&bit != 0 && (allows(further) || which == old && fillsGap(f, g)) {
 			all |= bit
 		}
 		taken += stake
