@@ -48,9 +48,6 @@ func Worst(s *State) []*api.MeterTrouble { return s.accounts.Overview.Worst() }
 // Kept returns how the kept frames stand.
 func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
 
-// LatestOwedPut is that of the kept frames, and is for simulations.
-func LatestOwedPut(s *State) uint64 { return s.kept.LatestOwedPut() }
-
 // KeptFrames returns which of them wait.
 func KeptFrames(s *State) *kept.Snapshot { return s.kept.Snapshot(s.clock) }
 

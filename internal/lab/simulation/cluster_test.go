@@ -143,7 +143,8 @@ func newCluster(seed uint64) *cluster {
 	c := &cluster{
 		World: virtual.NewWorld(seed), history: audit.New(audit.Config{Start: virtual.Epoch}),
 		names: map[uint64]*name{}, erasures: newErasures(), lastEUI: 1 << 40, counts: counts{seen: map[string]int{}},
-		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}, ages: map[int]*ages{}, needs: map[int]needs{}, owing: map[afterLeap]arrears{}},
+		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}, ages: map[int]*ages{}, needs: map[int]needs{},
+			owing: map[afterLeap]arrears{}, flatOutAt: map[int]time.Duration{}, stillOwes: map[int]bool{}},
 	}
 	c.shape = shape{
 		nodes: pick(c, 3, 3, 3, 4, 4, 6), size: topology.Replicas, diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2, otherLen: frame.DefaultReadingLen,
@@ -315,6 +316,7 @@ func (c *cluster) run(script func()) (err error) {
 	c.settle()
 	c.raiseKeptBytes()
 	c.drain()
+	c.awaitArrears()
 
 	c.clients.After(0, stop)
 	for _, m := range c.machines {

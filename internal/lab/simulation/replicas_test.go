@@ -13,7 +13,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -34,6 +33,10 @@ type replicas struct {
 	needs  map[int]needs
 	// owing counts the entries during which a shard said that it was hours behind with its kept frames.
 	owing map[afterLeap]arrears
+	// flatOutAt is when each shard's leader was last seen to give its kept frames all the work that it may.
+	flatOutAt map[int]time.Duration
+	// stillOwes says which shards are hours behind. It is empty until one has been for longer than is usual.
+	stillOwes map[int]bool
 	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
 	forgotten uint64
 	// forgottenAtSeal has the children whose parent closed some in its last entry, until their own first.
@@ -60,9 +63,9 @@ type afterLeap struct {
 }
 
 type arrears struct {
-	entries, put              uint64
-	tries                     int
-	countedAt, triedAt, putAt time.Duration
+	entries            uint64
+	tries              int
+	countedAt, triedAt time.Duration
 }
 
 type applied struct {
@@ -87,6 +90,9 @@ func (l *life) inspect(in hosted.Inspection) {
 	if !slices.Contains(l.shards, in.Replica) {
 		l.shards, l.numbers[in.Replica] = append(l.shards, in.Replica), in.Shard
 	}
+	if in.FlatOut {
+		c.replicas.flatOutAt[in.Shard] = c.Now()
+	}
 	now, at := &applied{node: l.id, index: in.Index, entry: maphash.Bytes(entrySeed, in.Entry)}, position{in.Shard, in.Index}
 	forgotten, _ := in.State.ForgottenCounters()
 	forgetsMore := forgotten > l.forgotten[in.Replica]
@@ -94,6 +100,9 @@ func (l *life) inspect(in hosted.Inspection) {
 	if c.replicas.at[at] == nil || c.replicas.forked {
 		c.excuseLostPlaces(in, forgetsMore)
 		c.noteAges(in)
+		if len(c.replicas.stillOwes) > 0 {
+			c.replicas.stillOwes[in.Shard] = in.State.Kept().Behind > 0
+		}
 		c.replicas.needs[in.Shard] = needs{in.State.Needed(), in.State.Kept().First}
 		if in.State.Children() != nil { // they have its kept frames
 			c.replicas.needs[in.Shard] = needs{in.State.Needed(), math.MaxUint64}
@@ -146,14 +155,25 @@ func (c *cluster) checkCatchesUp(in hosted.Inspection) {
 	if tries := in.State.Kept().Tries; tries != owing.tries {
 		owing.tries, owing.triedAt = tries, c.Now()
 	}
-	if put := shard.LatestOwedPut(in.State); put > owing.put { // which has begun the work again
-		owing.put, owing.putAt = put, c.Now()
+	if c.replicas.owing[after] = owing; owing.entries <= mostEntries {
+		return
 	}
 	// A busy shard writes those entries sooner. It gets the rest of the time only while its tries go on.
-	gainsGround := owing.triedAt > 0 && c.Now()-owing.triedAt < 5*time.Second && c.Now()-max(c.leaptAt, owing.putAt) < 20*time.Second
-	if c.replicas.owing[after] = owing; owing.entries > mostEntries && !gainsGround {
+	gainsGround := owing.triedAt > 0 && c.Now()-owing.triedAt < 5*time.Second && c.Now()-c.leaptAt < 20*time.Second
+	// No time is enough while the operator's puts keep beginning the far searches again.
+	flatOutAt := c.replicas.flatOutAt[in.Shard]
+	if flatOut := flatOutAt > 0 && c.Now()-flatOutAt < 5*time.Second; !gainsGround && !flatOut {
 		c.fail("stuck: at index %d of shard %d, keys from before the last leap are still owed a try", in.Index, in.Shard)
 	}
+	c.replicas.stillOwes[in.Shard] = true
+}
+
+// awaitArrears is for the end of a run, which must not hide that a shard has got nowhere in the further time that it was given.
+func (c *cluster) awaitArrears() {
+	const sixteenTries = 16 * 10 * time.Second
+	c.await("the last try that keys are owed", sixteenTries, func() bool {
+		return !slices.ContainsFunc(c.shardMap().Live(), func(shard int) bool { return c.replicas.stillOwes[shard] })
+	})
 }
 
 // readKept requires every frame that waits to be on the node's disk, unless something has befallen that.

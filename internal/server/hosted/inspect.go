@@ -16,11 +16,13 @@ type Inspection struct {
 	Index   uint64
 	Entry   []byte
 	State   *shard.State
+	// FlatOut says that it leads, and that its kept frames take all the work that they may.
+	FlatOut bool
 }
 
 func (s *Shard) inspect(entry []byte) {
 	if s.env.Inspect != nil {
-		s.env.Inspect(Inspection{s, s.number, s.Replica.Applying(), entry, s.state})
+		s.env.Inspect(Inspection{s, s.number, s.Replica.Applying(), entry, s.state, s.term != nil && s.term.leader.RetriesBehind()})
 	}
 }
 

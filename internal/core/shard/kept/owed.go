@@ -37,23 +37,6 @@ func oldestStamp(due []Due) (oldest Due) {
 	return oldest
 }
 
-// LatestOwedPut returns the position of the last put that is due at an address of the longest owed keys, or 0.
-// Each begins the far searches there again. It reads all the due addresses, and is for simulations.
-func (v *View) LatestOwedPut() (position uint64) {
-	owed := map[frame.DevAddr]bool{}
-	for _, d := range v.due {
-		if v.owed != 0 && d.stamp() == v.owed {
-			owed[d.Addr()] = true
-		}
-	}
-	for i, d := range v.due {
-		if d&Put != 0 && d.stamp() != 0 && owed[d.Addr()] {
-			position = v.firstDue + uint64(i)
-		}
-	}
-	return position
-}
-
 // Clock returns the time by which frames age. That is the shard's, unless keys have been
 // owed a try for longer than Overtime. It is then no later than when they came.
 func (v *View) Clock(clock time.Duration) time.Duration {
