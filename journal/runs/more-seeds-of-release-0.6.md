@@ -4,7 +4,7 @@ These sweeps of the whole-node simulation follow [the first ones](seeds-of-relea
 
 ## Failures
 
-Each seed passes on its own commit with its fix applied.
+Each seed but the last passes on its own commit with its fix applied.
 
 | commit | test | seed | cause |
 |---|---|---|---|
@@ -13,6 +13,7 @@ Each seed passes on its own commit with its fix applied.
 | 3315c11d | single | 87103334 | The same. |
 | 2ef0d039 | `two` | 87004634 | The same. |
 | 2ef0d039 | single | 87105374 | The same. |
+| 2ef0d039 | `two` | 87005973 | A stalled backup let a log fill its disk, and the node did not recover. It is not mended. See below. |
 
 ### Shards that were called stuck
 
@@ -30,3 +31,11 @@ The shard's invariants also say now that frames age by the oldest stamp that is 
 | The leader never says how far it has come. | 4 of 40 | 4 of 40, two of them later in the run |
 
 The first trace also led to a bug of the product, in which [an endless search stopped all expiry](../bugs/endless-search-stops-expiry.md). The two seeds of 3315c11d pass the new check without that fix.
+
+### 87005973, which is open
+
+A backup stalled on node 2 for some seconds, in which that node's log grew to 13.6 MB on a disk of 16 MB. The harness calls `Export` directly, so it lacks the service's watch, which [ends such a backup](../bugs/slow-backup-grows-log.md) at an eighth of the disk.
+With `WatchLog` polled in the harness's slow link the seed passes, but its run differs from the backup's first second on. That change alters every run that has a slow backup, and has not been made.
+
+The rest may be a fault of the product. Once the backup had ended, each checkpoint failed for lack of room for the tables, so the log was never trimmed. The node had its reserve of 1 MB and a spare of about 0.36 MB, and its stored tables took 0.26 MB.
+The likely cause, which is not proven, is that the spare is sized by the stored tables, which the tables in memory outgrow while no checkpoint is made. The reserve is a sixteenth of the disk, up to 1 GB. The other four replicas were not waiting.
