@@ -19,6 +19,6 @@ All 392 charges to that bucket were this meter's. They took all that live frames
 The cap does not change. Only a trial that was paid for sets the mark, and one function still decides both what is believed and what is charged.
 
 **Cost.** At a marked address and station, a lone live frame that is far behind needs a fuller bucket. The marks take 256 KB for a shard that has any.
-They are not replicated, so a new leader pays once more for each. Failures at some hundreds of addresses still take the bucket to half, so the known issue stays.
+They are not replicated, so a new leader pays once more for each. One failure at each of 160 to 320 pairs of address and station still takes the bucket to half, so the known issue stays.
 
 **Test.** `verify.TestFailuresAtOneAddressStopNoLoneOldFrameAtAnother`. Before the fix, 160 failures through one station stopped the other meter's frame, or 309 through thirty.
