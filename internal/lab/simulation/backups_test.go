@@ -57,11 +57,14 @@ type slowLink struct {
 	sent  bytes.Buffer
 }
 
+// Write ends its stall if that has half filled the disk. The service would have ended the export long before.
 func (k *slowLink) Write(p []byte) (int, error) {
-	if stall := k.stall; stall > 0 {
-		k.stall = 0
-		loop.Sleep(k.c.ctx, k.life, stall)
+	const look = 250 * ms
+	disk := k.c.machine(k.id).disk
+	for most := disk.Used() + k.c.diskBytes/2; k.stall > 0 && disk.Used() < most && loop.Sleep(k.c.ctx, k.life, min(k.stall, look)); {
+		k.stall -= look
 	}
+	k.stall = 0
 	return k.sent.Write(p)
 }
 
