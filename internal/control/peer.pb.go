@@ -1141,7 +1141,9 @@ type Candidates struct {
 	Again        bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
 	AfterErasure bool `protobuf:"varint,7,opt,name=after_erasure,json=afterErasure,proto3" json:"after_erasure,omitempty"`
 	// They are of a plain frame, and further copies of it may come.
-	Early         bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
+	// For each report, the whole seconds that it has been in the search. It is empty if all are still within timing.Hold.
+	WaitedS       []uint32 `protobuf:"varint,9,rep,packed,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1239,13 @@ func (x *Candidates) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Candidates) GetWaitedS() []uint32 {
+	if x != nil {
+		return x.WaitedS
+	}
+	return nil
 }
 
 type Candidate struct {
@@ -1416,7 +1425,9 @@ type Stray struct {
 	Held   uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
 	Report []byte                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	// In a referral: the NwkAddr of a meter that may have sent it.
-	Sender        uint32 `protobuf:"varint,4,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender uint32 `protobuf:"varint,4,opt,name=sender,proto3" json:"sender,omitempty"`
+	// The whole seconds that it has been in the search, on any node.
+	WaitedS       uint32 `protobuf:"varint,5,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,6 +1486,13 @@ func (x *Stray) GetReport() []byte {
 func (x *Stray) GetSender() uint32 {
 	if x != nil {
 		return x.Sender
+	}
+	return 0
+}
+
+func (x *Stray) GetWaitedS() uint32 {
+	if x != nil {
+		return x.WaitedS
 	}
 	return 0
 }
@@ -1785,7 +1803,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\xc7\x02\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xe2\x02\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
@@ -1798,7 +1816,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\x12\x14\n" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12#\n" +
 	"\rafter_erasure\x18\a \x01(\bR\fafterErasure\x12\x14\n" +
-	"\x05early\x18\b \x01(\bR\x05early\"\xd5\x01\n" +
+	"\x05early\x18\b \x01(\bR\x05early\x12\x19\n" +
+	"\bwaited_s\x18\t \x03(\rR\awaitedS\"\xd5\x01\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +
@@ -1814,12 +1833,13 @@ const file_peer_proto_rawDesc = "" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
 	"\afinding\x18\x02 \x01(\fR\afinding\x12\x18\n" +
-	"\avouched\x18\x03 \x01(\fR\avouched\"a\n" +
+	"\avouched\x18\x03 \x01(\fR\avouched\"|\n" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender\"Z\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender\x12\x19\n" +
+	"\bwaited_s\x18\x05 \x01(\rR\awaitedS\"Z\n" +
 	"\fTypesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"V\n" +

@@ -1068,6 +1068,26 @@ func (m *Candidates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.WaitedS) > 0 {
+		var pksize2 int
+		for _, num := range m.WaitedS {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.WaitedS {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.Early {
 		i--
 		if m.Early {
@@ -1337,6 +1357,11 @@ func (m *Stray) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedS))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Sender != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sender))
 		i--
@@ -1567,10 +1592,12 @@ func (m *Candidates) ResetVT() {
 		f0 := m.Candidates[:0]
 		f1 := m.Reports[:0]
 		f2 := m.Expected[:0]
+		f3 := m.WaitedS[:0]
 		m.Reset()
 		m.Candidates = f0
 		m.Reports = f1
 		m.Expected = f2
+		m.WaitedS = f3
 	}
 }
 func (m *Candidates) ReturnToVTPool() {
@@ -2013,6 +2040,13 @@ func (m *Candidates) SizeVT() (n int) {
 	if m.Early {
 		n += 2
 	}
+	if len(m.WaitedS) > 0 {
+		l = 0
+		for _, e := range m.WaitedS {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.ExpectedNext != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedNext))
 	}
@@ -2098,6 +2132,9 @@ func (m *Stray) SizeVT() (n int) {
 	}
 	if m.Sender != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sender))
+	}
+	if m.WaitedS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4738,6 +4775,82 @@ func (m *Candidates) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Early = bool(v != 0)
+		case 9:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WaitedS = append(m.WaitedS, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WaitedS) == 0 && cap(m.WaitedS) < elementCount {
+					m.WaitedS = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WaitedS = append(m.WaitedS, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedS", wireType)
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedNext", wireType)
@@ -5362,6 +5475,25 @@ func (m *Stray) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sender |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedS", wireType)
+			}
+			m.WaitedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -90,8 +90,8 @@ func (w *Worker) identifyPlain() trellis.Identity {
 func (w *Worker) searchPlain() {
 	who := w.identifyPlain()
 	for i := 0; i < len(w.unsought) && !who.Certain; i++ {
-		if c := w.unsought[i]; !w.cfg.Seek(c.stray()) && w.partial() && !c.foreign() {
-			w.cfg.Advertise(c.stray())
+		if c := w.unsought[i]; !w.cfg.Seek(w.stray(c)) && w.partial() && !c.foreign() {
+			w.cfg.Advertise(w.stray(c))
 		}
 	}
 	w.senderKnown = who.Certain

@@ -47,6 +47,8 @@ type Copy struct {
 	// Request is set if this node leads the shard. Origin is the one that does.
 	Request *leader.SearchRequest
 	Origin  uint32
+	// WaitedS is that of the control.Stray which brought it.
+	WaitedS uint32
 	// Referred are the meters here that may have sent a copy of another address.
 	Referred []infer.Sender
 
@@ -242,7 +244,7 @@ func (p *Pool) Add(c *Copy) {
 		return
 	}
 	layout := c.Report.Layout(p.cfg.Format)
-	c.addr, c.plain = layout.NwkAddr(c.Report.Frame()), layout.IsStandard()
+	c.addr, c.plain, c.arrived = layout.NwkAddr(c.Report.Frame()), layout.IsStandard(), p.now()
 	if c.Request != nil && !explained {
 		p.claim(c)
 	}
@@ -342,6 +344,11 @@ func (p *Pool) noteSource(f finding) {
 	if best != nil {
 		best.source = true
 	}
+}
+
+// waitedS returns the whole seconds that a copy has been in the search. They go wherever it does, since its meter may be erased meanwhile.
+func (c *Copy) waitedS(now time.Duration) uint32 {
+	return c.WaitedS + uint32((now-c.arrived)/time.Second)
 }
 
 func (c *Copy) foreign() bool { return c.Request != nil && c.Request.Foreign }

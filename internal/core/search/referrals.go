@@ -51,7 +51,7 @@ func (p *Pool) referTo(finding []byte, c *Copy) {
 
 // ReferTo is referTo for a copy that is not in the pool.
 func (p *Pool) ReferTo(finding []byte, shard int, number uint64, r record.Report) {
-	p.referTo(finding, &Copy{Shard: shard, Number: number, Report: r})
+	p.referTo(finding, &Copy{Shard: shard, Number: number, Report: r, arrived: p.now()})
 }
 
 // refer asks the leader of an address about a copy, unless that has been asked already.
@@ -59,7 +59,7 @@ func (p *Pool) refer(c *Copy, addr frame.NwkAddr) bool {
 	if c.referred && addr == c.referredTo {
 		return false
 	}
-	stray := c.stray()
+	stray := p.stray(c)
 	stray.Sender, c.referred, c.referredTo = uint32(addr), true, addr
 	p.cfg.Refer(stray)
 	return true
@@ -91,10 +91,10 @@ func (w *Worker) identify() (putOff bool) {
 	}
 	referred, advertised := false, false
 	for _, c := range w.unsought {
-		if w.cfg.Seek(c.stray()) {
+		if w.cfg.Seek(w.stray(c)) {
 			referred = true
 		} else if w.partial() && !c.foreign() {
-			w.cfg.Advertise(c.stray())
+			w.cfg.Advertise(w.stray(c))
 			advertised = true
 		}
 	}

@@ -36,15 +36,15 @@ func (p *Pool) worthGathering(c *Copy) bool {
 	return c.Report.MarksIn(layout).Count() <= layout.Chunks()/2
 }
 
-func (c *Copy) stray() *control.Stray {
-	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}
+func (p *Pool) stray(c *Copy) *control.Stray {
+	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report, WaitedS: c.waitedS(p.now())}
 }
 
 // sendStray sends a copy to its gatherer, unless that has it already.
 func (p *Pool) sendStray(c *Copy) {
 	to := p.cfg.Gatherer(channelOf(c.Report))
 	if to != p.cfg.Node && to != c.sentTo {
-		p.cfg.SendStray(to, c.stray())
+		p.cfg.SendStray(to, p.stray(c))
 	}
 	c.sentTo = to
 }
@@ -71,7 +71,7 @@ func (p *Pool) sendStrays(now time.Duration) {
 		default:
 			if c.fresh && !c.foreign() && !c.soughtAfar && !c.group.certain() {
 				c.soughtAfar = true
-				p.cfg.SeekElsewhere(c.stray())
+				p.cfg.SeekElsewhere(p.stray(c))
 			}
 			p.sendStray(c)
 			if p.calm() && !c.foreign() {

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/trellis"
 )
 
@@ -231,8 +232,12 @@ func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (l
 // begin starts a request with the voters' reports, and no candidates.
 func (w *Worker) begin(layout *frame.Layout) {
 	w.request.Expected, w.request.ExpectedNext, w.request.Early, w.reports = nil, 0, false, w.reports[:0]
+	now, waits := w.now(), w.request.WaitedS[:0]
 	for _, c := range w.voters {
-		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
+		w.reports, waits = c.Report.AppendAs(w.reports, w.cfg.Format, layout), append(waits, c.waitedS(now))
+	}
+	if w.request.WaitedS = waits; !slices.ContainsFunc(waits, leader.OutlastsHold) {
+		w.request.WaitedS = waits[:0]
 	}
 	w.request.Again, w.request.AfterErasure = slices.ContainsFunc(w.voters, (*Copy).again), slices.ContainsFunc(w.voters, (*Copy).afterErasure)
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]

@@ -68,7 +68,7 @@ func (p *parts) erasureMeetsCopies() bool {
 	return p.level.Has(levels.WholeErasures) && p.erased.AnySince(p.oldestCopy())
 }
 
-// oldestCopy returns a time before which no copy came that may still give a reading.
+// oldestCopy returns a time before which no copy came whose own search may still give a reading.
 func (p *parts) oldestCopy() time.Duration {
 	if h := p.held.Oldest(); h != nil {
 		return min(h.Since, p.clock-erased.CopiesLast)

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -253,17 +252,7 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 					k.hearUnsure(0)
 				}
 				k.awaitVerdicts()
-				request := &api.RemoveMetersRequest{}
-				for _, m := range k.meters[:len(k.meters)/2] {
-					request.DevEuis, c.erasures.begun[m.eui] = append(request.DevEuis, m.eui), true
-				}
-				c.do("the erasure", func() {
-					c.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
-						request.Ticket = ticket
-						_, err := admin.EraseMeters(ctx, request)
-						return err
-					})
-				})
+				k.eraseHalf()
 				if c.chance(0.5) {
 					c.splits = c.shards
 					c.splitAll()

@@ -112,12 +112,15 @@ func (p *SecondPass) Reach(ctx context.Context) (time.Duration, error) {
 	return 0, nil
 }
 
+// PageLasts is how long after Unexplained its reports may be offered. Any later, the erasures since they came might not be held against them.
+const PageLasts = 12 * time.Hour
+
 // Unexplained answers a query. It withholds what a consumer would not be given.
 func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuery) (*control.UnexplainedPage, error) {
 	const (
 		clocksDiffer = time.Minute
 		// The shard that verifies a frame must still list the erasures since it came, though the two clocks may have stood still at different times.
-		erasuresListed = erased.RememberFor - 24*time.Hour
+		erasuresListed = erased.RememberFor - PageLasts - 12*time.Hour
 	)
 	s, age := p.s, p.fullReach()
 	known, err := p.past(ctx)

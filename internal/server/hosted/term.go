@@ -231,7 +231,7 @@ func (t *term) consider(from uint32, body []byte) {
 			t.told.Vouched = report.Frame()
 			t.env.Router.Resolve(int(stray.Shard), &t.told)
 		} else if len(senders) > 0 {
-			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: from, Referred: senders})
+			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: from, WaitedS: stray.WaitedS, Referred: senders})
 		}
 	}
 }

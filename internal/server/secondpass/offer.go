@@ -26,7 +26,10 @@ const (
 	insistFor = time.Minute
 )
 
-var errRefused = errors.New("a leader has had no time, room or risk budget for a minute")
+var (
+	errRefused = errors.New("a leader has had no time, room or risk budget for a minute")
+	errStale   = errors.New("the reports were read too long ago, and must be read again")
+)
 
 // search has some groups searched, and reports false if any node may have lost a part of that work.
 func (r *round) search(ctx context.Context, groups []unexplained.Group) (whole bool, err error) {
@@ -116,6 +119,9 @@ func (r *round) offer(ctx context.Context, groups []unexplained.Group) error {
 func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) error {
 	r.worked += offerEvery / restFactor // about the time that the search takes for it
 	for pause := offerEvery; pause < insistFor; pause *= 2 {
+		if r.Process.Now()-r.began > hosted.PageLasts {
+			return errStale
+		}
 		all, err := offer()
 		if err != nil {
 			return err

@@ -2,10 +2,14 @@ package secondpass
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/internal/core/unexplained"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
 )
 
 func TestEveryGroupIsSearchedThoughSomeSearchesAreAlwaysShed(t *testing.T) {
@@ -26,5 +30,26 @@ func TestEveryGroupIsSearchedThoughSomeSearchesAreAlwaysShed(t *testing.T) {
 	})
 	if err != nil || done != len(groups) || offered > 8*len(groups) {
 		t.Errorf("%d of %d groups were searched, in %d offers: %v", done, len(groups), offered, err)
+	}
+}
+
+// suspended is a process whose clock shows one time.
+type suspended struct {
+	loop.Process
+	now time.Duration
+}
+
+func (p suspended) Now() time.Duration { return p.now }
+
+func TestARoundOffersNothingThatItReadBeforeALongSuspension(t *testing.T) {
+	for pause, want := range map[time.Duration]error{time.Hour: nil, hosted.PageLasts + time.Second: errStale} {
+		r, offered := &round{Worker: &Worker{Node: Node{Process: suspended{loop.System, pause}}}}, false
+		err := r.insist(t.Context(), func() (bool, error) {
+			offered = true
+			return true, nil
+		})
+		if !errors.Is(err, want) || offered != (want == nil) {
+			t.Errorf("after %v it has offered: %v, with the error %v", pause, offered, err)
+		}
 	}
 }

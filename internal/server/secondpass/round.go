@@ -34,6 +34,7 @@ const (
 type round struct {
 	*Worker
 	owed   []*owed
+	began  time.Duration
 	worked time.Duration // all its time but the waits
 
 	isNoise func(record.Report, *frame.Layout) bool

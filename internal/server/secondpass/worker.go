@@ -78,7 +78,7 @@ func New(node Node) *Worker { return &Worker{Node: node, start: node.Process.Uin
 func (w *Worker) Run(ctx context.Context) {
 	for rest := lookEvery; loop.Sleep(ctx, w.Process, rest); {
 		rest = lookEvery
-		r := &round{Worker: w}
+		r := &round{Worker: w, began: w.Process.Now()}
 		if r.owed = w.gather(ctx); len(r.owed) == 0 {
 			continue
 		}

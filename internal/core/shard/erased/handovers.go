@@ -11,7 +11,8 @@ import (
 // A frame shows only its address and network key, so it may be from any meter that has had those. At a
 // handover they pass from an ended session to another meter's. What comes after that is not the former meter's, and its erasure spares it.
 
-// CopiesLast is how long after a copy has come it may still give a reading. Its search may be late, and its candidates may then wait for a leader.
+// CopiesLast is how long after a copy has come its own search may still give a reading. That may be late, and its candidates may then wait for a leader.
+// A later copy can set off another search of it. The leader then adds the time that the search has had it.
 const CopiesLast = timing.SearchLate + timing.Try
 
 // HandedOver returns the list after a handover, at which the kept frames that wait lie from floor and before end.

@@ -325,7 +325,9 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 
 // recover writes a candidate whose tag has held, unless its meter has been erased.
 func (c *checks) recover(now time.Duration, request *control.Candidates, candidate *control.Candidate, layout *frame.Layout, proof entry.Proof) bool {
-	if request.AfterErasure && c.wasErased(proof.Session) {
+	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
+	came, old := c.cameAtEarliest(now, request, sources)
+	if request.AfterErasure && c.wasErased(proof.Session, 0) || old && c.wasErased(proof.Session, came) {
 		return false
 	}
 	// A prediction is its meter's data, and the search may have taken another at the address for the sender.
@@ -333,7 +335,6 @@ func (c *checks) recover(now time.Duration, request *control.Candidates, candida
 	if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
 		expected = nil
 	}
-	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
 	if c.whyTooLate(proof, sources) != api.Reason_REASON_UNSPECIFIED {
 		c.keeper.keepCandidate(now, candidate, request)
 	}

@@ -62,9 +62,17 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
 	}
+	came, old := k.cameAtEarliest(now, request, sources)
+	afterErasure := request.AfterErasure || old && k.shard.AnyErasedSince(came)
 	if request.Again { // without a session it is left to the pass that its keys will bring
-		if c.Sure {
-			k.keepAgain(r, sources, request.AfterErasure)
+		if c.Sure && k.mayHaveSender(addr, sources) {
+			k.keepAgain(k.KeptRoom, r, sources, afterErasure)
+		}
+		return
+	}
+	if afterErasure && k.level().Has(levels.SecondPass) {
+		if !k.keepAgain(limit, r, sources, true) {
+			k.countDropped(r)
 		}
 		return
 	}

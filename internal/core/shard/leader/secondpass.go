@@ -102,31 +102,31 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 	}
 	if !l.keeper.copies.Has(h.Report.Frame(), meters, noMinute) {
 		if result := l.tryIntact(now, h.Report, layout, addr); result.OK {
-			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) && (!afterErasure || !l.wasErased(p.Session)) {
+			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) && (!afterErasure || !l.wasErased(p.Session, 0)) {
 				l.step(entry.Step{Code: entry.DeliverAgain, Proof: p, Report: h.Report})
 			}
 			return true
 		}
 	}
-	if taken = l.keeper.keepAgain(h.Report, nil, afterErasure); !taken {
+	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, afterErasure); !taken {
 		l.keeper.copies.Add(h.Report.Frame(), meters, noMinute)
 	}
 	return taken
 }
 
-// keepAgain keeps a frame of a second pass that no session verifies, once for each change
+// keepAgain keeps a frame whose reports have had their verdicts and that no session verifies, once for each change
 // of the sessions at its address. It reports false if that must wait for room.
-func (k *keeper) keepAgain(r record.Report, sources []byte, afterErasure bool) bool {
+func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, afterErasure bool) bool {
 	const noMinute = math.MaxInt64 - 1
 	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Report: r, Data: sources}
 	if afterErasure {
 		step.Number = 1
 	}
 	key := k.copyKey(r) ^ uint64(k.shard.Kept.ChangesAt(addr))
-	if k.KeptRoom == 0 || !k.mayHaveSender(addr, sources) || k.copies.Has(r.Frame(), key, noMinute) {
+	if k.KeptRoom == 0 || k.copies.Has(r.Frame(), key, noMinute) {
 		return true
 	}
-	if !k.reserve(k.KeptRoom, r, sources) {
+	if !k.reserve(limit, r, sources) {
 		return false
 	}
 	k.copies.Add(r.Frame(), key, noMinute)
@@ -140,12 +140,12 @@ func (t *term) mayHaveSender(addr frame.DevAddr, sources []byte) bool {
 	return t.shard.Sessions.AnyAt(addr) || t.shard.Cold.MayHave(addr) && slices.ContainsFunc(slices.Collect(record.Reports(sources)), record.Report.Late)
 }
 
-// wasErased reports whether any erasure is still listed of a session's meter, or of another that has had its keys.
+// wasErased reports whether any erasure since some time is still listed of a session's meter, or of another that has had its keys.
 // Those that are not applied yet, the shard holds against every frame whose copies it does not have.
-func (t *term) wasErased(r table.Row) bool {
+func (t *term) wasErased(r table.Row, since time.Duration) bool {
 	m := t.shard.Sessions.At(r)
 	_, ended := t.shard.Sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
-	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), 0) })
+	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), since) })
 }
 
 // passUpkeep is what a leader does for the passes whether or not its node has time to read them. Its times count from the term's start.

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// pooled is a copy that the search has had since some time of the rig's.
+type pooled struct {
+	report record.Report
+	since  time.Duration
+}
+
+func (r *rig) pool(m meter, fcnt uint32) pooled {
+	return pooled{r.heldCopies(m, fcnt).Reports, r.now}
+}
+
+// tryGroup offers a frame as the search would, which has grouped some copies.
+func (r *rig) tryGroup(m meter, fcnt uint32, group ...pooled) {
+	request := r.proposal(m, fcnt, 0)
+	request.Reports = nil
+	for _, c := range group {
+		request.Reports, request.WaitedS = append(request.Reports, c.report...), append(request.WaitedS, uint32((r.now-c.since)/time.Second))
+	}
+	r.try(request)
+}
+
+func TestACopyThatTheSearchHasKeptSinceBeforeAnErasureGivesNoReading(t *testing.T) {
+	for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
+		for _, after := range []time.Duration{time.Second, erased.CopiesLast + time.Second, time.Hour} {
+			r, m, other := newRig(t), newMeter(1, profile, 0), newMeter(2, profile, 0)
+			r.put(m)
+			r.put(other)
+			r.send(m, 0)
+			r.send(other, 0)
+			r.wait(time.Hour)
+			old, others := r.pool(m, 1), r.pool(other, 1)
+			r.run(timing.HoldAtMost)
+			r.eraseAt(0, m)
+			r.put(m)
+			r.wait(after)
+
+			// A backlog sets off the search. Its copy is flagged, but is no source: it lacks the tag, and is dated 2 s apart.
+			late := damaged(r.heard(m, 1, 0))
+			clear(late.Frame[20:])
+			backlog := pooled{record.AppendReport(nil, late, 2, 2000), r.now}
+			backlog.report.FlagForErasure()
+			r.tryGroup(m, 1, old, backlog)
+			r.tryGroup(other, 1, others)
+			r.tryGroup(m, 2, old, r.pool(m, 2))
+			if got := r.delivered()[2:]; len(got) != 2 || got[0].DevEui != other.DevEui || got[1].Fcnt != 2 {
+				t.Errorf("%v, after %v: the repaired readings are %v", profile, after, got)
+			}
+			r.checkFollower()
+		}
+	}
+}
+
+func TestAFrameThatIsKeptFromACopyFromBeforeAnErasureGivesNoReading(t *testing.T) {
+	for _, registered := range []bool{true, false} {
+		r, m, other := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+		if r.wait(time.Hour); registered {
+			r.put(m)
+		}
+		old, others := r.pool(m, 0), r.pool(other, 0)
+		r.run(timing.HoldAtMost)
+		r.eraseAt(0, m)
+		r.wait(erased.CopiesLast + time.Second)
+		r.tryGroup(m, 0, old)
+		r.tryGroup(other, 0, others)
+		r.put(m)
+		r.put(other)
+		r.run(timing.HoldAtMost)
+		r.wantOnly(other, 0)
+		r.checkFollower()
+	}
+}
+
+func TestACopyThatTheSearchHasKeptSinceAfterAnErasureIsRepaired(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.eraseAt(0, m)
+	r.wait(erased.CopiesLast + time.Second)
+	first, second := r.pool(m, 0), r.pool(m, 1)
+	r.run(2 * erased.CopiesLast)
+	r.tryGroup(m, 0, first)
+	r.put(m)
+	r.run(time.Second)
+	r.tryGroup(m, 1, second)
+	r.wantOnly(m, 0, 1)
+}
