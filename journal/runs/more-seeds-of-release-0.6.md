@@ -14,7 +14,7 @@ Each seed but the last two passes on its own commit with its fix applied.
 | 2ef0d039 | `two` | 87004634 | The same. |
 | 2ef0d039 | single | 87105374 | The same. |
 | 2ef0d039 | `two` | 87005973 | A stalled backup let a log fill its disk, and the node did not recover. It is not mended. See below. |
-| 2ef0d039 | `two` | 87008730 | An erased meter got a reading that was rebuilt from an earlier copy. It is not mended. See below. |
+| 2ef0d039 | `two` | 87008730 | An erased meter got a reading that was rebuilt from an earlier copy. See below. |
 
 ### Shards that were called stuck
 
@@ -41,8 +41,8 @@ With `WatchLog` polled in the harness's slow link the seed passes, but its run d
 The rest may be a fault of the product. Once the backup had ended, each checkpoint failed for lack of room for the tables, so the log was never trimmed. The node had its reserve of 1 MB and a spare of about 0.36 MB, and its stored tables took 0.26 MB.
 The likely cause, which is not proven, is that the spare is sized by the stored tables, which the tables in memory outgrow while no checkpoint is made. The reserve is a sixteenth of the disk, up to 1 GB. The other four replicas were not waiting.
 
-### 87008730, which is open
+### 87008730
 
 A lone damaged copy came at 5 s, and a second pass read it from history at about 12.6 s. Its meter was erased from 14.0 to 17.4 s, the clocks leapt by a week at 17.8 s, and the meter was imported again at 22.3 s. The reading was then delivered. No pass read the copy after the erasure.
 
-The likely cause, which is not proven, is that the rebuilt frame was kept only after the leap. `keepAgain` takes it that at most `erased.CopiesLast` has passed since the copy was read. Only an intact frame carries `ClearUntil`, the time up to which its reader knew every erasure.
+The round offered the copy again after the leap. [That is mended](../bugs/suspended-pass-undoes-erasure.md).

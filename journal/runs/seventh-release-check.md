@@ -28,7 +28,7 @@ Each scenario that passed also doctored its own record in 18 to 39 ways, and the
 1. **A closed link went on sending.** When an uplink failed, the agent closed its connection, but the kernel kept retransmitting the last batches. They arrived when the outage ended, and a node dates a batch by its arrival. Reports were so dated 30 and 55 s late, and passed for newer than an erasure. One gave a reading.
    It showed in `standbys` and in `five`. A station's socket now closes with a reset, which also covers a killed agent. `TestAClosedLinkSendsNothingLater` fails without that, and no later run had the fault. An agent of release 0.5 still has it.
 2. **The search kept a copy for longer than an erasure allowed for.** A shard takes a copy that it no longer holds to be at most 15 s old, but the search keeps it for 30 s, and a later copy can bring it back. That gave one reading in `backlogs`.
-   With most meters erased and registered again, and siblings 17 to 28 s late, one run had 42 violations. A trial patch, in which the search marked a request as `AfterErasure` if one of its copies was over 7 s old, left none. That patch is not in the product.
+   With most meters erased and registered again, and siblings 17 to 28 s late, one run had 42 violations. A trial patch, in which the search marked a request as `AfterErasure` if one of its copies was over 7 s old, left none. [Another fix](../bugs/search-outlasts-erasure.md) was chosen.
 3. **An erasure also withholds its meter's verdicts of the next few seconds,** until the reports that were waiting have had theirs. The longest was under 4 s. Their readings are delivered. This was not changed. The manual now says so, and the checker allows for it.
 
 ## Takeovers
