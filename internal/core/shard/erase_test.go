@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func (r *rig) erase(m meter) {
@@ -62,6 +64,27 @@ func TestAnErasureCoversAllThatTheShardHadAndNothingLater(t *testing.T) {
 	r.wantCounters(gone, 0, 2)
 	r.wantWithheld([]int{0}, []int{0, 2})
 	r.checkFollower()
+}
+
+func TestAnErasureSparesALaterVerdictWhileEarlierCopiesWait(t *testing.T) {
+	r, gone, other := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(gone)
+	r.put(other)
+	r.offer(damaged(r.heard(other, 0, 0)))
+	r.erase(gone)
+	r.wait(time.Second)
+	r.put(gone)
+	r.offer(r.heard(gone, 0, 0))
+	r.wantCounters(gone, 0)
+	if r.state.Erased().HasReading(0, r.readings[0]) {
+		t.Error("the later reading is withheld")
+	}
+	knownbug.Expect(t, "erasure-takes-later-verdicts", func() error {
+		if !r.servesLastVerdict() {
+			return errors.New("its verdict is withheld")
+		}
+		return nil
+	})
 }
 
 func TestFramesThatWereKeptBeforeAnErasureAreNeverDelivered(t *testing.T) {
