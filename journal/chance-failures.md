@@ -41,3 +41,14 @@ The test puts three nodes on one processor, and compares 15 s of overload with t
 
 **Choice.** The test keeps its own load off that processor, and runs the nodes at the highest priority. No limit changed. The virtual machine does not show which processors share a core, so the test cannot avoid
 a sibling. The peak varied from 47,000 to 62,000 reports a second among these runs, which is why CI runs nothing beside this test.
+
+## A whole run at a load of 600
+
+Running the suite on a badly crowded machine showed four more tests that could fail by chance.
+
+| test | cause | mend |
+|---|---|---|
+| `TestASchedulerThatOutlivesItsClusterDoesNotKeepThePlace` | The old scheduler rightly stored the restored cluster's first backup before the test began to wait for one. | It waits for any backup after the lost cluster's. |
+| `TestRefusalsHoldBackWhatTheyName` | It gave a real socket one real second. | It runs on the fake clock, and fails for each of three planted bugs. |
+| `TestClientsTrustNoRemovedNode` | By reading, the sound node took over 1 s for its opinion. So the removed one was asked for a ticket, which its mock could not give. | The mock gives one, and must still get no keys. |
+| `TestASplitIsRefusedWhileItWouldDoHarm` | `status` took a busy node for down. | That was the product's fault, and such a node now gets 4 s. |

@@ -14,3 +14,26 @@ Most cores were idle. Under the race detector the cluster's simulation took 567 
 The forwarders' tests run one for every four cores, and the three that depend on timing alone. With four at once on four cores, which is four times as crowded, they took 154 s against 298, and passed.
 
 What is left is single long cases: the pilot's three replays, and the two simulations that fill a disk. The fault tests that need the machine to themselves still run in turn.
+
+## Release 0.6
+
+The new tests took a run past its goal of 20 minutes. The steps before the fault tests now keep all 32 cores busy, so scheduling has little left to give. This is their CPU in one run, beside some other work.
+
+| step | CPU, s |
+|---|---|
+| The race detector: the two simulations | 5,340 and 2,030 |
+| The race detector: the pilot, `core/shard`, and the other packages with no clock | 4,360, 2,000 and over 4,070 |
+| The race detector: the rest | 2,900 |
+| The short tests, and all tests | 900 and 3,940 |
+| Planted bugs, from stale seeds | 4,300 |
+| Integration tests | 2,420 |
+| Builds, other systems, and lint | 3,040 |
+
+| option | result |
+|---|---|
+| `GOGC=400` for the compiler | A cold build took 349 s of CPU, against 346. |
+| **The same, with two threads and no DWARF** | Chosen: 239 s, in one run. |
+| **The scorer's race tests apart, and early** | Chosen. At the lowest priority they had ended minutes after all else, on an idle machine. |
+| The pilot's race run with `core` not instrumented | One test took 186 s of CPU, against 930. But it reported races inside `crypto/ecdsa`, probably because generic code that synchronises was compiled without its hooks. |
+| `TestOverload` beside other work | Not taken. It would save up to three minutes, but it compares a processor's speed at two moments. |
+| Only `-short` under the race detector, for the pilot and where there is no clock | Not taken, since it checks less. By arithmetic it would give about 20 minutes. The simulations would lose little, because one thread runs each world. |

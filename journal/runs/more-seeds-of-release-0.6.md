@@ -2,6 +2,13 @@
 
 These sweeps of the whole-node simulation follow [the first ones](seeds-of-release-0.6.md).
 
+| commit | single | overlapping | `two` of five replicas | failed |
+|---|---|---|---|---|
+| 3315c11d | 1,800 | 1,800 | 3,600 | 3 |
+| 2ef0d039 | 3,200 | 3,200 | 6,400 | 4 |
+
+Those are the 10,000 seeds from 87100000 with three replicas, each in one of the two kinds, and the 10,000 from 87000000 with five.
+
 ## Failures
 
 Each seed but the last two passes on its own commit with its fix applied.
@@ -13,7 +20,7 @@ Each seed but the last two passes on its own commit with its fix applied.
 | 3315c11d | single | 87103334 | The same. |
 | 2ef0d039 | `two` | 87004634 | The same. |
 | 2ef0d039 | single | 87105374 | The same. |
-| 2ef0d039 | `two` | 87005973 | A stalled backup let a log fill its disk, and the node did not recover. It is not mended. See below. |
+| 2ef0d039 | `two` | 87005973 | A stalled backup let a log fill its disk, and the node did not recover. The harness lacked the service's guard. See below. |
 | 2ef0d039 | `two` | 87008730 | An erased meter got a reading that was rebuilt from an earlier copy. See below. |
 
 ### Shards that were called stuck
@@ -33,10 +40,10 @@ The shard's invariants also say now that frames age by the oldest stamp that is 
 
 The first trace also led to a bug of the product, in which [an endless search stopped all expiry](../bugs/endless-search-stops-expiry.md). The two seeds of 3315c11d pass the new check without that fix.
 
-### 87005973, which is open
+### 87005973
 
 A backup stalled on node 2 for some seconds, in which that node's log grew to 13.6 MB on a disk of 16 MB. The harness calls `Export` directly, so it lacks the service's watch, which [ends such a backup](../bugs/slow-backup-grows-log.md) at an eighth of the disk.
-With `WatchLog` polled in the harness's slow link the seed passes, but its run differs from the backup's first second on. That change alters every run that has a slow backup, and has not been made.
+With `WatchLog` polled in the harness's slow link the seed passes, but its run differs from the backup's first second on. It would also end many backups of the runs with a small log, before they were checked. So the link now ends its stall once half of the disk has filled. The seed then has the same faults, restores its backup, and passes.
 
 The rest may be a fault of the product. Once the backup had ended, each checkpoint failed for lack of room for the tables, so the log was never trimmed. The node had its reserve of 1 MB and a spare of about 0.36 MB, and its stored tables took 0.26 MB.
 The likely cause, which is not proven, is that the spare is sized by the stored tables, which the tables in memory outgrow while no checkpoint is made. The reserve is a sixteenth of the disk, up to 1 GB. The other four replicas were not waiting.
