@@ -11,7 +11,7 @@ Those are the 10,000 seeds from 87100000 with three replicas, each in one of the
 
 ## Failures
 
-Each seed but the last two passes on its own commit with its fix applied.
+Each seed passes on its own commit with its fix applied.
 
 | commit | test | seed | cause |
 |---|---|---|---|
