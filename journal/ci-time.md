@@ -37,3 +37,6 @@ The new tests took a run past its goal of 20 minutes. The steps before the fault
 | The pilot's race run with `core` not instrumented | One test took 186 s of CPU, against 930. But it reported races inside `crypto/ecdsa`, probably because generic code that synchronises was compiled without its hooks. |
 | `TestOverload` beside other work | Not taken. It would save up to three minutes, but it compares a processor's speed at two moments. |
 | Only `-short` under the race detector, for the pilot and where there is no clock | Not taken, since it checks less. By arithmetic it would give about 20 minutes. The simulations would lose little, because one thread runs each world. |
+
+**The fault tests had too few cores.** To save time, CI had run one for every two cores, though they are written for up to four. On a slower machine they then took 25 cores on average, wake-ups came up to 566 ms late, and `TestThreeSites` and `TestFailover` missed their times, at up to 3.4 s.
+Each layout of three sites takes over three cores by itself, since its delays are made in user space. Alone they took at most 1.5 s, with wake-ups of 4 ms. The tests that time a failover now get four cores each, and the others three. No limit changed.
