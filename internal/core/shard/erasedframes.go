@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // One rule says whether a frame that has waited, as a kept frame or as held copies, must give no reading: it
@@ -71,9 +71,9 @@ func (p *parts) erasureMeetsCopies() bool {
 // oldestCopy returns a time before which no copy came whose own search may still give a reading.
 func (p *parts) oldestCopy() time.Duration {
 	if h := p.held.Oldest(); h != nil {
-		return min(h.Since, p.clock-erased.CopiesLast)
+		return min(h.Since, p.clock-timing.CopiesLast)
 	}
-	return p.clock - erased.CopiesLast
+	return p.clock - timing.CopiesLast
 }
 
 // sourcesCame dates a rebuilt frame. If this shard holds none of its copies, as when all
@@ -82,7 +82,7 @@ func (p *parts) sourcesCame(sources []byte) time.Duration {
 	if h := p.held.OldestOf(sources); h != nil {
 		return h.Since
 	}
-	return p.clock - erased.CopiesLast
+	return p.clock - timing.CopiesLast
 }
 
 // searchedCame dates one that no session has verified. Only its keys can tell which of the searched reports are

@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -191,7 +190,7 @@ func TestCopiesFromBeforeAnErasureAreRepairedForNobody(t *testing.T) {
 		r.try(held)
 		r.try(heldElsewhere)
 		r.try(r.heldCopies(heir, 12))
-		r.run(erased.CopiesLast)
+		r.run(timing.CopiesLast)
 		r.try(r.searched(heir, 13, true))
 		r.wantOnly(heir, 12, 13)
 		r.checkFollower()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -32,7 +31,7 @@ func (r *rig) tryGroup(m meter, fcnt uint32, group ...pooled) {
 
 func TestACopyThatTheSearchHasKeptSinceBeforeAnErasureGivesNoReading(t *testing.T) {
 	for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
-		for _, after := range []time.Duration{time.Second, erased.CopiesLast + time.Second, time.Hour} {
+		for _, after := range []time.Duration{time.Second, timing.CopiesLast + time.Second, time.Hour} {
 			r, m, other := newRig(t), newMeter(1, profile, 0), newMeter(2, profile, 0)
 			r.put(m)
 			r.put(other)
@@ -70,7 +69,7 @@ func TestAFrameThatIsKeptFromACopyFromBeforeAnErasureGivesNoReading(t *testing.T
 		old, others := r.pool(m, 0), r.pool(other, 0)
 		r.run(timing.HoldAtMost)
 		r.eraseAt(0, m)
-		r.wait(erased.CopiesLast + time.Second)
+		r.wait(timing.CopiesLast + time.Second)
 		r.tryGroup(m, 0, old)
 		r.tryGroup(other, 0, others)
 		r.put(m)
@@ -85,9 +84,9 @@ func TestACopyThatTheSearchHasKeptSinceAfterAnErasureIsRepaired(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.eraseAt(0, m)
-	r.wait(erased.CopiesLast + time.Second)
+	r.wait(timing.CopiesLast + time.Second)
 	first, second := r.pool(m, 0), r.pool(m, 1)
-	r.run(2 * erased.CopiesLast)
+	r.run(2 * timing.CopiesLast)
 	r.tryGroup(m, 0, first)
 	r.put(m)
 	r.run(time.Second)

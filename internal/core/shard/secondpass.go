@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // secondPass applies the steps for reports that have had their verdicts, and so gives none.
@@ -48,7 +49,7 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 // deliverIntact allows for the erasures that its leader had yet to see.
 func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
-	if err == nil && !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return d.clock - erased.CopiesLast }) {
+	if err == nil && !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return d.clock - timing.CopiesLast }) {
 		d.deliver(&o)
 	}
 	return err
@@ -56,7 +57,7 @@ func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 
 // keepAgain does so too, and has the erasures since the frame came cover it.
 func (d secondPass) keepAgain(s *entry.Step, addr frame.DevAddr) {
-	came := d.clock - erased.CopiesLast
+	came := d.clock - timing.CopiesLast
 	if s.Number != 0 {
 		came = d.clock - erased.RememberFor
 	}

@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -73,7 +72,7 @@ func TestASecondPassGivesNoReadingFromBeforeAnErasure(t *testing.T) {
 	for _, first := range []uint32{0, 500_000} { // the second must be kept for a far search
 		r, m := crowdedOut(t, frame.Lean, first, first+1)
 		r.erase(m)
-		r.wait(2 * erased.CopiesLast)
+		r.wait(2 * timing.CopiesLast)
 		r.put(m)
 		r.passAgain()
 		r.run(10 * time.Second)

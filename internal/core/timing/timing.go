@@ -18,6 +18,10 @@ const (
 	SearchLate    = 7 * time.Second
 )
 
+// CopiesLast is how long after a copy has come its own search may still give a reading. That may be late, and its candidates may then wait for a leader.
+// A later copy can set off another search of it. The leader then adds the time that the search has had it.
+const CopiesLast = SearchLate + Try
+
 // A shard's leader.
 const (
 	// Hold is how long a damaged copy waits for its siblings and its search.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -40,7 +39,7 @@ func TestACopyThatTheSearchStillHasUndoesNoErasure(t *testing.T) {
 		k.awaitVerdicts()
 		k.eraseHalf()
 		k.importKeys()
-		c.wait(erased.CopiesLast + 2*time.Second)
+		c.wait(timing.CopiesLast + 2*time.Second)
 		for i, tx := range k.sent {
 			k.hear(1, tx, seconds[i], 0)
 		}

@@ -11,10 +11,6 @@ import (
 // A frame shows only its address and network key, so it may be from any meter that has had those. At a
 // handover they pass from an ended session to another meter's. What comes after that is not the former meter's, and its erasure spares it.
 
-// CopiesLast is how long after a copy has come its own search may still give a reading. That may be late, and its candidates may then wait for a leader.
-// A later copy can set off another search of it. The leader then adds the time that the search has had it.
-const CopiesLast = timing.SearchLate + timing.Try
-
 // HandedOver returns the list after a handover, at which the kept frames that wait lie from floor and before end.
 func (l *List) HandedOver(clock time.Duration, floor, end uint64) *List {
 	now := mark{end, clock}
@@ -22,7 +18,7 @@ func (l *List) HandedOver(clock time.Duration, floor, end uint64) *List {
 		return l
 	}
 	oldest := l.oldestOrigin(floor)
-	spent := sort.Search(len(l.handovers), func(i int) bool { return l.handovers[i].reaches(oldest) || l.handovers[i].at >= clock-CopiesLast })
+	spent := sort.Search(len(l.handovers), func(i int) bool { return l.handovers[i].reaches(oldest) || l.handovers[i].at >= clock-timing.CopiesLast })
 	next := l.sharing()
 	next.handovers = append(slices.Clip(l.handovers[max(spent, len(l.handovers)+1-Most):]), now)
 	return next

@@ -326,7 +326,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 // recover writes a candidate whose tag has held, unless its meter has been erased.
 func (c *checks) recover(now time.Duration, request *control.Candidates, candidate *control.Candidate, layout *frame.Layout, proof entry.Proof) bool {
 	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
-	came, old := c.cameAtEarliest(now, request, sources)
+	came, old := cameAtEarliest(now+c.skew, request, sources)
 	if request.AfterErasure && c.wasErased(proof.Session, 0) || old && c.wasErased(proof.Session, came) {
 		return false
 	}

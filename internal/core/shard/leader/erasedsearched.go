@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -18,7 +17,7 @@ func OutlastsHold(waitedS uint32) bool { return time.Duration(waitedS)*time.Seco
 
 // cameAtEarliest returns that time, on the shard's clock, of the oldest such copy among some of a request's reports.
 // It allows as much for the copy's time outside the search as the shard does for any copy that it lacks.
-func (t *term) cameAtEarliest(now time.Duration, request *control.Candidates, among []byte) (_ time.Duration, found bool) {
+func cameAtEarliest(clock time.Duration, request *control.Candidates, among []byte) (_ time.Duration, found bool) {
 	var longest uint32
 	waits := request.WaitedS
 	for r := range record.Reports(request.Reports) {
@@ -30,5 +29,5 @@ func (t *term) cameAtEarliest(now time.Duration, request *control.Candidates, am
 		}
 		waits = waits[1:]
 	}
-	return now + t.skew - time.Duration(longest)*time.Second - erased.CopiesLast, OutlastsHold(longest)
+	return clock - time.Duration(longest)*time.Second - timing.CopiesLast, OutlastsHold(longest)
 }

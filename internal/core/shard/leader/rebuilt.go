@@ -62,7 +62,7 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
 	}
-	came, old := k.cameAtEarliest(now, request, sources)
+	came, old := cameAtEarliest(now+k.skew, request, sources)
 	afterErasure := request.AfterErasure || old && k.shard.AnyErasedSince(came)
 	if request.Again { // without a session it is left to the pass that its keys will bring
 		if c.Sure && k.mayHaveSender(addr, sources) {
