@@ -18,7 +18,9 @@ func (l *List) HandedOver(clock time.Duration, floor, end uint64) *List {
 		return l
 	}
 	oldest := l.oldestOrigin(floor)
-	spent := sort.Search(len(l.handovers), func(i int) bool { return l.handovers[i].reaches(oldest) || l.handovers[i].at >= clock-timing.CopiesLast })
+	spent := sort.Search(len(l.handovers), func(i int) bool {
+		return l.handovers[i].reaches(oldest) || l.handovers[i].at >= clock-timing.CopiesLast
+	})
 	next := l.sharing()
 	next.handovers = append(slices.Clip(l.handovers[max(spent, len(l.handovers)+1-Most):]), now)
 	return next
