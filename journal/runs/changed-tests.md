@@ -87,3 +87,13 @@ A model that wrote none of them checked the fourth check's two mends, and every 
 | `readFromNode` | It is as strict. Its cursor now names its history, as a real client's does. |
 | `TestAFeedThatWasTrimmedPastItsCheckpointRestarts` | It is as strict. Its start became a helper, which waits for the writes that the checkpoint needs anyway. |
 | The rig's delays, sites and registrations | They add settings and a count of bytes, and leave the old tests' values as they were. |
+
+## A sixth check
+
+A model that wrote none of them read these changes. It ran none of them.
+
+| test | judgement |
+|---|---|
+| The simulation's `checkCatchesUp` (331e23cf) | It is looser about time, since a leader that says it works at its full rate has no limit during the run. So wasted work can pass. It is as strict about a shard that is stuck, which must now catch up within 160 s at the end. A put alone no longer earns more time. |
+| The simulation's stalled backup (71ec5551) | It is milder, but still harsher than the service, which ends a backup at an eighth of the disk and not at half. It avoids the state of seed 87005973, in which no checkpoint fitted, and does not show that the product recovers from it. |
+| The teardown of small disks (b42d5d47) | It is as strict. Each node was already killed in a cleanup, and that now happens before its disk is unmounted. |
