@@ -5,7 +5,7 @@ The probes are in [check-of-erasures-and-floods.patch](check-of-erasures-and-flo
 
 ## Another meter's erasure withholds a repaired frame
 
-This came with d468b0ff, and is not fixed. Each row is one run on the shard's rig. A meter that is not registered sends a damaged frame, the search rebuilds it after 6 s, and the meter is then registered.
+This came with d468b0ff, and has been fixed since. Each row is one run on the shard's rig. A meter that is not registered sends a damaged frame, the search rebuilds it after 6 s, and the meter is then registered.
 
 | the meter was erased a day before | another is erased during the search | the request has its copies' waits | readings |
 |---|---|---|---|
@@ -15,7 +15,7 @@ This came with d468b0ff, and is not fixed. Each row is one run on the shard's ri
 | No | Yes | Yes | 1 |
 
 `keepCandidate` asks whether any meter was erased since the copy came. If so, `keepAgain` dates the frame three days back, and the meter's own older erasure covers it. The manual allows such a loss only in the 15 s after an erasure.
-The probe has no second pass, so it does not show whether one would recover the frame. By reading, a pass's request is marked `AfterErasure` too. A step that carried the copy's time would mend it, but that changes the log.
+The probe has no second pass, so it does not show whether one would recover the frame. By reading, a pass's request is marked `AfterErasure` too. The step now carries the copy's time, and `TestAnothersErasureSparesASlowRepairOfAMeterThatWasErasedEarlier` fails without that. Nobody else has checked the fix. A second pass still gives no such time.
 
 ## The other fixes
 

@@ -93,3 +93,21 @@ func TestACopyThatTheSearchHasKeptSinceAfterAnErasureIsRepaired(t *testing.T) {
 	r.tryGroup(m, 1, second)
 	r.wantOnly(m, 0, 1)
 }
+
+func TestAnothersErasureSparesASlowRepairOfAMeterThatWasErasedEarlier(t *testing.T) {
+	r, m, other := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(other)
+	r.put(m)
+	r.wait(time.Hour)
+	r.eraseAt(0, m)
+	r.wait(24 * time.Hour)
+	slow := r.pool(m, 0)
+	r.eraseAt(0, other)
+	r.run(6 * time.Second)
+	r.tryGroup(m, 0, slow)
+	r.run(time.Minute)
+	r.put(m)
+	r.run(10 * time.Second)
+	r.wantOnly(m, 0)
+	r.checkFollower()
+}

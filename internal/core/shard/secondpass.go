@@ -57,8 +57,11 @@ func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 
 // keepAgain does so too, and has the erasures since the frame came cover it.
 func (d secondPass) keepAgain(s *entry.Step, addr frame.DevAddr) {
-	came := d.clock - timing.CopiesLast
-	if s.Number != 0 {
+	came := time.Duration(s.Number)
+	switch s.Number {
+	case 0:
+		came = d.clock - timing.CopiesLast
+	case entry.CameLongAgo:
 		came = d.clock - erased.RememberFor
 	}
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)

@@ -58,7 +58,8 @@ const (
 	FinishPass
 	// DeliverAgain offers an intact frame that has had its verdict: Proof (10) | Report.
 	DeliverAgain
-	// KeepAgain keeps a frame whose reports have: Number, 1 if a meter has been erased since they came (8) | Report.
+	// KeepAgain keeps a frame whose reports have: Number (8) | Report. If a meter has been erased
+	// since they came, Number is the earliest time of that on the shard's clock, or CameLongAgo. Otherwise it is 0.
 	KeepAgain
 	// NoteSweep says that keys have come to some shard: Data, their addresses, from passes.AppendAddrs.
 	NoteSweep
@@ -159,3 +160,6 @@ func EachSurvey(data []byte, visit func(addr frame.DevAddr, offsets []uint64)) e
 	}
 	return c.Err()
 }
+
+// CameLongAgo has every erasure that the shard lists cover the frame of a KeepAgain.
+const CameLongAgo = 1

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -30,4 +31,12 @@ func cameAtEarliest(clock time.Duration, request *control.Candidates, among []by
 		waits = waits[1:]
 	}
 	return clock - time.Duration(longest)*time.Second - timing.CopiesLast, OutlastsHold(longest)
+}
+
+// undated returns the Number of a KeepAgain for reports whose age is not known.
+func undated(afterErasure bool) time.Duration {
+	if afterErasure {
+		return entry.CameLongAgo
+	}
+	return 0
 }

@@ -62,16 +62,18 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
 	}
-	came, old := cameAtEarliest(now+k.skew, request, sources)
-	afterErasure := request.AfterErasure || old && k.shard.AnyErasedSince(came)
+	came := undated(request.AfterErasure)
+	if earliest, old := cameAtEarliest(now+k.skew, request, sources); came == 0 && old && k.shard.AnyErasedSince(earliest) {
+		came = max(earliest, entry.CameLongAgo)
+	}
 	if request.Again { // without a session it is left to the pass that its keys will bring
 		if c.Sure && k.mayHaveSender(addr, sources) {
-			k.keepAgain(k.KeptRoom, r, sources, afterErasure)
+			k.keepAgain(k.KeptRoom, r, sources, came)
 		}
 		return
 	}
-	if afterErasure && k.level().Has(levels.SecondPass) {
-		if !k.keepAgain(limit, r, sources, true) {
+	if came != 0 && k.level().Has(levels.SecondPass) {
+		if !k.keepAgain(limit, r, sources, came) {
 			k.countDropped(r)
 		}
 		return

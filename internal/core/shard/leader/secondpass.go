@@ -108,7 +108,7 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 			return true
 		}
 	}
-	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, afterErasure); !taken {
+	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, undated(afterErasure)); !taken {
 		l.keeper.copies.Add(h.Report.Frame(), meters, noMinute)
 	}
 	return taken
@@ -116,12 +116,9 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 
 // keepAgain keeps a frame whose reports have had their verdicts and that no session verifies, once for each change
 // of the sessions at its address. It reports false if that must wait for room.
-func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, afterErasure bool) bool {
+func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, came time.Duration) bool {
 	const noMinute = math.MaxInt64 - 1
-	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Report: r, Data: sources}
-	if afterErasure {
-		step.Number = 1
-	}
+	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Number: uint64(came), Report: r, Data: sources}
 	key := k.copyKey(r) ^ uint64(k.shard.Kept.ChangesAt(addr))
 	if k.KeptRoom == 0 || k.copies.Has(r.Frame(), key, noMinute) {
 		return true
