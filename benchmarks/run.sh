@@ -137,7 +137,7 @@ bench_outage() {
 		record "outage-$name" "profile, wrong, duplicates, clean_missed, acked_unresolved, deliver_p99_ms, cpu_us_per_report, player_late_p99_ms} + .outage +
 			{points_below_live: (if $live then 100 * ($live - .outage.recovered) else null end)" \
 			bin/outage "${PROGRAM:-bin/reweave}" --profile "$PROFILE" --seed "$SEED" --cores-per-node "$CORES" --payloads "${PAYLOADS:-water}" \
-			--serve-flags="${SERVE_FLAGS:-}" ${flags[${name%-kill}]} $([[ $name != *-kill ]] || echo --kill-at "$KILL_AT") ${OUTAGE_FLAGS:-}
+			--serve-flags="${SERVE_FLAGS:-}" ${flags[${name%-kill}]} $([[ $name != *-kill ]] || echo --kill) ${OUTAGE_FLAGS:-}
 		[[ $name != live ]] || live=$(jq .outage.recovered "$recorded")
 	done
 }

@@ -143,6 +143,13 @@ func (d *day) awaitSpools(ctx context.Context, start time.Time) error {
 		if d.figures.ClearedSeconds = time.Since(start).Seconds(); left > d.Stations/2 {
 			d.figures.ClearedMedianSeconds = d.figures.ClearedSeconds
 		}
+		if drained := share(d.drained.Load(), d.figures.Spooled); d.Kill && d.figures.KilledSeconds == 0 && 3*drained >= 1 {
+			d.figures.KilledSeconds, d.figures.DrainedAtKill = d.figures.ClearedSeconds, drained
+			d.cluster.Nodes()[0].Kill()
+			if err := d.cluster.StandAside(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

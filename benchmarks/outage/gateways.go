@@ -29,7 +29,8 @@ type gateways struct {
 	kbit    int // of each uplink, or 0 for no limit
 	unpaced bool
 	all     []*gateway
-	cut     atomic.Bool // no uplink takes a report
+	cut     atomic.Bool  // no uplink takes a report
+	drained atomic.Int64 // the reports of the outage that have been acknowledged
 }
 
 // A gateway stands between an outbox and its real uplink.
@@ -42,6 +43,7 @@ type gateway struct {
 	mu      sync.Mutex
 	firstID uint64
 	origins []audit.Origin // by id, which the outbox counts up
+	backlog uint64         // how many of those were heard in the outage
 }
 
 var errCut = errors.New("the uplink is down")
@@ -93,6 +95,9 @@ func (gs *gateways) Offer(index uint32, lent *api.Report, origin audit.Origin, d
 	g.mu.Lock()
 	g.origins = append(g.origins, origin)
 	serial := len(g.origins)
+	if gs.cut.Load() {
+		g.backlog++
+	}
 	g.mu.Unlock()
 	r := &api.Report{
 		Frame: slices.Clone(lent.Frame), Marks: lent.Marks, Crc: lent.Crc, FrequencyHz: lent.FrequencyHz,
@@ -108,7 +113,7 @@ func (g *gateway) watching(connect station.Connect) station.Connect {
 			now := time.Now()
 			for _, id := range ids {
 				if answer == station.Acked {
-					g.auditor.Acked(now, g.eui, id)
+					g.acked(now, id)
 				} else {
 					g.auditor.Refused(g.eui, id)
 				}
@@ -116,6 +121,15 @@ func (g *gateway) watching(connect station.Connect) station.Connect {
 			answered(ids, answer)
 		})
 		return g, err
+	}
+}
+
+func (g *gateway) acked(at time.Time, id uint64) {
+	g.auditor.Acked(at, g.eui, id)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if id-g.firstID < g.backlog {
+		g.drained.Add(1)
 	}
 }
 

@@ -38,14 +38,14 @@ type cli struct {
 	CoresPerNode int           `default:"4"`
 	ServeFlags   string        `help:"More flags for the nodes."`
 
-	Gap     time.Duration  `help:"For so long, before any outage, no station has kept anything."`
-	Ragged  bool           `help:"Meters also send further uplinks in that gap, 3% on average, so their counters run on by different amounts."`
-	Outage  time.Duration  `help:"For so long the stations have spooled."`
-	Rejoin  time.Duration  `help:"Every meter has rejoined before that, and importing the new keys takes so long."`
-	KillAt  *time.Duration `help:"Kill a node so long after the stations return."`
-	Speedup float64        `default:"1" help:"Live traffic is played so many times faster than a reading in 15 minutes."`
-	Live    time.Duration  `default:"10s" help:"Live traffic goes on until the backlog has cleared, and at least so long."`
-	Passes  time.Duration  `default:"1m" help:"Wait at most so long for second passes afterwards."`
+	Gap     time.Duration `help:"For so long, before any outage, no station has kept anything."`
+	Ragged  bool          `help:"Meters also send further uplinks in that gap, 3% on average, so their counters run on by different amounts."`
+	Outage  time.Duration `help:"For so long the stations have spooled."`
+	Rejoin  time.Duration `help:"Every meter has rejoined before that, and importing the new keys takes so long."`
+	Kill    bool          `help:"Kill a node once a third of the backlog has been acknowledged."`
+	Speedup float64       `default:"1" help:"Live traffic is played so many times faster than a reading in 15 minutes."`
+	Live    time.Duration `default:"10s" help:"Live traffic goes on until the backlog has cleared, and at least so long."`
+	Passes  time.Duration `default:"1m" help:"Wait at most so long for second passes afterwards."`
 
 	SpoolMB  float64 `default:"1125" help:"The cluster's part of a spool, if the stations heard 50 reports a second on average. It is scaled to what they do hear. The default is for 1.5 GB beyond the reserve."`
 	Spools   string  `default:"/dev/shm" help:"Where the spools lie. They should not share a disk with the nodes."`
@@ -130,7 +130,7 @@ func (c *cli) run(ctx context.Context) error {
 	traffic.Log = d.live
 
 	played, err := play.Run(ctx, play.Config{
-		Traffic: traffic, Local: d.cluster, Auditor: d.auditor, Sink: d, Before: d.fillSpools, During: d.comeBack, KillAt: c.KillAt, Passes: c.Passes,
+		Traffic: traffic, Local: d.cluster, Auditor: d.auditor, Sink: d, Before: d.fillSpools, During: d.comeBack, Passes: c.Passes,
 		Interval: 5 * time.Second, Logf: c.logf, OnPoint: func(p play.Point) { c.logf("%v  draining %d", p, d.draining()) },
 	})
 	if err != nil {

@@ -28,6 +28,9 @@ type figures struct {
 	HourClearsMinutes    float64 `json:"hour_clears_min,omitzero"`
 	WorstDeliverP99Ms    float64 `json:"worst_deliver_p99_ms"`
 
+	KilledSeconds float64 `json:"killed_s,omitzero"`
+	DrainedAtKill float64 `json:"drained_at_kill,omitzero"`
+
 	SecondPassesSeconds float64 `json:"second_passes_s"`
 	SecondPassesOwed    uint32  `json:"second_passes_owed"`
 }
