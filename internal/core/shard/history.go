@@ -189,10 +189,10 @@ func (d memory) inherit(put *control.Put) {
 	}
 }
 
-// Recall gives the learner up to count more traces from a place on, for an index that must be
-// filled afresh. It reports false once it has given all.
+// Recall gives the learner about count more traces from a place on, bookmarks included, for an index that
+// must be filled afresh. It reports false once it has given all.
 func (s *State) Recall(at *stats.TracePlace, count int) (more bool) {
-	for range count {
+	for ; count > 0; count-- {
 		place, ok := s.traces.Next(at)
 		if !ok {
 			return false
@@ -204,6 +204,10 @@ func (s *State) Recall(at *stats.TracePlace, count int) (more bool) {
 		m := s.sessions.At(owner)
 		if kind, ok := s.sessions.Ways().TraceKind(m, readingLen); ok {
 			memory{&s.parts}.teach(kind, m, m.Next()-1, &Lesson{After: trace})
+			for _, bookmark := range s.bookmarks.Of(m.ID(), len(trace)) {
+				memory{&s.parts}.teach(kind, m, m.Next()-1, &Lesson{After: bookmark, BeforeStays: true}) // which makes no entries for a leap
+				count--
+			}
 		}
 	}
 	_, more = s.traces.Next(new(*at))

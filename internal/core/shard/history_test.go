@@ -144,6 +144,38 @@ func TestAFollowerHasTheBookmarksAndNoImageDoes(t *testing.T) {
 	}
 }
 
+// A rejoining fleet outgrows the index of senders several times before its second pass.
+func TestARefillEntersTheBookmarksToo(t *testing.T) {
+	r := newRig(t)
+	var meters []meter
+	for eui := range uint64(4) {
+		meters = append(meters, newMeter(1+eui, frame.Lean, 0))
+		r.put(meters[eui])
+	}
+	var lessons lessonList
+	r.state.SetLearner(&lessons)
+	counters := []uint32{5, 50, 90}
+	for _, m := range meters {
+		for _, fcnt := range counters {
+			r.offer(r.heard(m, fcnt, 0))
+		}
+	}
+	lessons = nil
+	for at, more := new(stats.TracePlace), true; more; {
+		before := len(lessons)
+		if more = r.state.Recall(at, len(counters)); len(lessons)-before > len(counters) {
+			t.Fatalf("%d lessons at once may not fit the learner's queue", len(lessons)-before)
+		}
+	}
+	for _, m := range meters {
+		for _, fcnt := range counters {
+			if !slices.ContainsFunc(lessons, func(l Lesson) bool { return l.Meter == m.DevEui && bytes.Equal(l.After.Last(), payload(fcnt, 0)) }) {
+				t.Errorf("meter %d: reading %d was not recalled", m.DevEui, fcnt)
+			}
+		}
+	}
+}
+
 func TestATraceFollowsACounterThatOnlySeemsToLieBehindIt(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
