@@ -2,6 +2,7 @@
 
 Each file records one design decision: the problem, the options that were tried with their numbers, the wrong guesses, and the choice.
 An entry describes the code as it was when the entry was written. [The manual](../README.md#documentation) describes today's product.
+The history between 6157d417 and 3315c11d was lost, though its code was not, so git lacks some of the commits that entries name.
 
 ## Frames and repair
 

@@ -45,6 +45,9 @@ These are the longest silences at each target, in seconds, over the runs of `sta
 
 Kafka's 2.9 s is over the limit. It came just after a split, while a compiler shared the cores. The standby began to take over within about a second, and the rest was not traced.
 
+One guess was franz-go's `Close`, which can wait a second for a fetch session and another for its metrics, and which a takeover calls three times. That was wrong, or at least rare. In 24 timed takeovers on one core, half after a kill and half after a stop,
+closing a consumer took at most 27 ms, opening the topic 184 ms, and the whole pause 0.86 s. None of those followed a split.
+
 ## Runs
 
 Three scenarios at a time shared six cores, unless the table says otherwise.
@@ -57,6 +60,7 @@ Three scenarios at a time shared six cores, unless the table says otherwise.
 | With each report's own time | 546601948 | `five`, `single`, `restore-five` | `five` **failed** by find 1. |
 | With find 1 mended | 2272979582 | All | `standbys` **failed** by find 3, and by Kafka's 2.9 s. |
 | With the trial patch for find 2 | 147670569 | All | Passed. |
+| 7016853d | 1079226088 | All, on eight cores | Passed. |
 
 ### Faults of the checker
 
