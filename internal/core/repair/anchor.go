@@ -63,10 +63,12 @@ func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) ancho
 	}
 	beyond := a.size
 	for i := range c.equations {
-		if _, kept := b.add(row{unit(i), unit(beyond)}, 0); kept {
+		image, nibble := unit(beyond), table[i/4*16*stride:]
+		if r := b.rows[i+1]; b.taken[i+1] { // the table already solves the row's lower bits
+			image = r.of.Xor(a.solve(r.value.Xor(unit(i))))
+		} else {
 			beyond++
 		}
-		image, nibble := b.reduce(row{value: unit(i)}).of, table[i/4*16*stride:]
 		for v := range 1 << (i % 4) {
 			nibble[(1<<(i%4)|v)*stride] = nibble[v*stride].Xor(image)
 		}

@@ -309,10 +309,3 @@ func BenchmarkCandidates(b *testing.B) {
 		}
 	}
 }
-
-func BenchmarkNewSolver(b *testing.B) {
-	for i := 0; b.Loop(); i++ {
-		f, _ := frame.NewFormat(40 + i%2)
-		repair.NewSolver(f)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -19,25 +20,58 @@ type cellPairs struct {
 }
 
 func (c *code) pairCells(ln *line) (p cellPairs) {
-	p.hashes = make([][]byte, c.spec.CheckBits())
-	var hash linearHash
+	pairs := len(ln.anchors) * (len(ln.anchors) - 1) / 2
+	p.anchors, p.hashes = make([][2]uint16, 0, pairs), make([][]byte, c.spec.CheckBits())
+	var seeing byteHash
+	for e := range p.hashes {
+		p.hashes[e] = bytes.Repeat([]byte{byte(scramble(e))}, pairs)
+		seeing.add(e, byte(scramble(e)))
+	}
+	addCell := func(b *basis, i int) {
+		for _, bit := range ln.cell(i) {
+			// The prefix is left out, since it may be unknown.
+			b.add(row{value: c.columns[bit].And(c.layout.CheckMask())}, 0)
+		}
+	}
 	for i := range ln.anchors {
+		var b basis
+		addCell(&b, i)
+		ofFirst := b.taken
 		for j := range i {
-			var b basis
-			for _, k := range [...]int{i, j} {
-				for _, bit := range ln.cell(k) {
-					// The prefix is left out, since it may be unknown.
-					b.add(row{value: c.columns[bit].And(c.layout.CheckMask())}, 0)
+			b.taken = ofFirst
+			addCell(&b, j)
+			hash := seeing
+			for e := range p.hashes {
+				if b.taken[e+1] {
+					p.hashes[e][len(p.anchors)] ^= hash.blind(b.rows[e+1].value)
 				}
 			}
-			hash.blindTo(&b, len(p.hashes))
 			p.anchors = append(p.anchors, [2]uint16{uint16(i), uint16(j)})
-			for e := range p.hashes {
-				p.hashes[e] = append(p.hashes[e], byte(hash.of(unit(e))))
-			}
 		}
 	}
 	return p
+}
+
+// A byteHash is a linear hash of one byte. It has, for each of its bits, the equations whose sum that is.
+type byteHash [8]vec
+
+// add changes the hash of equation e.
+func (h *byteHash) add(e int, change byte) {
+	for k := range ones(vec{Lo: uint64(change)}) {
+		h[k] = h[k].Xor(unit(e))
+	}
+}
+
+// blind makes the hash of v zero, and leaves that of any shorter vec. It returns the change to the hash of v's highest equation.
+func (h *byteHash) blind(v vec) (change byte) {
+	highest := unit(length(v) - 1)
+	for k := range h {
+		summed := h[k].And(v)
+		odd := uint64(bits.OnesCount64(summed.Lo^summed.Hi) & 1)
+		h[k] = h[k].Xor(highest.And(vec{Lo: -odd, Hi: -odd}))
+		change |= byte(odd) << k
+	}
+	return change
 }
 
 // cell returns the frame bits of anchor i's cell.
