@@ -14,14 +14,17 @@ type edit struct{ file, sound, faulty string }
 // randomRun names the two tests that know of no bug. If one of their bugs goes unnoticed, make the runs harsher in kind, and add no scenario for it.
 const randomRun = "Test(Single|Overlapping)Faults"
 
+// These take the name of a mix. They are for the bugs that few runs of randomRun catch.
+const singleMix, overlappingMix = "TestSingleFaults -mix ", "TestOverlappingFaults -mix "
+
 var bugs = []bug{
 	// A review planted these ten, of which gentler runs caught four.
 	{"the window forgets deliveries over 64 counters back", randomRun, []edit{{"core/shard/counters/window.go", "hi<<by|lo>>(64-by)", "hi<<by"}}},
 	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/counters/gaps.go", "g.open(run{first, before.end()})", "g.open(run{first, g.end()})"}}},
 	{"frames that wait for keys are trimmed", randomRun, []edit{{"server/hosted/upkeep.go", "Load().kept.First,", "Load().kept.End,"}}},
 	{"an import skips the frames that were kept before its counter", randomRun, []edit{{"core/shard/put.go", "if handedOver && l.kept", "if false && l.kept"}}},
-	{"a first import closes the counters that stations hold", randomRun, []edit{{"core/shard/put.go", "(m.Handover || ", "(true || "}}},
-	{"a replaced session's grace counts from the shard's beginning", randomRun, []edit{{"core/shard/sessions/store.go", "clock + Grace})\n\t\tdelete(", "Grace})\n\t\tdelete("}}},
+	{"a first import closes the counters that stations hold", singleMix + "late-keys", []edit{{"core/shard/put.go", "(m.Handover || ", "(true || "}}},
+	{"a replaced session's grace counts from the shard's beginning", singleMix + "days", []edit{{"core/shard/sessions/store.go", "clock + Grace})\n\t\tdelete(", "Grace})\n\t\tdelete("}}},
 	{"a subscription sends before it commits", randomRun, []edit{{"server/feedserver/subscribe.go", "f.pump(ctx, granted.Load,", "f.pump(ctx, f.feed.End,"}}},
 	{"a segment goes once its first block is confirmed", randomRun, []edit{
 		{"store/feed/trim.go", "f.files.packedEnd(after - 1)", "f.files.packedEnd(first)"},
@@ -35,8 +38,8 @@ var bugs = []bug{
 	{"a copy that comes late meets no sibling", "TestSpooledCopiesOfOneTransmissionMeet", []edit{{"core/shard/apply.go", "if h.Report.Late() &&", "if false &&"}}},
 	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/retry/round.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
 	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
-	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
-	{"a mark counts though its node has since lived elsewhere", randomRun, []edit{
+	{"a frame that meets its meter's removal is not kept", singleMix + "removals", []edit{{"core/shard/deliver.go", "if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
+	{"a mark counts though its node has since lived elsewhere", overlappingMix + "relays", []edit{
 		{"core/quorum/roster.go", "\t\tr.Add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
 		{"replica/consensus/roster.go", "c.mark.roster.Join(theirs)", "c.mark.roster.Join(theirs)\nif m.Trust == quorum.Suspect && m.Commit == 0 {\nc.mark.roster.Add(quorum.Admission{Node: from, Life: lifeOf(c.peer(from).boot), Term: c.Term + 1})\n}"},
 		withoutAssertions,
@@ -44,10 +47,10 @@ var bugs = []bug{
 
 	// These were written after the random runs, to see whether they find what nobody had listed.
 	{"a tombstone in memory closes nothing", randomRun, []edit{{"core/shard/put.go", "{p.archived, p.recent}", "{p.archived}"}}},
-	{"a session that moves to another row leaves its gaps", randomRun, []edit{{"core/shard/counters/counters.go", "s.gaps.Rekey(uint32(from), uint32(to))", "s.gaps.drop(from)"}}},
+	{"a session that moves to another row leaves its gaps", singleMix + "gaps", []edit{{"core/shard/counters/counters.go", "s.gaps.Rekey(uint32(from), uint32(to))", "s.gaps.drop(from)"}}},
 	{"a session that is added again ends with its old grace", randomRun, []edit{{"core/shard/lifecycle.go", "l.sessions.DropExpiries(e.early)", ""}}},
-	{"kept frames expire after a day", randomRun, []edit{{"core/shard/kept/store.go", "For = 72 * time.Hour", "For = 24 * time.Hour"}}},
-	{"a frame that is kept just after its import is not tried", randomRun, []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
+	{"kept frames expire after a day", singleMix + "days", []edit{{"core/shard/kept/store.go", "For = 72 * time.Hour", "For = 24 * time.Hour"}}},
+	{"a frame that is kept just after its import is not tried", singleMix + "late-keys", []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
 	{"a filled gap is not checkpointed", randomRun, []edit{{"core/shard/counters/gaps.go", "g, i := gap(gs.Edit(at)),", "g, i := gap(gs.At(at)),"}}},
 	{"readings go once the last consumer has confirmed them", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(s.needed, c.oldestNeeded())", "min(s.end(), c.oldestNeeded())"}}},
 	{"a new holder is not told what is in doubt", randomRun, []edit{{"core/shard/consumers/consumers.go", "c.doubt(span{c.confirmed, c.sent})", ""}}},
@@ -58,15 +61,15 @@ var bugs = []bug{
 	{"a replaced session never ends", randomRun, []edit{{"core/registry/put.go", "slices.Concat(listed.earlier, listed.overtaken,", "slices.Concat(listed.overtaken,"}}},
 	{"a release goes back past what was used", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
 	{"a new consumer starts at the end", randomRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
-	{"a snapshot lacks the kept frames", randomRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
+	{"a snapshot lacks the kept frames", singleMix + "snapshots", []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
 	{"an erasure covers later readings", randomRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings", "x.byEUI[record.ReadingEUI(reading)].Readings > 0"}}},
 
-	{"a mark vouches for a disk whose log is older", randomRun, []edit{ // either check is enough by itself
+	{"a mark vouches for a disk whose log is older", overlappingMix + "relays", []edit{ // either check is enough by itself
 		{"replica/consensus/mark.go", "(s.log.holds(m.Last) ||", "(true ||"},
 		{"replica/marks.go", "if stored < marked {", "if false && stored < marked {"},
 	}},
 
-	{"a replica answers too soon, and no assertion stops it", randomRun, []edit{answersEarly, withoutAssertions}},
+	{"a replica answers too soon, and no assertion stops it", overlappingMix + "blackouts", []edit{answersEarly, withoutAssertions}},
 
 	// These are of splits.
 	{"a report that comes after the seal is acknowledged", randomRun + " -splits 1", []edit{{"server/routing/requests.go", "intake.Outcome{Moved: true}", "intake.Outcome{}"}}},

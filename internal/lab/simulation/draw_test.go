@@ -110,5 +110,6 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	if c.leaps == 0 || c.chance(0.15) {
 		c.keepHistory = pick(c, 3*time.Second+c.spell(20*time.Second), 5*time.Second, time.Hour)
 	}
+	chosenMix.reshape(c)
 	return c.upTo(8 * time.Second)
 }
