@@ -285,7 +285,7 @@ func TestKeptFramesFarBehindAndFarApartAreAllDelivered(t *testing.T) {
 	r.put(m)
 	r.offer(r.heard(m, 2100, 0))
 	r.run(time.Minute)
-	r.wantCounters(m, 2100, 700, 400, 100)
+	r.wantCounters(m, 2100, 700, 100, 400)
 }
 
 // All of them together take more trials than the budget can save. What was tried with a wrong key must be tried again.

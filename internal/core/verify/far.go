@@ -114,35 +114,32 @@ type FarSearch struct {
 	MostWraps int
 	// Thorough has the Remote ways looked for as far as any. It may change between steps.
 	Thorough bool
-	// FromSavings has the surplus pay, and no station.
-	FromSavings bool
-	wraps       int64
+	wraps    int64
 	// remote is set once it has only the Remote ways left. They go last, so that they slow no likelier search.
 	remote bool
+	// sparesRemote ends it before those.
+	sparesRemote bool
+}
+
+func mostTrialsAStep(meters []Meter, work int) int {
+	const mostTrialsAWrap = 5 // see trials.far
+	return mostTrialsAWrap * max(work, len(meters))
 }
 
 // PayForStep makes a Step, and charges a station for it if it can afford the whole of it. That is decided before the
 // trials, and the caller must not choose the frame by whether it matches either, or failures would go uncounted.
 // Half of the bucket's opening balance stays for frames as they arrive.
 func (b *Budget) PayForStep(now time.Duration, from Station, s *FarSearch, l *frame.Layout, data []byte, meters []Meter, work int) (_ Result, paid bool) {
-	const mostTrialsAWrap = 5 // see trials.far
 	if l.HasOnlyMIC() {
 		return s.Step(l, data, meters, work), false
 	}
-	if !s.FromSavings {
-		work = int(math.Ceil(float64(work) * min(1, 16*b.part))) // so that the smallest shards open with enough for a step
-	}
-	p, most := b.payer(now, from, l, farBucket, b.opening(farBucket)/2), mostTrialsAWrap*max(work, len(meters))
+	work = int(math.Ceil(float64(work) * min(1, 16*b.part))) // so that the smallest shards open with enough for a step
+	p := b.payer(now, from, l, farBucket, b.opening(farBucket)/2)
 	r := s.Step(l, data, meters, work)
-	switch {
-	case s.FromSavings && b.surplus.far >= float64(most)*p.cost:
-		b.surplus.far -= p.count(r.Failed)
-	case !s.FromSavings && p.allowance >= most:
+	if paid = p.allowance >= mostTrialsAStep(meters, work); paid {
 		p.charge(r.Failed)
-	default:
-		return r, false
 	}
-	return r, true
+	return r, paid
 }
 
 // Step goes on where the last step stopped, for about so many trials. The result
@@ -159,7 +156,7 @@ func (s *FarSearch) Step(l *frame.Layout, data []byte, meters []Meter, work int)
 		if t.far(s.wraps, odds) && s.wraps != int64(s.MostWraps) {
 			continue
 		}
-		if t.OK || s.remote || !slices.ContainsFunc(meters, func(m Meter) bool { return m.Odds.remote() }) {
+		if t.OK || s.remote || s.sparesRemote || !slices.ContainsFunc(meters, func(m Meter) bool { return m.Odds.remote() }) {
 			return t.Result
 		}
 		s.wraps, s.remote = 0, true

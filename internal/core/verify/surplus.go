@@ -44,13 +44,7 @@ func (b *Budget) ShareSurplus(now time.Duration) {
 // PlainRefilled reports whether plain's buckets have had any surplus since AppendPlain.
 func (b *Budget) PlainRefilled() bool { return b.plain.refilled }
 
-// FarTrials returns how many trials have been saved for the searches that are FromSavings.
-func (b *Budget) FarTrials() int {
-	const tagRisk = 0x1p-52
-	return int(b.surplus.far / tagRisk)
-}
-
-// SaveForFar is for those that should not wait until the searches' bucket is full. It may be called once a
+// SaveForFar is for far searches that should not wait until the searches' bucket is full. It may be called once a
 // second, and takes half of what that bucket has to spare, which is at most a quarter of its income.
 func (b *Budget) SaveForFar(now time.Duration) {
 	search := &b.tagged[searchBucket]
@@ -59,12 +53,12 @@ func (b *Budget) SaveForFar(now time.Duration) {
 	search.level, b.surplus.far = search.level-taken, b.surplus.far+taken
 }
 
-// TakeForFar stands in for SaveForFar once that has long given too little. It takes an eighth of
+// TakeForFar stands in for SaveForFar once that has long given too little. It takes a part of
 // the income even if repair wants it all, since a clean copy's reading is promised and a repair is not.
-func (b *Budget) TakeForFar(now time.Duration) {
+func (b *Budget) TakeForFar(now time.Duration, part float64) {
 	search := &b.tagged[searchBucket]
 	before := b.surplus.far
 	b.SaveForFar(now)
-	taken := max(0, min(search.rate/8-(b.surplus.far-before), search.level, mostSurplus-b.surplus.far))
+	taken := max(0, min(search.rate*part-(b.surplus.far-before), search.level, mostSurplus-b.surplus.far))
 	search.level, b.surplus.far = search.level-taken, b.surplus.far+taken
 }

@@ -23,7 +23,7 @@ func TestTheSurplusAddsNothingToTheCap(t *testing.T) {
 		if now/time.Hour%2 == 0 {
 			b.SaveForFar(now)
 		} else if now/time.Minute%2 == 0 {
-			b.TakeForFar(now)
+			b.TakeForFar(now, 0.5)
 		}
 		if now%time.Minute == 0 {
 			taken += b.surplus.far + b.plain.risk[imported].level
@@ -39,8 +39,8 @@ func TestTheSurplusAddsNothingToTheCap(t *testing.T) {
 func TestALeaderThatWasPausedKeepsNoSurplusOfThatTime(t *testing.T) {
 	b := NewBudget(0, 2500)
 	b.SetRate(24*time.Hour, 0)
-	if b.ShareSurplus(24 * time.Hour); b.FarTrials() > 0 {
-		t.Errorf("it has saved %d trials", b.FarTrials())
+	if b.ShareSurplus(24 * time.Hour); b.surplus.far > 0 {
+		t.Errorf("it has saved %g", b.surplus.far)
 	}
 }
 

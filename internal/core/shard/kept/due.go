@@ -22,8 +22,7 @@ const (
 	Advanced
 	// Put says that a change to a session made it due, and no frame did.
 	Put
-	// Saved says that the risk budget has saved enough to pay for its frames' far searches.
-	Saved
+	// The next flag is taken: earlier releases wrote it for searches from savings. It now means a plain retry.
 )
 
 // Addr leaves out the flags.

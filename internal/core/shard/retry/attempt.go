@@ -17,6 +17,7 @@ type attempt struct {
 	*job
 	frames   []keptFrame
 	more     bool // another part follows
+	hinted   int  // how many of the job's finds the resolver has
 	resolver *verify.Resolver
 	meters   []metersCopy // by frame
 }
@@ -54,12 +55,12 @@ func (k *rounds) newAttempt(r *Round) *attempt {
 			a.meters[i] = k.copyMetersAt(frames[i].Layout, addr, a.cause&(kept.Changed|kept.Advanced) != 0)
 		}
 		frames[i].Meters = k.withSilences(a.meters[i].meters, f.offset)
-		if a.cause&kept.Put != 0 && len(k.savings.spent) > 0 {
-			delete(k.savings.spent, nameOf(f.report))
+		if a.cause&kept.Put != 0 && len(k.savings.proven) > 0 {
+			delete(k.savings.proven, nameOf(f.report))
 		}
 	}
 	a.resolver = k.leader.Budget().NewResolver(frames, k.far.hintsOf(a.job))
-	a.resolver.Unprompted = a.cause&kept.Put != 0
+	a.resolver.Unprompted, a.hinted = a.cause&kept.Put != 0, len(a.finds)
 	return a
 }
 
@@ -95,24 +96,11 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	for _, proven := range result.Proven {
 		f, p := a.frames[proven.Frame], a.meters[proven.Frame].proofs[proven.Meter]
 		p.FCnt = proven.FCnt
-		if !k.shard.Sessions.At(p.Session).Usable() || k.shard.Sessions.Lapses().WhyNot(p.Session, f.reports(), f.offset) != api.Reason_REASON_UNSPECIFIED {
-			k.savings.noteSpent(nameOf(f.report))
-			continue
-		}
-		if len(f.sources) > 0 {
-			f.sources = k.leader.Sources(p, k.layoutOf(f.report), f.report.Frame(), f.sources)
-		}
-		if k.layoutOf(f.report).HasOnlyMIC() && f.report.Receipt() != 0 {
-			f.report = f.report.WithReceipt(0)
-		}
-		k.leader.Write(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report, Data: f.sources})
-		// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
-		if !k.third() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
+		if k.offer(f, p) {
 			progress, plain = true, plain || k.layoutOf(f.report).HasOnlyMIC()
-		} else {
-			k.savings.noteSpent(nameOf(f.report))
 		}
 	}
+	k.offerFinds(a, result)
 	if plain {
 		k.leader.Write(entry.Step{Code: entry.PlainDelivered, Number: uint64(addr)})
 	}
@@ -128,8 +116,8 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	} else {
 		k.reportEmptied(r, a.frames)
 	}
-	if why := a.cause; result.Starved && why&(kept.Saved|kept.Put) != 0 || why&kept.Saved != 0 && why&kept.Changed != 0 { // it gets no paid searches now
-		k.savings.queue(addr, 0)
+	if result.Starved && a.resolver.Unprompted { // it gets no paid searches now
+		k.savings.queue(addr)
 	}
 	switch {
 	case result.Starved:
@@ -147,6 +135,42 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	k.searchUnknown(r, result)
 }
 
+// offer writes the step that delivers a proven frame, and reports whether that should end its wait.
+func (k *rounds) offer(f keptFrame, p entry.Proof) bool {
+	if !k.shard.Sessions.At(p.Session).Usable() || k.shard.Sessions.Lapses().WhyNot(p.Session, f.reports(), f.offset) != api.Reason_REASON_UNSPECIFIED {
+		k.savings.noteProven(nameOf(f.report))
+		return false
+	}
+	if len(f.sources) > 0 {
+		f.sources = k.leader.Sources(p, k.layoutOf(f.report), f.report.Frame(), f.sources)
+	}
+	if k.layoutOf(f.report).HasOnlyMIC() && f.report.Receipt() != 0 {
+		f.report = f.report.WithReceipt(0)
+	}
+	k.leader.Write(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report, Data: f.sources})
+	// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
+	if k.third() && k.shard.Counters.State(p.Session, p.FCnt) == counters.Forgotten {
+		k.savings.noteProven(nameOf(f.report))
+		return false
+	}
+	return true
+}
+
+// offerFinds is for those that an attempt has not proven again, since they lie on another page or a flood has starved it.
+func (k *rounds) offerFinds(a *attempt, result *verify.Resolution) {
+	for _, f := range a.finds[:a.hinted] {
+		switch {
+		case slices.ContainsFunc(result.Proven, func(p verify.Proven) bool { return a.frames[p.Frame].offset == f.offset }):
+		case k.shard.Kept.Waits(f.offset) && k.shard.Sessions.Holds(f.proof.Session, f.session):
+			k.offer(f.keptFrame, f.proof)
+		default: // it or its session has moved, so it must be found again
+			delete(k.savings.proven, nameOf(f.report))
+			k.savings.add(a.job, true)
+		}
+	}
+	a.finds = a.finds[a.hinted:]
+}
+
 // searchUnknown ends the far searches for the frames of an attempt that are proven, and
 // begins them for those that are not, unless each frame has had its own as it came.
 func (k *rounds) searchUnknown(r *Round, result *verify.Resolution) {
@@ -161,11 +185,9 @@ func (k *rounds) searchUnknown(r *Round, result *verify.Resolution) {
 	cause := afterSearch
 	if a.resolver.Unprompted {
 		cause = afterPut
-	} else if a.cause&kept.Changed == 0 {
-		cause = afterSaving
 	}
 	for _, i := range slices.Backward(result.Unknown) {
-		if a.cause&(kept.Changed|kept.Saved) != 0 && len(a.meters[i].meters) > 0 {
+		if a.cause&kept.Changed != 0 && len(a.meters[i].meters) > 0 {
 			k.far.begin(a.job, a.frames[i].report, cause)
 		}
 	}
@@ -211,6 +233,7 @@ func (k *rounds) reportVacant(r *Round) (work int) {
 	r.vacant = r.vacant[len(some):]
 	var survey []byte
 	for _, addr := range some {
+		k.at(addr).finds = nil
 		if k.isOpenToKept(addr) {
 			survey = entry.AppendSurvey(survey, addr)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -21,6 +22,7 @@ import (
 type farSearch struct {
 	job     *job
 	station uint64
+	plain   bool       // such frames have a search of their own, since it is short and the savings make up for none
 	frames  []farFrame // in the order of their coming, and none once it is over
 	turns   int
 	ofRound bool
@@ -34,17 +36,18 @@ type farFrame struct {
 	// position is one from which its address is due. Each frame has its own, since a
 	// search that always gets new ones is never over, and would keep all later addresses due.
 	position uint64
-	// failed counts its trials, and unpaid says that some were.
-	failed int
+	// unpaid says that some of its trials were.
 	unpaid bool
-	// basis is what basisOf gave at its last step, if it has made one.
+	// basis is what basisAt gave at its last step, if it has made one.
 	basis uint64
 }
 
-// basisOf sums up what a search's guesses start from: the ways of reading a frame, their odds, and roughly their counters. It is never 0.
-func basisOf(meters []verify.Meter) (sum uint64) {
-	for _, m := range meters {
-		sum += codec.Mix(uint64(m.Next/verify.Behind)<<16 | uint64(m.Session.Profile)<<8 | uint64(m.Session.Version)<<4 | uint64(m.Odds))
+// basisAt sums up what a search's guesses start from: the sessions, their ways of sending, and roughly their counters. It is odd, and so never 0.
+func (s *jobs) basisAt(addr frame.DevAddr) (sum uint64) {
+	for r := range s.shard.Sessions.Find(addr) {
+		if m := s.shard.Sessions.At(r); m.Usable() {
+			sum += codec.Mix(m.ID() ^ (uint64(m.Next()/verify.Behind)<<32 | uint64(m.Kind())<<16 | uint64(m.Profile())<<8 | uint64(m.Sending())<<4 | uint64(m.Version())))
+		}
 	}
 	return sum | 1
 }
@@ -56,8 +59,6 @@ const (
 	onArrival searchCause = iota
 	// afterPut is for a Round that a change to a session called for.
 	afterPut
-	// afterSaving is for one that the savings did. The frame has had its search, so this one goes only as far as it is paid for.
-	afterSaving
 	// afterSearch is for any other Round. The frame's own match may have set that off, while the frames that
 	// matched nothing are left alone. So paying for such a search would not count its risk.
 	afterSearch
@@ -71,7 +72,11 @@ type hint struct {
 }
 
 func (s *farSearches) hintsOf(j *job) (hints []verify.Hint) {
-	for _, h := range j.hints {
+	all := slices.Clone(j.hints)
+	for _, f := range j.finds {
+		all = append(all, f.hint)
+	}
+	for _, h := range all {
 		for r := range s.shard.Sessions.Find(j.addr) {
 			if s.shard.Sessions.At(r).ID() == h.session {
 				hints = append(hints, verify.Hint{Match: verify.Match{Meter: uint32(r), FCnt: h.fcnt}, Paid: h.paid})
@@ -123,15 +128,12 @@ const (
 )
 
 func (s *farSearches) begin(j *job, r record.Report, cause searchCause) {
-	station, name, ofRound := r.Payer(), nameOf(r), cause != onArrival
-	if cause == afterSaving && (s.layoutOf(r).HasOnlyMIC() || s.savings.spent[name]) {
-		return
-	}
+	station, name, ofRound, plain := r.Payer(), nameOf(r), cause != onArrival, s.layoutOf(r).HasOnlyMIC()
 	if j.far == nil {
 		j.far, s.remembered = &searched{}, append(s.remembered, j)
 	}
 	here := j.far
-	if here.idleFrom = s.now; ofRound && cause != afterSaving && here.done[name] {
+	if here.idleFrom = s.now; ofRound && here.done[name] {
 		return
 	}
 	own := s.byStation[station]
@@ -139,25 +141,22 @@ func (s *farSearches) begin(j *job, r record.Report, cause searchCause) {
 		own = &stationSearches{}
 		s.byStation[station], s.turns = own, append(s.turns, station)
 	}
-	at := slices.IndexFunc(here.running, func(other *farSearch) bool { return other.station == station })
+	at := slices.IndexFunc(here.running, func(other *farSearch) bool { return other.station == station && other.plain == plain })
 	switch room := (admit.Quota[int]{Limit: s.limits.MostFarFrames, Used: s.count}); {
-	case at >= 0 && here.running[at].takeOver(name, cause):
+	case at >= 0 && slices.ContainsFunc(here.running[at].frames, func(f farFrame) bool { return f.name == name }):
 		return
-	case at >= 0 && (len(here.running[at].frames) == mostInASearch || !room.Allows(own.count)):
-		if cause == afterSaving {
-			s.savings.queue(j.addr, 0)
-		} else {
+	case at >= 0 && len(here.running[at].frames) == mostInASearch || !room.Allows(own.count):
+		if at >= 0 {
 			here.leftOut = true
+		} else {
+			s.postpone(j, briefPause)
+		}
+		if cause != afterSearch && !plain { // the search that it gets later will be unpaid
+			s.savings.queue(j.addr)
 		}
 		return
-	case cause == afterSaving && !room.Allows(own.count):
-		s.savings.queue(j.addr, 0)
-		return
-	case !room.Allows(own.count):
-		s.postpone(j, briefPause)
-		return
 	case at < 0:
-		fresh := &farSearch{job: j, station: station, ofRound: ofRound}
+		fresh := &farSearch{job: j, station: station, plain: plain, ofRound: ofRound}
 		if ofRound { // a new frame's own step makes it due
 			s.markDue(j.addr, kept.InHand)
 		}
@@ -171,15 +170,6 @@ func (s *farSearches) begin(j *job, r record.Report, cause searchCause) {
 }
 
 func (one *farSearch) newest() *farFrame { return &one.frames[len(one.frames)-1] }
-
-// takeOver reports whether a search has a frame already. If so, it will not end sooner than one for this cause would.
-func (one *farSearch) takeOver(name uint64, cause searchCause) bool {
-	at := slices.IndexFunc(one.frames, func(f farFrame) bool { return f.name == name })
-	if at >= 0 && one.frames[at].cause == afterSaving {
-		one.frames[at].cause = cause
-	}
-	return at >= 0
-}
 
 func (s *farSearches) recount(one *farSearch, by int) {
 	s.count += by
@@ -201,7 +191,6 @@ func (s *farSearches) drop(here *searched, which func(farFrame) bool) {
 
 // restartSearches is for a job whose sessions have changed.
 func (j *job) restartSearches() {
-	j.stopped = nil
 	if here := j.far; here != nil {
 		here.done = nil
 		for _, one := range here.running {
@@ -279,53 +268,42 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 	if f.basis == 0 && f.cause == afterPut { // the search leaves out the Window, in which a Round has just failed
 		s.noteMIC(verify.Try(layout, f.report.Frame(), meters, verify.Window, len(meters)), proofs, f.report)
 	}
-	if basis := basisOf(meters); basis != f.basis {
+	if basis := s.basisAt(j.addr); basis != f.basis {
 		if f.basis != 0 { // the frame may now lie among the guesses that are over, or in the Window, which only a Round tries
 			f.FarSearch = verify.FarSearch{}
 			s.markDue(j.addr, kept.Changed)
-		} else if stopped := j.stopped[name]; f.cause == afterSaving && stopped.basis == basis {
-			f.FarSearch = stopped.FarSearch
 		}
 		f.basis = basis
 	}
 	// The last frame of a search goes furthest, since it holds up no other, and one that is found proves all of its run.
-	f.MostWraps, f.FromSavings = s.limits.FarWraps, f.cause == afterSaving
-	f.Thorough = f.FromSavings || len(one.frames) == 1 && !here.leftOut && s.count <= 1+s.limits.MostFarFrames/8
+	f.MostWraps = s.limits.FarWraps
+	f.Thorough = len(one.frames) == 1 && !here.leftOut && s.count <= 1+s.limits.MostFarFrames/8
 	var result verify.Result
 	var paid bool
 	if f.cause == afterSearch {
 		result = f.Step(layout, f.report.Frame(), meters, searchTurn)
 	} else {
-		before := stoppedSearch{f.FarSearch, f.basis}
 		result, paid = s.leader.Budget().PayForStep(s.now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
-		if f.FromSavings && !paid {
-			s.savings.noteStopped(j, name, before)
-		}
 		if !layout.HasOnlyMIC() && !paid && !f.unpaid { // whatever the step has found
 			f.unpaid = true
-			delete(s.savings.spent, name)
-			s.savings.queue(j.addr, leastWanted+2*f.failed)
-		} else if others := len(one.frames)+len(here.running) > 2 || here.leftOut || f.FromSavings; others && paid && result.OK &&
+			s.savings.queue(j.addr)
+		} else if others := len(one.frames)+len(here.running) > 2 || here.leftOut; others && paid && result.OK &&
 			meters[result.Meter].Gaps.Open(meters[result.Meter].ID, result.FCnt) {
-			s.savings.add(pressingQueue, j.addr, 0) // for the other frames, whose paid searches end here
+			s.savings.add(j, true) // for the other frames, whose paid searches end here
 		}
 	}
 	// The other version's ways come last. A fleet that sends it would take days to fail all the others first.
-	if result.OnlyMIC && !f.FromSavings && verify.LeadsToOtherVersion(layout, f.report.Frame(), meters[result.Meter], result.FCnt) {
+	if result.OnlyMIC && verify.LeadsToOtherVersion(layout, f.report.Frame(), meters[result.Meter], result.FCnt) {
 		result, paid = verify.Result{OK: true, Meter: result.Meter, FCnt: result.FCnt, Failed: result.Failed}, false
 	}
 	s.noteMIC(result, proofs, f.report)
-	if f.failed += result.Failed; result.Starved && (paid || !f.FromSavings) {
+	if result.Starved {
 		return result.Failed + 1
 	}
 	if here.done == nil {
 		here.done = map[uint64]bool{}
 	}
-	if here.idleFrom = s.now; !result.Starved {
-		if here.done[name] = true; f.FromSavings && paid && !result.OK {
-			s.savings.noteSpent(name)
-		}
-	}
+	here.idleFrom, here.done[name] = s.now, true
 	if result.OK { // the Round begins the others again, if they are still needed
 		j.hints = append(j.hints, hint{s.shard.Sessions.At(proofs[result.Meter].Session).ID(), result.FCnt, paid})
 		here.found = append(here.found, name)
@@ -337,7 +315,7 @@ func (s *farSearches) turn(one *farSearch) (trials int) {
 }
 
 // noteMIC lets the leader name a meter whose AppSKey is wrong. It takes nothing else from the trials.
-func (s *farSearches) noteMIC(result verify.Result, proofs []entry.Proof, r record.Report) {
+func (s *jobs) noteMIC(result verify.Result, proofs []entry.Proof, r record.Report) {
 	if result.OnlyMIC {
 		p := proofs[result.Meter]
 		p.FCnt = result.FCnt

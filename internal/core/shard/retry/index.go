@@ -38,6 +38,9 @@ func (x *Index) Gather(r *Round, read Reader, lostBefore uint64) error {
 		r.failed, r.frames, r.vacant, r.rest, r.next = true, nil, nil, nil, nil
 	}
 	r.thaws.find(r.frames, r.waiting)
+	for _, t := range r.turns {
+		t.take(r)
+	}
 	if r.failed || r.unread > 0 {
 		return x.cause
 	}
@@ -65,6 +68,8 @@ func (x *Index) choose(r *Round) (offsets []uint64) {
 	switch {
 	case r.reviews > 0:
 		return r.waitingFrom(r.reviewFrom, r.reviews)
+	case r.turns != nil:
+		return x.chooseForTurns(r)
 	case r.tidy && r.unread > 0: // which gains nothing behind a frame that cannot be moved
 		return nil
 	case r.tidy:

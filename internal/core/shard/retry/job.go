@@ -28,12 +28,11 @@ type job struct {
 	far   *searched
 	// hints are what far searches have found, for the next Round.
 	hints []hint
-	// stopped has the searches for which the savings ran out, by their frames' names.
-	// One address's may take more than can ever be saved, so each must go on from there.
-	stopped map[uint64]stoppedSearch
+	// paid is set while it waits for savings, and finds are what those have paid for, until a Round offers them.
+	paid  *progress
+	finds []find
 
-	pause  pause                // while it waits forPause
-	wanted [savingsQueues]int32 // the trials to save up for, in each queue in which it waits forSavings
+	pause pause // while it waits forPause
 }
 
 // wait is what a job waits for. It may be several things, since a new frame or a put can come at any time.
@@ -45,8 +44,6 @@ const (
 	// forPause says that its frames could not all be tried, for want of risk budget, of room
 	// for a search, or of an answer from the disk. Each job has its own pause, so none waits for another's sake.
 	forPause
-	// forSavings says that some of its far searches went unpaid.
-	forSavings
 )
 
 func (j *job) awaits(w wait) bool { return j.waits&w != 0 }
@@ -93,7 +90,7 @@ func (s *jobs) at(addr frame.DevAddr) *job {
 
 // release forgets a job if it has nothing left.
 func (s *jobs) release(j *job) {
-	if j.waits == 0 && j.pages == nil && j.far == nil && j.hints == nil && j.stopped == nil {
+	if j.waits == 0 && j.pages == nil && j.far == nil && j.hints == nil && j.paid == nil && len(j.finds) == 0 {
 		delete(s.byAddr, j.addr)
 	}
 }

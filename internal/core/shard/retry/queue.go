@@ -3,7 +3,7 @@
 // A Queue has one job for each address at which there is work. The job says why its frames are
 // tried, how far that has come, and what it waits for. Three workers take the jobs in turn: rounds reads
 // and tries the frames of many addresses together, farSearches looks for counters that no Window had,
-// and savings brings an address back once the risk budget can pay for its searches.
+// and savings makes those searches again as the risk budget can pay for them.
 //
 // These must stay true:
 //
@@ -102,7 +102,7 @@ func New(shard Shard, leader Leader, limits Limits, now time.Duration) *Queue {
 	first, end := shard.Kept.DuePositions()
 	all := &jobs{shard: shard, leader: leader, limits: limits.orUsual(), now: now, byAddr: map[frame.DevAddr]*job{}}
 	q := &Queue{jobs: all, told: first, wroteAt: now, soughtAt: leader.Clock(now)}
-	q.savings = savings{jobs: all, review: review{wanted: shard.Kept.Counts().Waiting > 0, at: now + reviewAfter}}
+	q.savings = savings{jobs: all, lanes: newLanes(), review: review{wanted: shard.Kept.Counts().Waiting > 0, at: now + reviewAfter}}
 	q.far = farSearches{jobs: all, savings: &q.savings, byStation: map[uint64]*stationSearches{}}
 	q.rounds = rounds{jobs: all, far: &q.far, savings: &q.savings, taken: first, ownFrom: end, retried: first}
 	return q
@@ -123,10 +123,10 @@ func (q *Queue) Found(data []byte) bool { return q.far.found.Has(data, 0, 0) }
 // Unread returns how many kept frames wait in blocks that this replica cannot read.
 func (q *Queue) Unread() int { return q.rounds.unread.count }
 
-// Busy reports whether Tick should be called soon. It leaves out a review, which can wait for the usual ticks.
+// Busy reports whether Tick should be called soon. It leaves out the Rounds for savings, which can wait for the usual ticks.
 func (q *Queue) Busy() bool {
 	r := &q.rounds
-	return r.current != nil && r.current.reviews == 0 || r.taken < q.dueEnd() || r.unsorted() || len(q.far.turns) > 0
+	return r.current != nil && !r.current.isForSavings() || r.taken < q.dueEnd() || r.unsorted() || len(q.far.turns) > 0 || q.savings.canStep()
 }
 
 // Behind reports whether the last Tick left work undone for want of time, so that more of them would get through it sooner.
@@ -147,10 +147,14 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 		share := int(q.work) + 1
 		if q.far.ofRounds > q.limits.MostFarFrames/8 { // it would only outrun them
 			share = share/8 + 1
-		} else if q.far.count > 0 {
+		} else if q.far.count > 0 || q.savings.canStep() {
 			share = share/2 + 1
 		}
 		q.work -= float64(q.rounds.step(share))
+		if share = int(q.work); q.far.count > 0 {
+			share /= 2
+		}
+		q.work -= float64(q.savings.step(share))
 		q.work -= float64(q.far.step(int(q.work)))
 	}
 	if now-q.tendedAt >= time.Second {
@@ -159,7 +163,7 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 		q.leader.SaveRisk(now)
 		q.seekSilent()
 		q.renewals.seek(q.jobs)
-		q.savings.spend()
+		q.savings.saveUp()
 		q.sayHowFar()
 		q.far.forgetIdle()
 	}

@@ -19,11 +19,14 @@ type Round struct {
 	addrs  []frame.DevAddr
 	tidy   bool // it wants the oldest frames, whatever their addresses, to move them
 	limits Limits
+	format *frame.Format
 	sides  sides
 	thaws  thaws
 	// If reviews is set, it wants so many frames from an offset on, whatever their addresses.
 	reviews    int
 	reviewFrom uint64
+	// If turns is set, it wants their frames, and tries none.
+	turns []*turn
 	// The frames that waited when it began.
 	first, end uint64
 	gone       kept.Offsets
@@ -53,6 +56,8 @@ type Round struct {
 	scanned   uint64
 }
 
+func (r *Round) isForSavings() bool { return r.reviews > 0 || r.turns != nil }
+
 type keptFrame struct {
 	addr    frame.DevAddr
 	offset  uint64
@@ -78,12 +83,13 @@ type rounds struct {
 	ownFrom uint64 // the first of this term
 	retried uint64 // those before it have all been in a Round that has ended
 
-	current *Round
-	members []*job        // which wait forRound
-	nextAt  time.Duration // when the next may begin
-	written uint64        // the bytes of steps, as of the end of the last one
-	unread  unread
-	noted   verify.Seen // the addresses at which it has found a plain frame that must wait
+	current  *Round
+	members  []*job        // which wait forRound
+	nextAt   time.Duration // when the next may begin
+	written  uint64        // the bytes of steps, as of the end of the last one
+	dueFirst bool          // the last one was for the savings
+	unread   unread
+	noted    verify.Seen // the addresses at which it has found a plain frame that must wait
 }
 
 // deliveryWork is what a kept frame costs beside its trials, counted in trials.
@@ -104,9 +110,9 @@ func (k *rounds) step(work int) (used int) {
 		case r.sides.data != nil:
 			k.leader.Write(entry.Step{Code: entry.Sorted, Number: r.sides.from, Data: r.sides.data})
 			r.sides.data = nil
-		case r.reviews > 0:
-			used += len(r.frames)
-			k.endReview(r)
+		case r.isForSavings():
+			used += min(len(r.frames), r.reviews) + len(r.turns)
+			k.endForSavings(r)
 		case r.current != nil && k.hasMoved(r.current):
 			r.frames, r.current = append(r.current.frames, r.frames...), nil
 		case r.current != nil:
@@ -140,8 +146,10 @@ func (k *rounds) begin() {
 	if k.now < k.nextAt {
 		return
 	}
-	if r := k.savings.nextReview(); r != nil {
-		r.covers = k.taken
+	if k.dueFirst {
+		k.dueFirst = false
+	} else if r := k.savings.nextRound(); r != nil {
+		r.covers, k.dueFirst = k.taken, true
 		k.gather(r)
 		return
 	}
@@ -180,6 +188,7 @@ func (k *rounds) takeDue() (added []*job) {
 		j := k.at(due.Addr())
 		if due&kept.Put != 0 {
 			j.restartSearches()
+			k.savings.restart(j)
 		}
 		if !j.awaits(forRound) {
 			j.waits, added = j.waits|forRound, append(added, j)
@@ -197,7 +206,7 @@ func (k *rounds) unsorted() bool {
 
 func (k *rounds) gather(r *Round) {
 	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
-	r.from = k.nextPages()
+	r.from, r.format = k.nextPages(), k.shard.Format
 	r.thaws = thaws{search: k.shard.Cold.Search(k.shard.Range, cold.Sought{Addrs: r.addrs}), format: k.shard.Format, unixMs: k.leader.ClockBeganMs(k.now)}
 	if r.reread = k.now >= k.unread.rereadAt; r.reread {
 		k.unread.rereadAt = k.now + 2*time.Second
@@ -234,10 +243,10 @@ func (k *rounds) end() {
 	k.current, k.members, k.retried, k.nextAt = nil, nil, r.covers, k.now+pause+time.Duration(r.end-r.first)*pausePerFrame
 }
 
-func (k *rounds) endReview(r *Round) {
-	k.savings.reviewFrames(r)
+func (k *rounds) endForSavings(r *Round) {
+	k.savings.takeRound(r)
 	k.end()
-	k.nextAt = k.now // it has not searched the index, and the due addresses must come before its next frames
+	k.savings.readAt, k.nextAt = max(k.nextAt, k.now+briefPause), k.now // the due addresses do not wait for that pause
 }
 
 // postponeAll is for a Round that may lack some of its addresses' frames.

@@ -1,196 +1,294 @@
 package retry
 
 import (
-	"slices"
+	"maps"
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // What a far search finds with trials that the budget could not pay for needs a second frame, which may never come.
-// So its address is searched again, and paid for, once the budget has saved enough.
+// So the frames at its address are searched again, as fast as the budget's savings pay for that.
 //
-// An address joins the queue before the outcome of an unpaid trial is known, or because its meter is silent. So the frames that match
+// An address is queued before the outcome of an unpaid trial is known, or because its meter is silent. So the frames that match
 // nothing are searched again just as the others are, and pay for them. A new leader has no queue, so it reviews all the frames that wait.
+//
+// Strangers can send more frames than the cap could pay whole searches for, and nothing but the search tells theirs from a meter's.
+// So a search goes one verify.Depth at a time, and each depth has its own lane and share of the savings. In a lane the addresses take
+// turns, and an address's frames go oldest first for each station. A short jump thus waits only for other frames' short
+// searches, and no frame waits for a later one of its station and address.
 
-const (
-	// A search is expected to take at least leastWanted trials, and is begun once mostWanted are saved, however many it may take.
-	leastWanted, mostWanted = 1 << 11, 1 << 20
-	// Up to unpaidAtOnce addresses of each queue are considered in a second.
-	unpaidAtOnce = 256
-)
-
-// The first queue is for meters that are silent, have yet to be heard, or have just been found. Most frames in the second are strangers'.
-const (
-	pressingQueue = iota
-	usualQueue
-	savingsQueues
-)
-
-// savings has the jobs that wait for that.
+// savings makes those searches.
 type savings struct {
 	*jobs
-	queues [savingsQueues][]*job
-	begun  []frame.DevAddr // the last that were made due
+	lanes  lanes
 	review review
-	// clearAt is when the pressing queue was last empty.
+	// readAt is when it may have another Round, and reviewed says that the last was a review's.
+	readAt   time.Duration
+	reviewed bool
+	// short says that the last step could not be paid for.
+	short bool
+	// clearAt is when the pressing lanes were last empty.
 	clearAt time.Duration
-	// spent names the frames whose last search was from savings, and went all the way, and those that are proven and may not be delivered.
-	spent map[uint64]bool
-	// stops has the address of each stoppedSearch.
-	stops []frame.DevAddr
+	// settled has, by address, an offset before which all frames have had their whole search.
+	settled map[frame.DevAddr]uint64
+	// proven names the frames that need none, and that may yet stay kept.
+	proven map[uint64]bool
+	// mends counts the times that bad blocks have become readable.
+	mends uint64
 }
 
-// stoppedSearch is a farFrame as it was before the first step that went unpaid.
-type stoppedSearch struct {
-	verify.FarSearch
-	basis uint64
+// progress is how far the searches from savings have come at one address.
+type progress struct {
+	cursors  [verify.Depths]cursor
+	basis    uint64 // with which those were reached, or 0 before the first turn
+	mends    uint64 // likewise
+	restarts int
+	pressing bool
+	written  uint64 // the bytes of steps, as of the last time that it was queued
+	end      uint64 // of the kept frames, since when none has moved
+	queued   [laneCount]bool
+	places   int // in the lanes' queues and hands
 }
 
-// review is a pass over the frames that wait, for addresses that the queues may lack.
-type review struct {
-	wanted, running bool
-	from            uint64        // an offset
-	at              time.Duration // when it may read its next frames
+// find is a frame that a search from savings has proven.
+type find struct {
+	keptFrame
+	hint
+	proof entry.Proof
 }
 
-// reviewAfter leaves a new leader time for more pressing work.
-const reviewAfter = 10 * time.Second
-
-// queue puts an address in its queue, and adds to the trials that it wants.
-func (s *savings) queue(addr frame.DevAddr, trials int) {
-	queue := usualQueue
+// queue has an address's frames searched. It is pressing if a meter there is silent or has yet to be heard.
+func (s *savings) queue(addr frame.DevAddr) {
+	pressing := false
 	for r := range s.shard.Sessions.Find(addr) {
-		if m := s.shard.Sessions.At(r); m.Live() && (!s.shard.Counters.IsProven(r) || m.UnitsSinceHeard(s.clock()) >= silentUnits) {
-			queue = pressingQueue
-		}
+		m := s.shard.Sessions.At(r)
+		pressing = pressing || m.Live() && (!s.shard.Counters.IsProven(r) || m.UnitsSinceHeard(s.clock()) >= silentUnits)
 	}
-	s.add(queue, addr, trials)
+	s.add(s.at(addr), pressing)
 }
 
-// add leaves an address to a review if the queue is full.
-func (s *savings) add(queue int, addr frame.DevAddr, trials int) {
-	j := s.at(addr)
-	if j.wanted[queue] == 0 {
-		if len(s.queues[queue]) >= s.limits.MostFarFrames {
-			s.review.wanted = true
-			s.release(j)
-			return
-		}
-		j.waits, s.queues[queue] = j.waits|forSavings, append(s.queues[queue], j)
+func (s *savings) add(j *job, pressing bool) {
+	if j.paid == nil {
+		j.paid = &progress{end: s.shard.Kept.End(), mends: s.mends}
+		j.paid.restart(s.settled[j.addr])
 	}
-	j.wanted[queue] = int32(min(max(int(j.wanted[queue])+trials, leastWanted), mostWanted))
+	j.paid.pressing = pressing
+	j.paid.written, _ = s.leader.Steps()
+	s.join(j, 0)
+	s.settle(j)
 }
 
-// nextReview returns a Round for a review's next frames, or nil unless it is time and the queues have room for them.
-func (s *savings) nextReview() *Round {
-	v := &s.review
-	if !v.wanted && !v.running || s.now < v.at || max(len(s.queues[pressingQueue]), len(s.queues[usualQueue])) > s.limits.MostFarFrames/2 {
-		return nil
-	}
-	if !v.running {
-		*v = review{running: true}
-	}
-	return &Round{reviewFrom: v.from, reviews: max(1, min(s.limits.MostFarFrames, s.limits.MostGathered)/16)}
-}
-
-// reviewFrames queues the addresses of a Round's frames. A plain frame gets no search
-// from savings. Nor is one that was rebuilt worth it, since nearly all that have waited in vain are wrong.
-func (s *savings) reviewFrames(r *Round) {
-	v := &s.review
-	v.running, v.at = r.failed || len(r.frames) == r.reviews, s.now+briefPause
-	for _, f := range r.frames {
-		if v.from = f.offset + 1; len(f.sources) == 0 && !s.layoutOf(f.report).HasOnlyMIC() && s.shard.Sessions.AnyAt(f.addr) {
-			s.queue(f.addr, 0)
-		}
+// join leaves a job to a review if its lane is full.
+func (s *savings) join(j *job, depth verify.Depth) {
+	if !s.lanes.of(depth, j.paid.pressing).join(j, s.now, s.limits.MostFarFrames) {
+		s.review.wanted = true
 	}
 }
 
-// noteSpent makes room for the frames that wait behind one. To forget it costs only another search.
-func (s *savings) noteSpent(name uint64) {
-	const most = 1 << 16
-	if s.spent == nil || len(s.spent) == most {
-		s.spent = map[uint64]bool{}
-	}
-	s.spent[name] = true
-}
-
-// noteStopped must not depend on what the unpaid step has found.
-func (s *savings) noteStopped(j *job, name uint64, search stoppedSearch) {
-	const most = 1 << 12
-	if _, known := j.stopped[name]; !known {
-		if len(s.stops) == most {
-			s.forgetStopped()
-		}
-		s.stops = append(s.stops, j.addr)
-	}
-	if j.stopped == nil {
-		j.stopped = map[uint64]stoppedSearch{}
-	}
-	j.stopped[name] = search
-}
-
-func (s *savings) forgetStopped() {
-	for _, addr := range s.stops {
-		j := s.at(addr)
-		j.stopped = nil
-		s.release(j)
-	}
-	s.stops = nil
-}
-
-// spend makes as many addresses due as the budget can pay for, once the last ones have had their searches.
-// None overtakes another in its queue, or a long search would never be saved up for.
-func (s *savings) spend() {
-	if len(s.queues[pressingQueue]) == 0 || s.clearAt == 0 {
-		s.clearAt = s.now
-	}
-	if slices.ContainsFunc(s.begun, s.isSpending) {
+// settle ends the progress of a job that is in no lane. To forget it costs only another search.
+func (s *savings) settle(j *job) {
+	const most = 1 << 18
+	if j.paid.places > 0 {
 		return
 	}
-	saved := s.leader.Budget().FarTrials()
-	s.begun = s.begun[:0]
-	for queue := range s.queues {
-		waiting := &s.queues[queue]
-		for range min(len(*waiting), unpaidAtOnce) {
-			wanted := int((*waiting)[0].wanted[queue])
-			if wanted > saved {
-				if queue == pressingQueue {
-					s.saveUp()
-				}
-				return
+	if before := j.paid.finished(); before > 0 {
+		putWithin(&s.settled, most, j.addr, before)
+	}
+	j.paid = nil
+	s.release(j)
+}
+
+// noteProven spares a frame its search.
+func (s *savings) noteProven(name uint64) { putWithin(&s.proven, 1<<16, name, true) }
+
+// putWithin first empties a map that is full.
+func putWithin[K comparable, V any](m *map[K]V, most int, key K, value V) {
+	if *m == nil || len(*m) == most {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
+}
+
+// finished returns an offset before which all frames have had every depth.
+func (p *progress) finished() uint64 {
+	before := p.cursors[0].floor
+	for _, c := range p.cursors {
+		before = min(before, c.floor)
+	}
+	return before
+}
+
+// restart also voids the turns in hand.
+func (p *progress) restart(floor uint64) {
+	for depth := range p.cursors {
+		p.cursors[depth] = cursor{floor: floor}
+	}
+	p.basis, p.restarts = 0, p.restarts+1
+}
+
+// restart is for a job whose sessions have changed.
+func (s *savings) restart(j *job) {
+	if delete(s.settled, j.addr); j.paid != nil {
+		j.paid.restart(0)
+		s.join(j, 0)
+	}
+}
+
+// rebase begins a job's unfinished searches again if its meters have moved, since their depths would no longer adjoin.
+func (s *savings) rebase(j *job) {
+	p, basis := j.paid, s.basisAt(j.addr)
+	if p.mends != s.mends {
+		s.restart(j)
+	} else if p.basis != basis && p.basis != 0 {
+		p.restart(p.finished())
+		s.join(j, 0)
+	}
+	p.basis, p.mends = basis, s.mends
+}
+
+// noteMended has all frames searched again, since the cursors have passed those that could not be read.
+func (s *savings) noteMended() { s.review.wanted, s.settled, s.mends = true, nil, s.mends+1 }
+
+// nextRound returns nil unless it is time for one. The review and the lanes alternate.
+func (s *savings) nextRound() (r *Round) {
+	if s.now < s.readAt {
+		return nil
+	}
+	first, second := s.nextReview, s.nextFetch
+	if s.reviewed {
+		first, second = second, first
+	}
+	if r = first(); r == nil {
+		r = second()
+	}
+	return r
+}
+
+// nextFetch returns a Round for the next turns of the lanes that have none in hand, or nil.
+func (s *savings) nextFetch() *Round {
+	var turns []*turn
+	read := 0
+	_, applied := s.leader.Steps()
+	for i := range s.lanes.all {
+		for _, t := range s.lanes.all[i].nextTurns(min(s.limits.MostGathered/16+1, s.limits.MostGathered-read)) {
+			if s.rebase(t.job); t.paid.written > applied { // a frame may still be on its way
+				s.join(t.job, 0)
 			}
-			j := pop(waiting)
-			if j.searching() || len(j.hints) > 0 || j.pages != nil { // a Round would pass over the frames in hand
-				*waiting = append(*waiting, j)
-				continue
-			}
-			saved, s.begun = saved-wanted, append(s.begun, j.addr)
-			s.markDue(j.addr, kept.Saved)
-			if j.wanted[queue] = 0; j.wanted == [savingsQueues]int32{} {
-				j.waits &^= forSavings
-				s.release(j)
-			}
+			t.cursor, t.restarts = t.paid.cursors[t.lane.depth], t.paid.restarts
+			read += t.reads
+			t.from, turns = maps.Clone(t.from), append(turns, t) // another goroutine will read it
+		}
+	}
+	if turns == nil {
+		return nil
+	}
+	return &Round{turns: turns}
+}
+
+// takeRound hands a Round's frames to the review, or to their lanes.
+func (s *savings) takeRound(r *Round) {
+	if s.reviewed = r.reviews > 0; s.reviewed {
+		s.reviewFrames(r)
+	}
+	for _, t := range r.turns {
+		if r.failed {
+			t.floor, t.more = t.paid.cursors[t.lane.depth].floor, true
+		}
+		if len(t.frames) == 0 {
+			s.endTurn(t)
+		} else {
+			s.lanes.hand(t, s.now)
 		}
 	}
 }
 
-// saveUp leaves repair all that it wants through a storm, but not for so long that frames could expire.
-func (s *savings) saveUp() {
-	const patience = time.Hour
-	if s.now-s.clearAt < patience {
-		s.leader.Budget().SaveForFar(s.now)
-	} else {
-		s.leader.Budget().TakeForFar(s.now)
+// endTurn queues a job for the rest of that depth, and for the next one that it has yet to finish.
+func (s *savings) endTurn(t *turn) {
+	p, depth := t.paid, t.lane.depth
+	if t.restarts == p.restarts {
+		if p.cursors[depth] = t.reached(); t.more || len(t.frames) > 0 {
+			s.join(t.job, depth)
+		}
+		if s.shard.Kept.MovedSince(p.end) { // which may have taken its frames past the shallower cursors
+			p.end = s.shard.Kept.End()
+			s.join(t.job, 0)
+		}
+		for deeper := depth + 1; deeper < verify.Depths; deeper++ {
+			if p.cursors[deeper].floor < p.cursors[depth].floor {
+				s.join(t.job, deeper)
+				break
+			}
+		}
 	}
+	p.places--
+	s.settle(t.job)
 }
 
-// isSpending reports whether an address has such a search, or is in the Round that begins them.
-func (s *savings) isSpending(addr frame.DevAddr) bool {
-	j := s.byAddr[addr]
-	return j != nil && (j.cause&kept.Saved != 0 || j.searching() && slices.ContainsFunc(j.far.running, func(one *farSearch) bool {
-		return slices.ContainsFunc(one.frames, func(f farFrame) bool { return f.cause == afterSaving })
-	}))
+// canStep reports whether it has frames in hand, and is not known to lack the savings for them.
+func (s *savings) canStep() bool { return !s.short && s.lanes.next() != nil }
+
+// step returns how much of the work it has used. A trial counts twice, as in any far search.
+func (s *savings) step(work int) (used int) {
+	for s.short = false; used < work && s.canStep(); {
+		l := s.lanes.next()
+		t := l.inHand[0]
+		s.rebase(t.job)
+		if len(t.frames) == 0 || t.restarts != t.paid.restarts || len(t.finds) > 0 || t.isOver(s.now) { // a find may prove the others
+			s.endTurn(pop(&l.inHand))
+			continue
+		}
+		trials := s.search(t)
+		s.lanes.charge(l, trials)
+		used += 2*trials + 1
+	}
+	return used
+}
+
+// search makes a step for a turn's first frame.
+func (s *savings) search(t *turn) (trials int) {
+	f := t.frames[0]
+	layout, name := s.layoutOf(f.report), nameOf(f.report)
+	if !s.shard.Kept.Waits(f.offset) || s.proven[name] {
+		t.nextFrame()
+		return 0
+	}
+	meters, proofs := s.leader.MetersAt(layout, t.addr)
+	t.search.Depth, t.search.MostWraps = t.lane.depth, s.limits.FarWraps
+	result, paid := s.leader.Budget().StepFromSavings(&t.search, layout, f.report.Frame(), meters, searchTurn)
+	s.noteMIC(result, proofs, f.report)
+	switch s.short = !paid; {
+	case result.OK:
+		p := proofs[result.Meter]
+		p.FCnt = result.FCnt
+		t.finds = append(t.finds, find{f, hint{s.shard.Sessions.At(p.Session).ID(), p.FCnt, true}, p})
+		t.paid.pressing = t.paid.pressing || meters[result.Meter].Gaps.Open(meters[result.Meter].ID, p.FCnt)
+		s.noteProven(name)
+		s.markDue(t.addr, kept.Changed)
+	case !result.Starved:
+		t.nextFrame()
+	}
+	return result.Failed
+}
+
+// saveUp is to be called once a second. It leaves repair all that it wants through a storm, but not for so long that frames could expire.
+func (s *savings) saveUp() {
+	const patience, longWait = time.Hour, 6 * time.Hour
+	budget := s.leader.Budget()
+	pressing, likelySince := s.lanes.pressing(s.now)
+	if !pressing || s.clearAt == 0 {
+		s.clearAt = s.now
+	}
+	switch {
+	case !pressing || !s.short:
+	case s.now-s.clearAt < patience:
+		budget.SaveForFar(s.now)
+	case s.now-likelySince < longWait:
+		budget.TakeForFar(s.now, 1.0/8)
+	default:
+		budget.TakeForFar(s.now, 1.0/2)
+	}
 }

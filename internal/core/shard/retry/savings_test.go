@@ -14,8 +14,8 @@ func (idleLeader) Steps() (written, applied uint64) { return 0, 0 }
 func TestDueAddressesGetATurnBetweenTwoOfAReview(t *testing.T) {
 	all := &jobs{leader: idleLeader{}, limits: Limits{}.orUsual(), byAddr: map[frame.DevAddr]*job{}}
 	k := &rounds{jobs: all, savings: &savings{jobs: all, review: review{wanted: true}}, current: &Round{reviews: 1, end: 20_000_000}}
-	k.endReview(k.current)
-	if all.now = k.nextAt; k.savings.nextReview() != nil {
+	k.endForSavings(k.current)
+	if all.now = k.nextAt; k.savings.nextRound() != nil {
 		t.Error("the next turn is the review's again")
 	}
 }

@@ -47,7 +47,7 @@ func (q *Queue) seekSilent() {
 		switch units := m.UnitsSinceHeard(clock); {
 		case units < silentUnits || !m.Live():
 		case !m.SendsOnlyPlain():
-			q.savings.queue(m.Addr(), 0)
+			q.savings.queue(m.Addr())
 		case units <= lastUnit:
 			q.markDue(m.Addr(), 0)
 		}

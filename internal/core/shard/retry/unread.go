@@ -100,7 +100,7 @@ func (u *unread) rereadDue(now time.Duration) bool { return u.count > 0 && now >
 func (k *rounds) noteUnread(r *Round) {
 	if r.mended || r.unread == 0 && k.unread.count > 0 {
 		k.wakeDamaged()
-		k.savings.review.wanted = true
+		k.savings.noteMended()
 	}
 	if k.unread.count = r.unread; r.unread == 0 {
 		return
