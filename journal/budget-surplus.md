@@ -20,7 +20,7 @@ That sum [left some things out](bugs/bursts-pass-the-cap.md), and [the manual](.
 | `spilt`, which is then zeroed | `surplus.plain` and `surplus.far` | `ShareSurplus` |
 | `surplus.plain` | A `plain` bucket that has room for all of it | `ShareSurplus` |
 | The searches' level | `surplus.far` | `SaveForFar` |
-| `surplus.far` | Failed trials, which the totals count | `PayForStep` |
+| `surplus.far` | Failed trials, which the totals count | `StepFromSavings` |
 
 It cannot circle, since a bucket passes on only its own income. Only a leader earns. A restart or a split drops the savings, and a refill that an election loses is not made again.
 `TestTheSurplusAddsNothingToTheCap` adds it all up over a day.
@@ -31,7 +31,7 @@ With no repair, the surplus is at least 80% of 3 × 10⁻¹¹ a second. Half of 
 
 | a frame is newly believed | what decides that | so a failure in its place |
 |---|---|---|
-| In a search from savings | An unpaid step, whatever it found; a meter's silence; a review of all that wait; or another frame's paid find | Gets the same search, and pays |
+| In a search from savings | An unpaid step, whatever it found; a search that had no room; a meter's silence; a review of all that wait; or another frame's paid find | Gets the same search, and pays |
 | After a put, while the bucket for imported counters is low | A count that only other frames change | Sits out or pays alike |
 | In a second look, after it sat out | Deliveries at other addresses | Gets the same look, and pays |
 | Beside any `plain` match that waits | That match | Sets off the same look, and pays |

@@ -18,3 +18,5 @@ Such an address now joins the queue, and a put always lets its frames be searche
 **Cost.** A leader remembers up to 4,096 searches, in at most 2 MB. Nothing stored has changed.
 
 **Tests.** `TestLongSearchesFromSavingsGoOnWhereTheyStopped` and `TestAFarFrameIsPaidForAgainIfItsKeyIsMendedWhileTheBudgetIsEmpty`.
+
+That memory has since given way to [a cursor for each depth](flood-starves-a-far-frame.md). Both tests still hold.

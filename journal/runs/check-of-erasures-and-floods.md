@@ -29,7 +29,7 @@ These were only read.
 
 ## A far frame in a lasting flood
 
-This is not settled. On the shard's rig, with searches of 256 wraps, a meter's lone frame was 20,000 counters ahead.
+This check did not settle it. It has been [traced and mended](../bugs/flood-starves-a-far-frame.md) since. On the shard's rig, with searches of 256 wraps, a meter's lone frame was 20,000 counters ahead.
 
 | the stranger's flood | at the meter's address | at another |
 |---|---|---|

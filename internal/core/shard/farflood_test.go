@@ -69,7 +69,9 @@ func TestAFindFromSavingsIsDeliveredThoughItsStationCanPayForNothing(t *testing.
 	r.leader.Budget.SetRate(r.now, 2)
 	wrong, meters := r.heard(neighbourOf(m, 3), 0, 0).Frame, []verify.Meter{{Session: &m.session}}
 	for ; r.now < 18*time.Hour && len(r.readings) < 2; r.commit() {
-		for r.now += time.Second; !r.leader.Budget.Clean(r.now, 1, frame.Default().Layout(frame.Lean), wrong, meters).Starved; {
+		r.now += time.Second
+		for starved := false; !starved; {
+			starved = r.leader.Budget.Clean(r.now, 1, frame.Default().Layout(frame.Lean), wrong, meters).Starved
 		}
 	}
 	r.wantCounters(m, 0, 5000)
