@@ -29,6 +29,8 @@ A withheld record keeps its place as an empty one, because clients check that of
 
 The tables' file is a whole copy followed by changes, so the keys of an ended session stay in it until the next whole copy. A busy shard writes one about every hour, and a quiet one never. An erasure now forces one.
 
+[Epochs](erasure-epochs.md) later took over the dating of searched reports, and of the verdicts that follow an erasure.
+
 ## Backups
 
 An image left out only whole segments of 4 MiB. Cutting the first block short was the obvious mend, and was wrong: a pack is unpacked by filling blocks as far as they go, so a short block in a pack fails its checksum, and the last release would have restored such a backup and then found it corrupt.

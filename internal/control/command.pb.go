@@ -121,6 +121,7 @@ type Command struct {
 	//	*Command_Erase
 	//	*Command_Split
 	//	*Command_ForgetErasures
+	//	*Command_BeginEpoch
 	//	*Command_EndHold
 	//	*Command_Ends
 	//	*Command_Change
@@ -533,6 +534,15 @@ func (x *Command) GetForgetErasures() *Aged {
 	return nil
 }
 
+func (x *Command) GetBeginEpoch() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_BeginEpoch); ok {
+			return x.BeginEpoch
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetEndHold() uint64 {
 	if x != nil {
 		if x, ok := x.Op.(*Command_EndHold); ok {
@@ -825,6 +835,11 @@ type Command_ForgetErasures struct {
 	ForgetErasures *Aged `protobuf:"bytes,71,opt,name=forget_erasures,json=forgetErasures,proto3,oneof"`
 }
 
+type Command_BeginEpoch struct {
+	// From the same, from the fifth level on: a record.Epoch that other shards have begun.
+	BeginEpoch uint32 `protobuf:"varint,73,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"`
+}
+
 type Command_EndHold struct {
 	// Fourth level only, from any of the shard's nodes. It is a consumers.Hold.
 	EndHold uint64 `protobuf:"varint,143,opt,name=end_hold,json=endHold,proto3,oneof"`
@@ -937,6 +952,8 @@ func (*Command_Erase) isCommand_Op() {}
 func (*Command_Split) isCommand_Op() {}
 
 func (*Command_ForgetErasures) isCommand_Op() {}
+
+func (*Command_BeginEpoch) isCommand_Op() {}
 
 func (*Command_EndHold) isCommand_Op() {}
 
@@ -2023,7 +2040,9 @@ type Erase struct {
 	// With only_check: the result's refs are these meters' ended sessions, which takes a pass over all rows.
 	FindEnded []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
 	// The time of an erasure that a restore had undone, for its marks. Fifth level only.
-	AtUnixMs      int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
+	AtUnixMs int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
+	// The record.Epoch that it ends, which is the same for every shard. It is 0 until all are at the fifth level.
+	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2089,6 +2108,13 @@ func (x *Erase) GetFindEnded() []uint64 {
 func (x *Erase) GetAtUnixMs() int64 {
 	if x != nil {
 		return x.AtUnixMs
+	}
+	return 0
+}
+
+func (x *Erase) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2985,6 +3011,8 @@ type Result struct {
 	Former []*Former `protobuf:"bytes,160,rep,name=former,proto3" json:"former,omitempty"`
 	// read_ids: the meters that have an id, and the bearers of the hashes.
 	ExternalIds []*ExternalID `protobuf:"bytes,200,rep,name=external_ids,json=externalIds,proto3" json:"external_ids,omitempty"`
+	// erase: the record.Epoch that the shard is then in.
+	Epoch uint32 `protobuf:"varint,71,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// On every result of a sealed shard.
 	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3217,6 +3245,13 @@ func (x *Result) GetExternalIds() []*ExternalID {
 	return nil
 }
 
+func (x *Result) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 func (x *Result) GetChildren() []uint32 {
 	if x != nil {
 		return x.Children
@@ -3326,7 +3361,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xf9\x15\n" +
+	"feed.proto\x1a\x0etopology.proto\"\x9c\x16\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -3371,7 +3406,9 @@ const file_command_proto_rawDesc = "" +
 	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x121\n" +
 	"\x05erase\x18F \x01(\v2\x19.reweave.control.v1.EraseH\x00R\x05erase\x121\n" +
 	"\x05split\x18H \x01(\v2\x19.reweave.control.v1.SplitH\x00R\x05split\x12C\n" +
-	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12\x1c\n" +
+	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12!\n" +
+	"\vbegin_epoch\x18I \x01(\rH\x00R\n" +
+	"beginEpoch\x12\x1c\n" +
 	"\bend_hold\x18\x8f\x01 \x01(\x04H\x00R\aendHold\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
@@ -3469,7 +3506,7 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\xba\x01\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\xd0\x01\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
 	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
@@ -3478,7 +3515,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"find_ended\x18\x04 \x03(\x06R\tfindEnded\x12\x1c\n" +
 	"\n" +
-	"at_unix_ms\x18\x05 \x01(\x03R\batUnixMs\">\n" +
+	"at_unix_ms\x18\x05 \x01(\x03R\batUnixMs\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"\x98\x01\n" +
@@ -3543,7 +3581,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xf9\b\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x8f\t\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -3573,7 +3611,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
 	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x123\n" +
 	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12B\n" +
-	"\fexternal_ids\x18\xc8\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vexternalIds\x12\x1a\n" +
+	"\fexternal_ids\x18\xc8\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vexternalIds\x12\x14\n" +
+	"\x05epoch\x18G \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bchildren\x18P \x03(\rR\bchildren\"G\n" +
 	"\vLateAnswers\x128\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1e.reweave.control.v1.LateAnswerR\aanswers\"A\n" +
@@ -3780,6 +3819,7 @@ func file_command_proto_init() {
 		(*Command_Erase)(nil),
 		(*Command_Split)(nil),
 		(*Command_ForgetErasures)(nil),
+		(*Command_BeginEpoch)(nil),
 		(*Command_EndHold)(nil),
 		(*Command_Ends)(nil),
 		(*Command_Change)(nil),

@@ -1137,13 +1137,16 @@ type Candidates struct {
 	ExpectedNext uint32 `protobuf:"varint,40,opt,name=expected_next,json=expectedNext,proto3" json:"expected_next,omitempty"`
 	// No longer sent or read: several meters may have one address.
 	ExpectedFrom uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
-	// One of the reports is in its second pass, and some meter has been erased since it came.
-	Again        bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	// One of the reports is in its second pass.
+	Again bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	// No longer sent or read: epochs say which erasures.
 	AfterErasure bool `protobuf:"varint,7,opt,name=after_erasure,json=afterErasure,proto3" json:"after_erasure,omitempty"`
 	// They are of a plain frame, and further copies of it may come.
 	Early bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
-	// For each report, the whole seconds that it has been in the search. It is empty if all are still within timing.Hold.
-	WaitedS       []uint32 `protobuf:"varint,9,rep,packed,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	// For each report, as in a Stray. It is empty if all are still within timing.Hold.
+	WaitedS []uint32 `protobuf:"varint,9,rep,packed,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	// For each report, as in a Stray.
+	Epochs        []uint32 `protobuf:"varint,10,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1247,13 @@ func (x *Candidates) GetEarly() bool {
 func (x *Candidates) GetWaitedS() []uint32 {
 	if x != nil {
 		return x.WaitedS
+	}
+	return nil
+}
+
+func (x *Candidates) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -1426,8 +1436,10 @@ type Stray struct {
 	Report []byte                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	// In a referral: the NwkAddr of a meter that may have sent it.
 	Sender uint32 `protobuf:"varint,4,opt,name=sender,proto3" json:"sender,omitempty"`
-	// The whole seconds that it has been in the search, on any node.
-	WaitedS       uint32 `protobuf:"varint,5,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	// The whole seconds that it has waited: in the search on any node, and for its second pass.
+	WaitedS uint32 `protobuf:"varint,5,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	// The record.Epoch in which its shard took it in.
+	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,6 +1505,13 @@ func (x *Stray) GetSender() uint32 {
 func (x *Stray) GetWaitedS() uint32 {
 	if x != nil {
 		return x.WaitedS
+	}
+	return 0
+}
+
+func (x *Stray) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1803,7 +1822,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\xe2\x02\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xfa\x02\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
@@ -1817,7 +1836,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12#\n" +
 	"\rafter_erasure\x18\a \x01(\bR\fafterErasure\x12\x14\n" +
 	"\x05early\x18\b \x01(\bR\x05early\x12\x19\n" +
-	"\bwaited_s\x18\t \x03(\rR\awaitedS\"\xd5\x01\n" +
+	"\bwaited_s\x18\t \x03(\rR\awaitedS\x12\x16\n" +
+	"\x06epochs\x18\n" +
+	" \x03(\rR\x06epochs\"\xd5\x01\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +
@@ -1833,13 +1854,14 @@ const file_peer_proto_rawDesc = "" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
 	"\afinding\x18\x02 \x01(\fR\afinding\x12\x18\n" +
-	"\avouched\x18\x03 \x01(\fR\avouched\"|\n" +
+	"\avouched\x18\x03 \x01(\fR\avouched\"\x92\x01\n" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
 	"\x06sender\x18\x04 \x01(\rR\x06sender\x12\x19\n" +
-	"\bwaited_s\x18\x05 \x01(\rR\awaitedS\"Z\n" +
+	"\bwaited_s\x18\x05 \x01(\rR\awaitedS\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"Z\n" +
 	"\fTypesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"V\n" +

@@ -220,8 +220,11 @@ func (x *UnexplainedPage) GetPartial() bool {
 type Unexplained struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	// A time on its shard's clock, in nanoseconds. No meter was erased between the report's coming and then.
-	ClearUntil    int64 `protobuf:"varint,2,opt,name=clear_until,json=clearUntil,proto3" json:"clear_until,omitempty"`
+	// No longer sent or read.
+	ClearUntil int64 `protobuf:"varint,2,opt,name=clear_until,json=clearUntil,proto3" json:"clear_until,omitempty"`
+	// As in a Stray.
+	WaitedS       uint32 `protobuf:"varint,3,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	Epoch         uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +269,20 @@ func (x *Unexplained) GetReport() []byte {
 func (x *Unexplained) GetClearUntil() int64 {
 	if x != nil {
 		return x.ClearUntil
+	}
+	return 0
+}
+
+func (x *Unexplained) GetWaitedS() uint32 {
+	if x != nil {
+		return x.WaitedS
+	}
+	return 0
+}
+
+func (x *Unexplained) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -424,11 +441,13 @@ const file_secondpass_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"F\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"w\n" +
 	"\vUnexplained\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1f\n" +
 	"\vclear_until\x18\x02 \x01(\x03R\n" +
-	"clearUntil\"\x93\x01\n" +
+	"clearUntil\x12\x19\n" +
+	"\bwaited_s\x18\x03 \x01(\rR\awaitedS\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\"\x93\x01\n" +
 	"\x12SearchAgainRequest\x129\n" +
 	"\areports\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\areports\x12!\n" +
 	"\fsweep_shards\x18\x02 \x03(\rR\vsweepShards\x12\x1f\n" +

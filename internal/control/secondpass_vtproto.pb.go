@@ -231,6 +231,16 @@ func (m *Unexplained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.WaitedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedS))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ClearUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClearUntil))
 		i--
@@ -464,6 +474,12 @@ func (m *Unexplained) SizeVT() (n int) {
 	}
 	if m.ClearUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClearUntil))
+	}
+	if m.WaitedS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedS))
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1106,6 +1122,44 @@ func (m *Unexplained) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClearUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedS", wireType)
+			}
+			m.WaitedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,6 +19,6 @@ A backlog's copy is flagged, which usually hid this. But it counts only if it is
 **Fix.** Strays and candidates say for how many seconds each copy has been in the search, by monotonic clocks. If that outlasts the hold, the leader adds `CopiesLast` for the time outside the search, and writes no reading whose meter has been erased since.
 Only the frame's own sources count. A frame that must be kept is kept as a second pass's is, so that the erasures cover it. No constant has to agree with the search's, and no rule of the log has changed.
 
-**Cost.** A frame from the 15 s after its meter's erasure is not repaired from a copy that has waited for over 4 s, unless a second pass finds it. A node of release 0.5 sends no such times, so the fix is whole only when all nodes run 0.6.
+**Cost.** A frame from the 15 s after its meter's erasure is not repaired from a copy that has waited for over 4 s, unless a second pass finds it. A node of release 0.5 sends no such times, so the fix is whole only when all nodes run 0.6. At level 5, [epochs](../erasure-epochs.md) have since ended that cost.
 
 **Tests.** `shard.TestACopyThatTheSearchHasKeptSinceBeforeAnErasureGivesNoReading` and the two after it, and `simulation.TestACopyThatTheSearchStillHasUndoesNoErasure`.

@@ -11,6 +11,6 @@ A replica gives out such a report only if it is under two days old, which leaves
 
 **Fix.** A round offers nothing once `hosted.PageLasts`, 12 hours, has passed since it began. The next round reads again.
 
-**What remains.** A suspension of days that begins in the moment between an offer and its log entry would still do the same.
+**What remains.** A suspension of days that begins in the moment between an offer and its log entry would still do the same. [Epochs](../erasure-epochs.md) have since ended that.
 
 **Test.** `secondpass.TestARoundOffersNothingThatItReadBeforeALongSuspension`. The seed passes with the fix alone, but its earlier leaps then give another run, so that proves little.

@@ -31,7 +31,7 @@ var lackedBelow = [Newest + 1][]string{
 		"Fewer frames of version 2 are repaired, because a meter's version is not stored.",
 		"A put or a removal with no ticket can undo a later one, and so many meters may share an address that their plain frames are not believed.",
 		"A late confirmation with no ticket can skip readings of a name that was registered again, and release 0.3 replays an erased reading as an empty one.",
-		"A frame that was heard before its meter's erasure is not withheld if it arrives afterwards.",
+		"A frame that was heard before its meter's erasure is not withheld if it arrives afterwards, and the verdicts of the next 5 s may be.",
 		"The frames of a suspended session, and of twins, are lost after 72 hours.",
 		"A station's backlog loses readings if it is from before its meter's first import, if its time is wrong, or if the fleet sends very often.",
 		"A reading that was spooled across a gateway's reboot does not say that its time is only a guess.",

@@ -49,6 +49,7 @@ const (
 	SecondPass       Rule = Fifth // unexplained reports are searched again
 	ColdSessions     Rule = Fifth // a session that is not heard goes to disk, and no timer ends it
 	ErasureMarks     Rule = Fifth // an erasure covers the reports that were heard before it, however late they come
+	ErasureEpochs    Rule = Fifth // erasures are numbered alike in all shards, and a searched report says which it precedes
 	RenewedFrames    Rule = Fifth // the frames of suspended sessions and of twins wait for the operator
 	UncertainTimes   Rule = Fifth // a report says when its time is a guess
 	ProvedVerdicts   Rule = Fifth // a verdict claims only what is proved

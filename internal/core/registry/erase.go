@@ -20,7 +20,7 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 		return nil, err
 	}
 	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
-	addrs, err := g.reserve(ctx, euis, r.AtUnixMs)
+	reserved, err := g.reserve(ctx, euis, r.AtUnixMs)
 	if err != nil {
 		return nil, err
 	}
@@ -28,25 +28,26 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if err = g.withhold(ctx, euis, addrs, r.AtUnixMs); err == nil {
+	if err = g.withhold(ctx, euis, reserved, r.AtUnixMs); err == nil {
 		err = g.eraseExternalIDs(ctx, euis)
 	}
 	return removed, withProgress(err, removed)
 }
 
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
-// Below the fourth level that would take their room twice. It returns the addresses that the shards know by themselves, as those of cold sessions.
-func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) (addrs []*control.SessionRef, _ error) {
+// Below the fourth level that would take their room twice. The results have the addresses that the shards know by themselves, as those of cold sessions.
+func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*control.Result, error) {
 	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return nil, err
 	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
-	if _, err := g.Shards.InEach(ctx, func(int) *control.Command {
+	checked, err := g.Shards.InEach(ctx, func(int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, OnlyCheck: true}}}
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
-	return g.eraseInEach(ctx, euis, nil, atMs)
+	return g.eraseInEach(ctx, euis, nil, latestEpoch(checked), atMs)
 }
 
 // allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
@@ -70,28 +71,39 @@ func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.Se
 	return append(listed, slices.DeleteFunc(allRefs(found), func(ref *control.SessionRef) bool { return known[nameOf(ref)] })...), err
 }
 
-func (g Registry) withhold(ctx context.Context, euis []uint64, addrs []*control.SessionRef, atMs int64) error {
+func (g Registry) withhold(ctx context.Context, euis []uint64, reserved []*control.Result, atMs int64) error {
 	listed, err := g.allSessions(ctx, euis)
 	if err != nil {
 		return err
 	}
 	byShard := map[int][]*control.SessionRef{}
-	for i, ref := range slices.Concat(listed, addrs) {
+	for i, ref := range slices.Concat(listed, allRefs(reserved)) {
 		for _, number := range g.Shards.Map.Lineage(g.shardOf(ref.DevAddr)) {
 			if i < len(listed) || g.Shards.Map.Sealed(number) {
 				byShard[number] = append(byShard[number], ref)
 			}
 		}
 	}
-	if addrs, err = g.eraseInEach(ctx, euis, byShard, atMs); err == nil && g.OnErased != nil {
-		g.OnErased(addrs)
+	results, err := g.eraseInEach(ctx, euis, byShard, latestEpoch(reserved), atMs)
+	if err == nil && g.OnErased != nil {
+		g.OnErased(allRefs(results))
 	}
 	return err
 }
 
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, atMs int64) (addrs []*control.SessionRef, _ error) {
-	results, err := g.Shards.InEach(ctx, func(number int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs}}}
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
+	return g.Shards.InEach(ctx, func(number int) *control.Command {
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs, Epoch: epoch}}}
 	})
-	return allRefs(results), err
+}
+
+// latestEpoch returns the record.Epoch that an erasure must end, to cover all that the shards had when they gave some results. It is none unless each has one.
+func latestEpoch(results []*control.Result) (latest uint32) {
+	for _, result := range results {
+		if result != nil && result.Epoch == 0 { // a split's pending child gives no result
+			return 0
+		}
+		latest = max(latest, result.GetEpoch())
+	}
+	return latest
 }

@@ -205,3 +205,29 @@ func TestAnErasureGivesASealedShardTheAddressesOfColdSessions(t *testing.T) {
 		t.Errorf("it named %v: %v", named, err)
 	}
 }
+
+func TestAnErasureEndsTheLatestEpochInEveryShard(t *testing.T) {
+	c, g := newCluster(2)
+	erase := func(eui uint64) {
+		if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{eui}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	erase(1)
+	empty, _ := newCluster(1)
+	c.states[0], c.leaders[0] = empty.states[0], empty.leaders[0]
+	before := c.states[1].Erased().Epochs().Now()
+	erase(2)
+	if behind, ahead := c.states[0].Erased().Epochs().Now(), c.states[1].Erased().Epochs().Now(); behind != ahead || ahead <= before {
+		t.Errorf("after epoch %d, the shards are in %d and %d", before, behind, ahead)
+	}
+}
+
+func TestAnErasureHasAnEpochOnlyIfEveryShardThatAnswersHas(t *testing.T) {
+	if got := latestEpoch([]*control.Result{{Epoch: 5}, nil, {Epoch: 3}}); got != 5 {
+		t.Errorf("beside a pending child it is %d", got)
+	}
+	if got := latestEpoch([]*control.Result{{Epoch: 5}, {}}); got != 0 {
+		t.Errorf("beside a shard of the fourth level it is %d", got)
+	}
+}

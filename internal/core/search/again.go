@@ -9,9 +9,8 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-// again reports whether a copy is in its second pass, and afterErasure whether a meter has been erased since it came.
-func (c *Copy) again() bool        { return c.Number >= held.Again }
-func (c *Copy) afterErasure() bool { return c.Number == held.AgainAfterErasure }
+// again reports whether a copy is in its second pass.
+func (c *Copy) again() bool { return c.Number >= held.Again }
 
 // drop counts a search of some copies that has been left out.
 func (p *Pool) drop(copies ...*Copy) {

@@ -47,8 +47,8 @@ type Copy struct {
 	// Request is set if this node leads the shard. Origin is the one that does.
 	Request *leader.SearchRequest
 	Origin  uint32
-	// WaitedS is that of the control.Stray which brought it.
-	WaitedS uint32
+	// Age is that with which it came here.
+	Age record.Age
 	// Referred are the meters here that may have sent a copy of another address.
 	Referred []infer.Sender
 
@@ -346,9 +346,9 @@ func (p *Pool) noteSource(f finding) {
 	}
 }
 
-// waitedS returns the whole seconds that a copy has been in the search. They go wherever it does, since its meter may be erased meanwhile.
+// waitedS returns the whole seconds that a copy has waited. They go wherever it does, since its meter may be erased meanwhile.
 func (c *Copy) waitedS(now time.Duration) uint32 {
-	return c.WaitedS + uint32((now-c.arrived)/time.Second)
+	return c.Age.WaitedS + uint32((now-c.arrived)/time.Second)
 }
 
 func (c *Copy) foreign() bool { return c.Request != nil && c.Request.Foreign }

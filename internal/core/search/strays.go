@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -37,7 +38,13 @@ func (p *Pool) worthGathering(c *Copy) bool {
 }
 
 func (p *Pool) stray(c *Copy) *control.Stray {
-	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report, WaitedS: c.waitedS(p.now())}
+	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report, WaitedS: c.waitedS(p.now()), Epoch: uint32(c.Age.Epoch)}
+}
+
+// CopyOf returns the copy that a node has sent as a stray, whose report is r.
+func CopyOf(from uint32, stray *control.Stray, r record.Report, referred []infer.Sender) *Copy {
+	age := record.Age{Epoch: record.Epoch(stray.Epoch), WaitedS: stray.WaitedS}
+	return &Copy{Shard: int(stray.Shard), Number: stray.Held, Report: r, Origin: from, Age: age, Referred: referred}
 }
 
 // sendStray sends a copy to its gatherer, unless that has it already.

@@ -232,14 +232,15 @@ func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (l
 // begin starts a request with the voters' reports, and no candidates.
 func (w *Worker) begin(layout *frame.Layout) {
 	w.request.Expected, w.request.ExpectedNext, w.request.Early, w.reports = nil, 0, false, w.reports[:0]
-	now, waits := w.now(), w.request.WaitedS[:0]
+	now, waits, epochs := w.now(), w.request.WaitedS[:0], w.request.Epochs[:0]
 	for _, c := range w.voters {
-		w.reports, waits = c.Report.AppendAs(w.reports, w.cfg.Format, layout), append(waits, c.waitedS(now))
+		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
+		waits, epochs = append(waits, c.waitedS(now)), append(epochs, uint32(c.Age.Epoch))
 	}
 	if w.request.WaitedS = waits; !slices.ContainsFunc(waits, leader.OutlastsHold) {
 		w.request.WaitedS = waits[:0]
 	}
-	w.request.Again, w.request.AfterErasure = slices.ContainsFunc(w.voters, (*Copy).again), slices.ContainsFunc(w.voters, (*Copy).afterErasure)
+	w.request.Again, w.request.Epochs = slices.ContainsFunc(w.voters, (*Copy).again), epochs
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
 }
 

@@ -92,7 +92,7 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 	case entry.Recovered:
 		return d.recovered(op)
 	case entry.Judged:
-		d.appendVerdict(op.Data, len(op.Reports))
+		d.appendVerdict(op.Data, len(op.Reports), nil)
 	case entry.Hold:
 		if op.Reason == api.Reason_REASON_UNSPECIFIED {
 			return codec.ErrMalformed
@@ -101,16 +101,14 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 	case entry.Resolve:
 		if h := d.held.Get(op.Number); h != nil {
 			d.record = append(append(d.record[:0], h.Report...), op.Data...)
-			d.appendVerdict(d.record, len(h.Report))
-			d.release(h)
+			d.appendVerdict(d.record, len(h.Report), h)
 		}
 	case entry.GiveUp:
 		for h := d.held.Oldest(); h != nil && h.Number < op.Number; h = d.held.Oldest() {
 			if h.Report.Late() && d.level.Has(levels.SecondPass) {
 				d.passes.NoteLate(d.totals.Verdicts())
 			}
-			d.judge(h.Report, &record.Finding{Reason: h.Reason})
-			d.release(h)
+			d.judge(h.Report, &record.Finding{Reason: h.Reason}, h)
 		}
 	case entry.Kept:
 		return d.step(op.Data)

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
@@ -81,6 +82,11 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.split(op.Split)
 	case *control.Command_ForgetErasures:
 		return l.forgetErasures(op.ForgetErasures)
+	case *control.Command_BeginEpoch:
+		if l.level.Has(levels.ErasureEpochs) {
+			l.erased = l.erased.Epochs().Beginning(record.Epoch(op.BeginEpoch))
+			return &control.Result{}
+		}
 	case *control.Command_End:
 		return l.end(op.End)
 	case *control.Command_Bury:

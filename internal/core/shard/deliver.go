@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
@@ -64,35 +62,32 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {
 		addr := o.layout.Addr(o.data)
 		if d.kept.Add(addr, r, d.clock); h != nil {
-			d.backdateKept(func() time.Duration { return h.Since })
+			d.backdateKept(arrival{held: h})
 		}
 		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
 	}
 	f := ofErasedMeter
-	if h == nil || !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return h.Since }) {
+	if h == nil || !d.isErasedSince(d.sessions.At(o.Session), arrival{held: h}) {
 		f, _ = d.deliver(&o)
 	}
 	if f.Frame = nil; d.level.Has(levels.UncheckedCopies) { // deliver has told the accounts, if this is a further copy
 		d.record = f.Append(append(d.record[:0], r...))
-		d.storeVerdict(d.record, f.Reason)
+		d.storeVerdict(d.record, f.Reason, h)
 	} else {
-		d.judge(r, &f)
-	}
-	if h != nil {
-		d.release(h)
+		d.judge(r, &f, h)
 	}
 	return nil
 }
 
 // recovered delivers a frame that was rebuilt. The copies that it came from get their verdicts later.
 func (d *delivery) recovered(op *entry.Op) error {
-	o, err := d.newOffer(op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, op.Reports)
+	o, err := d.newOffer(op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, lateErasure{d.parts}.flagIfForgotten(op.Came, op.Reports))
 	if err != nil {
 		return err
 	}
 	o.Rebuilt, o.expected = true, op.Expected
 	f := ofErasedMeter
-	if !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return d.sourcesCame(op.Reports) }) {
+	if !d.isErasedSince(d.sessions.At(o.Session), arrival{Came: op.Came, sources: op.Reports}) {
 		f, _ = d.deliver(&o)
 	}
 	d.events.Recovered(&f)
@@ -226,16 +221,16 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	d.readings.Append(d.record)
 }
 
-// judge gives a report its verdict.
-func (d *delivery) judge(r record.Report, f *record.Finding) {
+// judge gives a report its verdict. Here and below, h is its held copy, if it has one.
+func (d *delivery) judge(r record.Report, f *record.Finding, h *held.Copy) {
 	d.record = f.Append(append(d.record[:0], r...))
-	d.appendVerdict(d.record, len(r))
+	d.appendVerdict(d.record, len(r), h)
 }
 
 // appendVerdict takes a record of the verdict feed, and the place of its finding.
-func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
+func (d *delivery) appendVerdict(verdict []byte, findingAt int, h *held.Copy) {
 	reason, session, fcnt, rebuilt := record.Peek(verdict[findingAt:])
-	d.storeVerdict(verdict, reason)
+	d.storeVerdict(verdict, reason, h)
 	if reason == api.Reason_REASON_UNSPECIFIED {
 		d.accounts.Retries.Heard(session, fcnt, verdict[:findingAt], !rebuilt)
 	}
@@ -244,18 +239,26 @@ func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
 	}
 }
 
-func (d *delivery) storeVerdict(verdict []byte, reason api.Reason) {
+func (d *delivery) storeVerdict(verdict []byte, reason api.Reason, h *held.Copy) {
+	if d.erased.AwaitsCopies() {
+		verdict = amidErasure(d.parts, verdict, reason, h)
+	}
 	if record.Report(verdict).MayPrecedeErasure() {
 		verdict = lateErasure{d.parts}.blank(verdict)
 	}
 	d.verdicts.Append(verdict)
-	d.totals.CountVerdict(reason)
+	if d.totals.CountVerdict(reason); h != nil {
+		d.release(h)
+	}
 }
 
 // release is for a held copy that has just been given its verdict.
 func (d *delivery) release(h *held.Copy) {
 	d.held.Release(h)
 	d.events.Released(h)
+	if d.erased.AwaitsCopies() { // so that a second pass does not take the entry's later copies for earlier ones
+		d.resolveErasures()
+	}
 }
 
 // heardClean notes a clean copy of a reading that has been delivered.

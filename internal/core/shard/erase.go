@@ -5,10 +5,13 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -37,7 +40,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 		return errTooManyErasures
 	}
 	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
-		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded())}
+		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded()), Epoch: uint32(epochNow(l.parts))}
 	}
 	return withhold(l, e)
 }
@@ -71,9 +74,20 @@ func withhold(l *lifecycle, e *control.Erase) *control.Result {
 			}
 		}
 	}
-	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
+	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock, ifEpochs(l.parts, record.Epoch(e.GetEpoch())))
 	l.resolveErasures()
+	result.Epoch = uint32(epochNow(l.parts))
 	return result
+}
+
+func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }
+
+// ifEpochs returns an epoch, unless the shard's level has none.
+func ifEpochs(p *parts, epoch record.Epoch) record.Epoch {
+	if !p.level.Has(levels.ErasureEpochs) {
+		return record.NoEpoch
+	}
+	return epoch
 }
 
 func eraseRow(p *parts, r table.Row) {
@@ -94,6 +108,18 @@ func endedSessions(p *parts, euis []uint64) []*control.SessionRef {
 		_, wanted := slices.BinarySearch(euis, eui)
 		return wanted
 	}))
+}
+
+// amidErasure returns what to store of a verdict while copies from before an erasure are held, so
+// that its place in the feed cannot say which side its report came on. h is its held copy, if it has one.
+func amidErasure(p *parts, verdict []byte, reason api.Reason, h *held.Copy) []byte {
+	switch {
+	case h != nil && p.erased.HasHeld(h.Number, verdict, p.format):
+		return erased.WithheldVerdict(h.Report)
+	case h == nil && reason != api.Reason_REASON_UNSPECIFIED: // a second pass may read it
+		return record.FollowingErasures(verdict)
+	}
+	return verdict
 }
 
 // resolveErasures must follow each entry, since a copy that was held at an erasure gets its verdict later.

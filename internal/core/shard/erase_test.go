@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -17,13 +16,14 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func (r *rig) erase(m meter) {
 	r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
-	r.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: m.refs().Refs}}})
+	r.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: m.refs().Refs, Epoch: uint32(r.epoch())}}})
 }
+
+func (r *rig) epoch() record.Epoch { return epochNow(&r.state.parts) }
 
 // wantWithheld takes the positions in each feed.
 func (r *rig) wantWithheld(readings, verdicts []int) {
@@ -79,12 +79,9 @@ func TestAnErasureSparesALaterVerdictWhileEarlierCopiesWait(t *testing.T) {
 	if r.state.Erased().HasReading(0, r.readings[0]) {
 		t.Error("the later reading is withheld")
 	}
-	knownbug.Expect(t, "erasure-takes-later-verdicts", func() error {
-		if !r.servesLastVerdict() {
-			return errors.New("its verdict is withheld")
-		}
-		return nil
-	})
+	if !r.servesLastVerdict() {
+		t.Error("its verdict is withheld")
+	}
 }
 
 func TestFramesThatWereKeptBeforeAnErasureAreNeverDelivered(t *testing.T) {
@@ -115,7 +112,7 @@ func TestMovingKeptFramesChangesNoErasure(t *testing.T) {
 		for end := uint64(0); end < 40; {
 			switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
 			case step == 0 && meters < 8:
-				l, meters = l.With([]uint64{meters}, nil, erased.Ends{Kept: end}, 0).Resolved(0, 0), meters+1
+				l, meters = l.With([]uint64{meters}, nil, erased.Ends{Kept: end}, 0, record.NoEpoch).Resolved(0, 0), meters+1
 			case step <= 1 || len(waiting) == 0:
 				waiting, erasedFrom[end], end = append(waiting, end), meters, end+1
 			default:

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -43,29 +45,75 @@ func (p *parts) isKeptErased(m record.Session, offset uint64) bool {
 	})
 }
 
-// isHeldErased asks when the frame's first copy came only if the answer matters.
-func (p *parts) isHeldErased(m record.Session, came func() time.Duration) bool {
-	if !p.erasureMeetsCopies() || !m.Usable() {
+// arrival says when the shard took in the first copy of a frame that is not kept.
+type arrival struct {
+	// Came is what the entry says.
+	entry.Came
+	// held is the frame itself, if the shard holds it. Otherwise sources are the reports that it came from.
+	held    *held.Copy
+	sources []byte
+	// unverified says that only the frame's keys can tell which of those are its copies, so that it may be as old as any of them.
+	unverified bool
+}
+
+// date returns that time. It takes a pass over the held copies.
+func (a *arrival) date(p *parts) time.Duration {
+	if a.held != nil {
+		return a.held.Since
+	}
+	came := a.dateOf(p, a.sources)
+	if a.unverified && p.level.Has(levels.ErasureMarks) {
+		for r := range record.Reports(a.sources) {
+			came = min(came, a.dateOf(p, r))
+		}
+	}
+	return came
+}
+
+// dateOf takes some reports to be as old as their epoch allows, if this shard holds none, as when all their addresses were damaged.
+func (a *arrival) dateOf(p *parts, reports []byte) time.Duration {
+	if h := p.held.OldestOf(reports); h != nil {
+		return min(h.Since, a.within(p, h.Since))
+	}
+	return a.within(p, p.clock-timing.CopiesLast)
+}
+
+// notBefore is a bound of date that takes no pass.
+func (a *arrival) notBefore(p *parts) time.Duration {
+	return min(p.oldestCopy(), a.within(p, p.oldestCopy()))
+}
+
+// within corrects an estimate by what the entry says.
+func (a *arrival) within(p *parts, estimate time.Duration) time.Duration {
+	if a.Earliest != 0 {
+		estimate = min(estimate, a.Earliest)
+	}
+	return p.erased.Epochs().Date(a.Epoch, estimate)
+}
+
+// isErasedSince dates the frame only if the answer matters.
+func (p *parts) isErasedSince(m record.Session, a arrival) bool {
+	if !p.erasureMeets(a) || !m.Usable() {
 		return false
 	}
 	return p.isErased(m, func(eui uint64, until time.Duration) bool {
-		if !p.erased.HasSince(eui, p.oldestCopy()) {
+		if !p.erased.HasSince(eui, a.notBefore(p)) {
 			return false
 		}
-		at := came()
+		at := a.date(p)
 		return at <= until && p.erased.HasSince(eui, at)
 	})
 }
 
 // backdateKept must follow the keeping of a frame from copies, which may have come before an erasure.
-func (p *parts) backdateKept(came func() time.Duration) {
-	if p.erasureMeetsCopies() {
-		p.erased = p.erased.KeptFromCopies(came(), p.kept.Floor(), p.kept.End())
+func (p *parts) backdateKept(a arrival) {
+	if p.erasureMeets(a) {
+		p.erased = p.erased.KeptFromCopies(a.date(p), p.kept.Floor(), p.kept.End())
 	}
 }
 
-func (p *parts) erasureMeetsCopies() bool {
-	return p.level.Has(levels.WholeErasures) && p.erased.AnySince(p.oldestCopy())
+func (p *parts) erasureMeets(a arrival) bool {
+	return p.level.Has(levels.WholeErasures) && p.erased.AnySince(a.notBefore(p))
 }
 
 // oldestCopy returns a time before which no copy came whose own search may still give a reading.
@@ -74,25 +122,4 @@ func (p *parts) oldestCopy() time.Duration {
 		return min(h.Since, p.clock-timing.CopiesLast)
 	}
 	return p.clock - timing.CopiesLast
-}
-
-// sourcesCame dates a rebuilt frame. If this shard holds none of its copies, as when all
-// their addresses were damaged, it is taken to be as old as it can be.
-func (p *parts) sourcesCame(sources []byte) time.Duration {
-	if h := p.held.OldestOf(sources); h != nil {
-		return h.Since
-	}
-	return p.clock - timing.CopiesLast
-}
-
-// searchedCame dates one that no session has verified. Only its keys can tell which of the searched reports are
-// its copies, so it may be as old as any of them, and one that is not held may be as old as can be.
-func searchedCame(p *parts, searched []byte) time.Duration {
-	came := p.sourcesCame(searched)
-	if p.level.Has(levels.ErasureMarks) {
-		for r := range record.Reports(searched) {
-			came = min(came, p.sourcesCame(r))
-		}
-	}
-	return came
 }

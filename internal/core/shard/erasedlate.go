@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -116,7 +117,17 @@ func (e lateErasure) blank(verdict []byte) []byte {
 	}) {
 		return verdict
 	}
-	r = slices.Clone(r)
-	clear(r.Frame())
-	return erased.Withheld.Append(r)
+	return erased.WithheldVerdict(r)
+}
+
+// flagIfForgotten leaves a frame's reports to the marks, if the list has let go of an erasure since they came.
+func (e lateErasure) flagIfForgotten(came entry.Came, reports []byte) []byte {
+	if !e.erased.Epochs().Forgot(came.Epoch) {
+		return reports
+	}
+	reports = slices.Clone(reports)
+	for r := range record.Reports(reports) {
+		r.FlagForErasure()
+	}
+	return reports
 }

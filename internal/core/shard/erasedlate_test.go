@@ -17,7 +17,7 @@ import (
 func (r *rig) eraseAt(skew time.Duration, m meter) {
 	erase := func(listed []*control.SessionRef) {
 		r.wait(time.Millisecond)
-		r.execute(&control.Command{UnixMs: (r.now + skew).Milliseconds(), Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: listed}}})
+		r.execute(&control.Command{UnixMs: (r.now + skew).Milliseconds(), Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: listed, Epoch: uint32(r.epoch())}}})
 	}
 	erase(nil)
 	r.removeForGood(m)

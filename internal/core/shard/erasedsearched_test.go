@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -13,10 +14,11 @@ import (
 type pooled struct {
 	report record.Report
 	since  time.Duration
+	epoch  record.Epoch
 }
 
 func (r *rig) pool(m meter, fcnt uint32) pooled {
-	return pooled{r.heldCopies(m, fcnt).Reports, r.now}
+	return pooled{r.heldCopies(m, fcnt).Reports, r.now, r.epoch()}
 }
 
 // tryGroup offers a frame as the search would, which has grouped some copies.
@@ -25,6 +27,7 @@ func (r *rig) tryGroup(m meter, fcnt uint32, group ...pooled) {
 	request.Reports = nil
 	for _, c := range group {
 		request.Reports, request.WaitedS = append(request.Reports, c.report...), append(request.WaitedS, uint32((r.now-c.since)/time.Second))
+		request.Epochs = append(request.Epochs, uint32(c.epoch))
 	}
 	r.try(request)
 }
@@ -47,7 +50,7 @@ func TestACopyThatTheSearchHasKeptSinceBeforeAnErasureGivesNoReading(t *testing.
 			// A backlog sets off the search. Its copy is flagged, but is no source: it lacks the tag, and is dated 2 s apart.
 			late := damaged(r.heard(m, 1, 0))
 			clear(late.Frame[20:])
-			backlog := pooled{record.AppendReport(nil, late, 2, 2000), r.now}
+			backlog := pooled{record.AppendReport(nil, late, 2, 2000), r.now, r.epoch()}
 			backlog.report.FlagForErasure()
 			r.tryGroup(m, 1, old, backlog)
 			r.tryGroup(other, 1, others)
@@ -109,5 +112,43 @@ func TestAnothersErasureSparesASlowRepairOfAMeterThatWasErasedEarlier(t *testing
 	r.put(m)
 	r.run(10 * time.Second)
 	r.wantOnly(m, 0)
+	r.checkFollower()
+}
+
+func TestTheFourthLevelWithholdsASlowRepairByItsWaitAlone(t *testing.T) {
+	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.wait(time.Hour)
+	before := r.pool(m, 0)
+	r.run(timing.HoldAtMost)
+	r.erase(m)
+	r.put(m)
+	r.wait(2 * timing.CopiesLast)
+	after := r.pool(m, 1)
+	r.run(timing.HoldAtMost)
+	r.tryGroup(m, 0, before)
+	r.tryGroup(m, 1, after)
+	r.wantOnly(m, 1)
+}
+
+func TestASlowRepairThatIsKeptAfterAHandoverIsErasedWithTheFormerMeter(t *testing.T) {
+	r := newRig(t)
+	gone, heir := twins()
+	r.put(gone)
+	r.wait(time.Hour)
+	before := r.pool(gone, 10)
+	r.run(timing.HoldAtMost)
+	r.removeForGood(gone)
+	r.put(heir)
+	r.removeForGood(heir)
+	r.wait(2 * timing.CopiesLast)
+	after := r.pool(gone, 11)
+	r.run(timing.HoldAtMost)
+	r.tryGroup(gone, 10, before)
+	r.tryGroup(gone, 11, after)
+	r.eraseAt(0, gone)
+	r.put(heir)
+	r.run(10 * time.Second)
+	r.wantOnly(heir, 11)
 	r.checkFollower()
 }

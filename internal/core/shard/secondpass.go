@@ -1,16 +1,12 @@
 package shard
 
 import (
-	"time"
-
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
-	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/passes"
-	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // secondPass applies the steps for reports that have had their verdicts, and so gives none.
@@ -46,25 +42,16 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 	return data.Err()
 }
 
-// deliverIntact allows for the erasures that its leader had yet to see.
 func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
-	if err == nil && !d.isHeldErased(d.sessions.At(o.Session), func() time.Duration { return d.clock - timing.CopiesLast }) {
+	if err == nil && !d.isErasedSince(d.sessions.At(o.Session), arrival{Came: s.Came}) {
 		d.deliver(&o)
 	}
 	return err
 }
 
-// keepAgain does so too, and has the erasures since the frame came cover it.
 func (d secondPass) keepAgain(s *entry.Step, addr frame.DevAddr) {
-	came := time.Duration(s.Number)
-	switch s.Number {
-	case 0:
-		came = d.clock - timing.CopiesLast
-	case entry.CameLongAgo:
-		came = d.clock - erased.RememberFor
-	}
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
-	d.erased = d.erased.KeptFromCopies(came, d.kept.Floor(), d.kept.End())
+	d.backdateKept(arrival{Came: s.Came, sources: s.Data, unverified: true})
 	d.kept.TryAgain(kept.Due(addr) | kept.Changed)
 }

@@ -25,17 +25,19 @@ func (r *rig) passAgain() {
 	for _, pass := range ready {
 		for position, verdict := range r.verdicts {
 			report, finding, _ := record.ParseVerdict(verdict)
-			addr, clearUntil := report.Layout(r.state.format).Addr(report.Frame()), r.state.clock
-			if r.state.Erased().AnyAfterVerdict(uint64(position)) {
-				clearUntil = 0
-			}
-			if finding.EUI == 0 && slices.Contains(pass.Addrs, addr.NwkAddr()) && slices.Contains(dropped, byte(addr.Prefix())) && !r.leader.SecondPass().Offer(r.now, report, clearUntil) {
+			addr, age := report.Layout(r.state.format).Addr(report.Frame()), r.ageOfVerdict(position)
+			if finding.EUI == 0 && slices.Contains(pass.Addrs, addr.NwkAddr()) && slices.Contains(dropped, byte(addr.Prefix())) && !r.leader.SecondPass().Offer(r.now, report, age) {
 				r.t.Fatal("a report was not taken again")
 			}
 		}
 		r.leader.SecondPass().Finish(pass.ID)
 	}
 	r.run(time.Second)
+}
+
+// ageOfVerdict is what a node says of a report that may be as old as the shard.
+func (r *rig) ageOfVerdict(position int) record.Age {
+	return record.Age{Epoch: r.state.Erased().Epochs().OfVerdict(uint64(position), r.verdicts[position]), WaitedS: uint32(r.now / time.Second)}
 }
 
 // crowdedOut returns a shard that has had no room for some frames of a meter in a new range.
@@ -84,8 +86,8 @@ func TestASecondPassAllowsForAnErasureThatItsLeaderHasYetToSee(t *testing.T) {
 	r, m := crowdedOut(t, frame.Lean)
 	r.put(m)
 	r.wait(time.Second)
-	r.leader.Execute(leader.Nobody, r.prepare(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}}}}))
-	if !r.leader.SecondPass().Offer(r.now, record.AppendReport(nil, r.heard(m, 0, 0), 1, 0), r.state.clock) {
+	r.leader.Execute(leader.Nobody, r.prepare(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Epoch: uint32(r.epoch())}}}))
+	if !r.leader.SecondPass().Offer(r.now, record.AppendReport(nil, r.heard(m, 0, 0), 1, 0), record.Age{Epoch: r.epoch()}) {
 		t.Fatal("the report was not taken")
 	}
 	r.commit()
@@ -100,7 +102,7 @@ func TestASecondPassLeavesTheRiskBudgetToLiveReports(t *testing.T) {
 	report, stranger := record.AppendReport(nil, damaged(r.heard(m, 0, 0)), 1, 0), m
 	stranger.session.NwkSKey[5]++
 	offers := 0
-	for ; offers < 1000 && r.leader.SecondPass().Offer(r.now, report, r.state.clock); offers++ {
+	for ; offers < 1000 && r.leader.SecondPass().Offer(r.now, report, record.Age{Epoch: r.epoch()}); offers++ {
 		request := r.searched(stranger, 0, false)
 		request.Again = true
 		r.tryInVain(request)
@@ -145,7 +147,7 @@ func TestASecondPassStillExpectsANewMetersNextCounter(t *testing.T) {
 	m.Handover = false
 	r.put(m)
 	r.wait(time.Second)
-	r.leader.SecondPass().Offer(r.now, record.AppendReport(nil, damaged(r.heard(m, 5000, 0)), 1, 0), r.state.clock)
+	r.leader.SecondPass().Offer(r.now, record.AppendReport(nil, damaged(r.heard(m, 5000, 0)), 1, 0), record.Age{Epoch: r.epoch()})
 	want := repair.NoMeters()
 	want.Add(5000)
 	want.AllowEarlier()
@@ -165,7 +167,9 @@ func TestASecondPassDropsNoFrameThatWaitsForItsCounterAndFindsNoRoom(t *testing.
 	}
 	offer := func() (trials uint64) {
 		before := r.leader.Budget.Totals().FailedTrials
-		left = slices.DeleteFunc(left, func(report record.Report) bool { return r.leader.SecondPass().Offer(r.now, report, r.state.clock) })
+		left = slices.DeleteFunc(left, func(report record.Report) bool {
+			return r.leader.SecondPass().Offer(r.now, report, record.Age{Epoch: r.epoch()})
+		})
 		return r.leader.Budget.Totals().FailedTrials - before
 	}
 	if offer(); offer() > 0 {

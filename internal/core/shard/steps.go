@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
@@ -23,6 +22,8 @@ func (d *delivery) step(data []byte) error {
 		if !d.level.Has(levels.RebuiltKept) { // no frame had sources
 			s.Data = nil
 		}
+		late := lateErasure{d.parts}
+		s.Report, s.Data = late.flagIfForgotten(s.Came, s.Report), late.flagIfForgotten(s.Came, s.Data)
 	}
 	if err != nil {
 		return err
@@ -74,10 +75,10 @@ func (d *delivery) step(data []byte) error {
 func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
 	if len(s.Data) > 0 {
-		d.backdateKept(func() time.Duration { return searchedCame(d.parts, s.Data) })
-	} else if s.Follows == entry.FollowsRetry && d.erasureMeetsCopies() {
+		d.backdateKept(arrival{Came: s.Came, sources: s.Data, unverified: true})
+	} else if s.Follows == entry.FollowsRetry && d.erasureMeets(arrival{}) {
 		if h := d.held.OldestOf(s.Report); h != nil {
-			d.backdateKept(func() time.Duration { return h.Since })
+			d.backdateKept(arrival{held: h})
 		}
 	}
 	if d.cold.MayHave(addr) { // so that the leader looks for a session to thaw

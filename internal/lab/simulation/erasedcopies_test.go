@@ -11,9 +11,11 @@ import (
 )
 
 // eraseHalf erases the first half of the meters.
-func (k *secondChance) eraseHalf() {
+func (k *secondChance) eraseHalf() { k.eraseSome(k.meters[:len(k.meters)/2]...) }
+
+func (k *secondChance) eraseSome(meters ...*meter) {
 	request := &api.RemoveMetersRequest{}
-	for _, m := range k.meters[:len(k.meters)/2] {
+	for _, m := range meters {
 		request.DevEuis, k.erasures.begun[m.eui] = append(request.DevEuis, m.eui), true
 	}
 	k.do("the erasure", func() {

@@ -265,6 +265,23 @@ func TestASecondPassUndoesNoErasure(t *testing.T) {
 	}
 }
 
+func TestAnothersErasureCostsAReturningMeterNoSecondPass(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.eraseHalf()
+		k.importKeys()
+		c.wait(time.Second)
+		k.hearHalves(0, 45*time.Second)
+		k.awaitVerdicts()
+		k.eraseSome(&meter{eui: 1 << 38})
+		if c.chance(0.5) {
+			c.splits = c.shards
+			c.splitAll()
+		}
+		k.awaitReadings(len(k.sent))
+	})
+}
+
 func TestARebuiltFrameThatFindsNoRoomStillWaitsForItsKeys(t *testing.T) {
 	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.keptBytes = 1000 }, func(c *cluster) {
 		k := c.newSecondChance(sim.AddrPrefix)

@@ -248,7 +248,7 @@ func TestRecordsBelowAForgottenErasureAreNotCalledErased(t *testing.T) {
 }
 
 func TestAReaderFromBeforeErasuresIsStoppedByOne(t *testing.T) {
-	s := serving(t, new(erased.List).With([]uint64{7}, nil, erased.Ends{Readings: 10}, 0))
+	s := serving(t, new(erased.List).With([]uint64{7}, nil, erased.Ends{Readings: 10}, 0, record.NoEpoch))
 	var sent firstBatch
 	if err := s.read(&api.ReadRequest{ShardsFromOldest: []uint32{0}}, &sent, false); status.Code(err) != codes.FailedPrecondition || len(sent.from) > 0 {
 		t.Errorf("it was sent %d batches, and %v", len(sent.from), err)
@@ -279,7 +279,7 @@ func TestAReaderGetsTheSoundRecordsBeforeOneThatFails(t *testing.T) {
 }
 
 func TestAReplayFromBeforeErasuresIsStoppedByOne(t *testing.T) {
-	s := serving(t, new(erased.List).With([]uint64{7}, nil, erased.Ends{Readings: 10}, 0))
+	s := serving(t, new(erased.List).With([]uint64{7}, nil, erased.Ends{Readings: 10}, 0, record.NoEpoch))
 	var sent firstBatch
 	err := s.Replay(&api.ReplayRequest{Span: &api.Span{To: 10}}, &grpc.GenericServerStream[api.ReplayRequest, api.ReadingBatch]{ServerStream: &sent})
 	if len(sent.from) == 0 && status.Code(err) != codes.FailedPrecondition {

@@ -82,6 +82,7 @@ type env struct {
 	repairs    repairTotals
 	openedAt   time.Duration // all that the log held then came in an earlier process
 	pauses     pauses
+	epoch      latestEpoch
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
 	importingUntil atomic.Int64
 	behindAt       atomic.Int64 // see Set.BehindAt

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -20,6 +21,18 @@ func (s *Shard) Erased() *erased.List { return s.erased.Load() }
 func (s *Shard) showErasures() {
 	if list := s.state.Erased(); list != s.erased.Load() {
 		s.erased.Store(list)
+		s.env.epoch.note(list.Epochs().Now())
+	}
+}
+
+// latestEpoch is the latest that any of the node's replicas has been in.
+type latestEpoch struct{ epoch atomic.Uint32 }
+
+func (l *latestEpoch) latest() record.Epoch { return record.Epoch(l.epoch.Load()) }
+
+func (l *latestEpoch) note(epoch record.Epoch) {
+	for seen := l.latest(); seen < epoch; seen = l.latest() {
+		l.epoch.CompareAndSwap(uint32(seen), uint32(epoch))
 	}
 }
 

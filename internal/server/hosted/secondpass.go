@@ -3,6 +3,7 @@ package hosted
 import (
 	"context"
 	"errors"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -70,9 +71,9 @@ type past struct {
 	finder     *unexplained.Finder
 	generation uint64
 	ages       ages
+	ageStep    time.Duration
 	now        time.Duration // on the shard's clock
-	// clearUntil is a time of that clock before which Erased has every erasure. A sealed shard's says nothing to its children.
-	clearUntil time.Duration
+	unixMs     int64
 }
 
 func (p *SecondPass) past(ctx context.Context) (*past, error) {
@@ -82,14 +83,23 @@ func (p *SecondPass) past(ctx context.Context) (*past, error) {
 			p.finder, p.generation = unexplained.NewFinder(s.env.Format), generation
 		}
 		*known = past{finder: p.finder, generation: p.generation, ages: append(ages(nil), s.ages...), now: s.state.Clock() + s.env.Process.Now() - s.appliedAt}
-		if s.state.Children() == nil {
-			known.clearUntil = s.state.Clock()
-		}
+		known.ageStep, known.unixMs = ageStep(s.env.History), s.env.Process.Wall().UnixMilli()
 	})
 }
 
 // since returns a position before which all verdicts are older than some age.
 func (k *past) since(age time.Duration) uint64 { return k.ages.storedBy(k.now - age).Verdicts }
+
+// waitedS returns the most seconds for which the report at a position can have had its verdict. Another shard's clock
+// may have run while this one's stood still, so it goes by the time of day if that makes it longer.
+func (k *past) waitedS(position uint64, r record.Report) uint32 {
+	const longest = 365 * 24 * time.Hour
+	stored := k.now
+	if i := sort.Search(len(k.ages), func(i int) bool { return k.ages[i].Ends.Verdicts > position }); i < len(k.ages) {
+		stored = k.ages[i].Clock.Truncate(k.ageStep)
+	}
+	return uint32(min(max(0, k.now-stored, r.WaitedBy(k.unixMs)), longest) / time.Second)
+}
 
 func (p *SecondPass) fullReach() time.Duration { return min(p.s.env.History, passes.Reach) }
 
@@ -112,14 +122,14 @@ func (p *SecondPass) Reach(ctx context.Context) (time.Duration, error) {
 	return 0, nil
 }
 
-// PageLasts is how long after Unexplained its reports may be offered. Any later, the erasures since they came might not be held against them.
+// PageLasts is how long after Unexplained its reports may be offered. Any later, an erasure from before the fifth level, which leaves no mark, might be forgotten.
 const PageLasts = 12 * time.Hour
 
 // Unexplained answers a query. It withholds what a consumer would not be given.
 func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuery) (*control.UnexplainedPage, error) {
 	const (
 		clocksDiffer = time.Minute
-		// The shard that verifies a frame must still list the erasures since it came, though the two clocks may have stood still at different times.
+		// The shard that verifies a frame must still list those erasures, though the two clocks may have stood still at different times.
 		erasuresListed = erased.RememberFor - PageLasts - 12*time.Hour
 	)
 	s, age := p.s, p.fullReach()
@@ -143,12 +153,9 @@ func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuer
 	list, listedFrom := s.Erased(), known.since(erasuresListed-ageStep(s.env.History))
 	for _, f := range page.Found {
 		r, _, _ := record.ParseVerdict(f.Verdict) // as the finder has
-		switch {
-		case list.HasVerdict(f.Position, f.Verdict, s.env.Format):
-		case !list.AnyAfterVerdict(f.Position):
-			reply.Reports = append(reply.Reports, &control.Unexplained{Report: r, ClearUntil: int64(known.clearUntil)})
-		case f.Position >= listedFrom:
-			reply.Reports = append(reply.Reports, &control.Unexplained{Report: r})
+		epoch := list.Epochs().OfVerdict(f.Position, f.Verdict)
+		if !list.HasVerdict(f.Position, f.Verdict, s.env.Format) && (epoch > record.FirstEpoch || f.Position >= listedFrom) {
+			reply.Reports = append(reply.Reports, &control.Unexplained{Report: r, Epoch: uint32(epoch), WaitedS: known.waitedS(f.Position, r)})
 		}
 	}
 	return reply, nil

@@ -170,8 +170,9 @@ func (t *term) carryOut(out *leader.Output) {
 	for _, a := range out.Answers {
 		t.answer(a)
 	}
+	now := env.Process.Now()
 	for _, request := range out.Searches {
-		env.Pool.Add(&search.Copy{Shard: t.number, Number: request.Number, Report: request.Report, Origin: env.ID, Request: request})
+		env.Pool.Add(&search.Copy{Shard: t.number, Number: request.Number, Report: request.Report, Origin: env.ID, Age: t.leader.AgeOf(now, request), Request: request})
 	}
 	for _, wait := range out.Waits {
 		t.noteWait(wait)
@@ -231,7 +232,7 @@ func (t *term) consider(from uint32, body []byte) {
 			t.told.Vouched = report.Frame()
 			t.env.Router.Resolve(int(stray.Shard), &t.told)
 		} else if len(senders) > 0 {
-			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: from, WaitedS: stray.WaitedS, Referred: senders})
+			t.env.Pool.Add(search.CopyOf(from, &stray, report, senders))
 		}
 	}
 }

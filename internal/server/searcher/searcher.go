@@ -83,7 +83,7 @@ func (s *Searcher) sendStray(to uint32, stray *control.Stray) {
 func (s *Searcher) Gather(from uint32, stray *control.Stray) {
 	for r := range record.Reports(stray.Report) {
 		if r.Layout(s.cfg.Format) != nil {
-			s.pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: r, Origin: from, WaitedS: stray.WaitedS})
+			s.pool.Add(search.CopyOf(from, stray, r, nil))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
@@ -22,8 +23,10 @@ import (
 //
 // A mesh.Wanted is any number of these, little-endian:
 //
-//	| shard that holds the copy (4) | its number there (8) | size (2) | report |
-const wantedHeader = 14
+//	| shard that holds the copy (4) | its number there (8) | size of the rest (2) | report | epoch (4) | seconds waited (4) |
+//
+// A node of release 0.5 sends no age, and takes one for a report that is cut short.
+const wantedHeader, wantedAge = 14, 8
 
 // mostWanted bytes make a list that goes without waiting for the pulse.
 const mostWanted = 64 << 10
@@ -39,7 +42,8 @@ type wanted struct {
 func appendWanted(list []byte, stray *control.Stray) []byte {
 	le := binary.LittleEndian
 	list = le.AppendUint64(le.AppendUint32(list, stray.Shard), stray.Held)
-	return append(le.AppendUint16(list, uint16(len(stray.Report))), stray.Report...)
+	list = append(le.AppendUint16(list, uint16(len(stray.Report)+wantedAge)), stray.Report...)
+	return le.AppendUint32(le.AppendUint32(list, stray.Epoch), stray.WaitedS)
 }
 
 // wantedCopy is one of a list, and shares its memory.
@@ -47,6 +51,7 @@ type wantedCopy struct {
 	shard  uint32
 	held   uint64
 	report record.Report
+	age    record.Age
 }
 
 // parseWanted returns a list's copies, up to any that is malformed.
@@ -56,8 +61,9 @@ func parseWanted(list []byte) (copies []wantedCopy) {
 		if end > len(list) {
 			break
 		}
-		for r := range record.Reports(list[wantedHeader:end]) {
-			copies = append(copies, wantedCopy{le.Uint32(list), le.Uint64(list[4:]), r})
+		c := codec.Cursor{Data: list[wantedHeader:end]}
+		if r := record.NextReport(&c); !c.Short {
+			copies = append(copies, wantedCopy{le.Uint32(list), le.Uint64(list[4:]), r, record.Age{Epoch: record.Epoch(c.U32()), WaitedS: c.U32()}})
 		}
 		list = list[end:]
 	}
@@ -119,7 +125,7 @@ func (s *Searcher) lookUp(copies []wantedCopy) {
 		}
 		for _, addr := range senders {
 			if s.node.Router.Leads(s.cfg.Shards().OfAddr(addr)) {
-				s.refer(&control.Stray{Shard: c.shard, Held: c.held, Report: c.report, Sender: uint32(addr)})
+				s.refer(&control.Stray{Shard: c.shard, Held: c.held, Report: c.report, Sender: uint32(addr), WaitedS: c.age.WaitedS, Epoch: uint32(c.age.Epoch)})
 			}
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func listOf(sizes ...int) (list []byte, reports [][]byte) {
 	for i, size := range sizes {
 		report := record.AppendReport(nil, &api.Report{Frame: bytes.Repeat([]byte{byte(i)}, size), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 7, 0)
-		list, reports = appendWanted(list, &control.Stray{Shard: uint32(i), Held: 1<<40 + uint64(i), Report: report}), append(reports, report)
+		list, reports = appendWanted(list, &control.Stray{Shard: uint32(i), Held: 1<<40 + uint64(i), Report: report, Epoch: 9, WaitedS: 70}), append(reports, report)
 	}
 	return list, reports
 }
@@ -25,7 +25,7 @@ func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
 	list, reports := listOf(55, 64, 255)
 	whole, end := 0, 0
 	for size := range len(list) + 1 {
-		if size == end+wantedHeader+len(reports[whole]) {
+		if size == end+wantedHeader+len(reports[whole])+wantedAge {
 			whole, end = whole+1, size
 		}
 		copies := parseWanted(list[:size])
@@ -33,7 +33,7 @@ func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
 			t.Fatalf("%d bytes give %d copies, want %d", size, len(copies), whole)
 		}
 		for i, c := range copies {
-			if c.shard != uint32(i) || c.held != 1<<40+uint64(i) || !bytes.Equal(c.report, reports[i]) {
+			if c.shard != uint32(i) || c.held != 1<<40+uint64(i) || c.age != (record.Age{Epoch: 9, WaitedS: 70}) || !bytes.Equal(c.report, reports[i]) {
 				t.Fatalf("copy %d is %+v", i, c)
 			}
 		}

@@ -133,13 +133,16 @@ func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) 
 	return errRefused
 }
 
+// lastedS is the most seconds since the round read any of its reports.
+func (r *round) lastedS() uint32 { return uint32((r.Process.Now() - r.began) / time.Second) }
+
 // send takes each report to the leader of the address that it shows, and returns those that were not taken.
 func (r *round) send(ctx context.Context, reports []*control.Unexplained) (refused map[string]bool) {
 	byNode := map[uint32][]*control.Unexplained{}
 	for _, u := range reports {
 		_, addr := r.shownBy(u)
 		id := r.Router.Leader(r.Router.Map().OfAddr(addr)).Node
-		byNode[id] = append(byNode[id], u)
+		byNode[id] = append(byNode[id], &control.Unexplained{Report: u.Report, Epoch: u.Epoch, WaitedS: u.WaitedS + r.lastedS()})
 	}
 	refused = map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(byNode)) {
@@ -164,26 +167,26 @@ func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRe
 		for r := range record.Reports(u.GetReport()) {
 			if layout := r.Layout(w.Format); layout != nil {
 				shard := w.Router.Map().OfAddr(layout.NwkAddr(r.Frame()))
-				byShard[shard] = append(byShard[shard], &control.Unexplained{Report: r, ClearUntil: u.ClearUntil})
+				byShard[shard] = append(byShard[shard], &control.Unexplained{Report: r, Epoch: u.Epoch, WaitedS: u.WaitedS})
 			}
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		refused := byShard[shard]
 		if h := w.Replicas.Get(shard); h != nil && w.hasTime() {
-			refused, _ = w.offerTo(ctx, h.Shard, hosted.Term{}, refused)
+			refused, _ = w.offerTo(ctx, h.Shard, hosted.Term{}, refused, 0)
 		}
 		reply.Refused = append(reply.Refused, refused...)
 	}
 	return reply, nil
 }
 
-// offerTo returns the reports that a shard's leader has not taken, which after an error are all.
-func (w *Worker) offerTo(ctx context.Context, s *hosted.Shard, in hosted.Term, reports []*control.Unexplained) ([]*control.Unexplained, error) {
+// offerTo returns the reports that a shard's leader has not taken, which after an error are all. They may have waited laterS longer than they say.
+func (w *Worker) offerTo(ctx context.Context, s *hosted.Shard, in hosted.Term, reports []*control.Unexplained, laterS uint32) ([]*control.Unexplained, error) {
 	var refused []*control.Unexplained
 	if _, err := s.SecondPass.Lead(ctx, in, func(l leader.SecondPass) {
 		refused = slices.DeleteFunc(slices.Clone(reports), func(u *control.Unexplained) bool {
-			return l.Offer(w.Process.Now(), u.Report, time.Duration(u.ClearUntil))
+			return l.Offer(w.Process.Now(), u.Report, record.Age{Epoch: record.Epoch(u.Epoch), WaitedS: u.WaitedS + laterS})
 		})
 	}); err != nil {
 		return reports, err

@@ -270,7 +270,7 @@ func (r *round) advance(ctx context.Context, o *owed) error {
 	})
 	for some := range slices.Chunk(intact, atOnce) {
 		if err := r.insist(ctx, func() (all bool, err error) {
-			some, err = r.offerTo(ctx, o.shard, o.term, some)
+			some, err = r.offerTo(ctx, o.shard, o.term, some, r.lastedS())
 			return len(some) == 0, err
 		}); err != nil {
 			return err

@@ -7,7 +7,7 @@
 // steps from their stations' last. Neither takes room among the operations. Each of those is a code (1), and then:
 //
 //	Clean      proof | frame | report
-//	Recovered  proof | frame | count of reports | for each, report | heard
+//	Recovered  Came, if any | proof | frame | count of reports | for each, report | heard
 //	Inferred   the reading that history expected, after its length (1) | as Recovered
 //	Judged     frame as sent | finding | report | heard, if the finding has a frame
 //	Hold       reason if it stays unexplained (1) | frame, after its length (1) | report
@@ -59,7 +59,7 @@ type Code uint8
 // The codes, with the fields of Op that each has.
 const (
 	Clean     Code = iota + 1 // Proof, Reports: one, which is delivered
-	Recovered                 // Proof, Frame, Reports, and Expected if history helped
+	Recovered                 // Came, Proof, Frame, Reports, and Expected if history helped
 	Judged                    // Data: a whole verdict, which begins with Reports
 	Hold                      // Reason, Reports: one
 	Resolve                   // Number, Data: the held copy's finding
@@ -75,6 +75,7 @@ type Op struct {
 	Code            Code
 	Reason          api.Reason
 	Proof           Proof
+	Came            Came
 	Number          uint64
 	Reports, Data   []byte
 	Frame, Expected []byte

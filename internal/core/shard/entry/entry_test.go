@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -31,7 +32,7 @@ func drawReport(t *rapid.T, heard []byte) record.Report {
 // describe gives the fields that an operation's code has.
 func describe(op *Op) string {
 	return fmt.Sprint(op.Code, map[Code][]any{
-		Clean: {op.Proof, op.Reports}, Recovered: {op.Proof, op.Frame, op.Reports, op.Expected}, Judged: {op.Reports, op.Data},
+		Clean: {op.Proof, op.Reports}, Recovered: {op.Proof, op.Frame, op.Reports, op.Expected, op.Came}, Judged: {op.Reports, op.Data},
 		Hold: {op.Reason, op.Reports}, Resolve: {op.Number, op.Data}, GiveUp: {op.Number}, CleanHeld: {op.Proof, op.Number},
 		Command: {op.Data}, Kept: {op.Data},
 	}[op.Code])
@@ -55,13 +56,14 @@ func writeAny(t *rapid.T, w *Writer, frames [][]byte) Op {
 		Code:  rapid.SampledFrom([]Code{Clean, Recovered, Judged, Hold, Resolve, GiveUp, Command, CleanHeld, Kept}).Draw(t, "code"),
 		Proof: Proof{table.Row(number), uint32(number >> 32), record.Usual{1, 2}}, Number: number, Reason: api.Reason(number % 16),
 		Reports: drawReport(t, some()), Data: some(), Frame: some(), Expected: some(),
+		Came: Came{record.Epoch(number % 3 * number), time.Duration(number % 2 * number)},
 	}
 	switch op.Code {
 	case Clean:
 		w.Clean(op.Proof, op.Reports)
 	case Recovered:
 		op.Reports = append(op.Reports, drawReport(t, some())...)
-		w.Recovered(op.Proof, op.Frame, op.Reports, op.Expected)
+		w.Recovered(op.Proof, op.Frame, op.Reports, op.Expected, op.Came)
 	case Judged:
 		op.Data = f.Append(slices.Clone(op.Reports))
 		w.Judged(op.Reports, f)
@@ -78,6 +80,9 @@ func writeAny(t *rapid.T, w *Writer, frames [][]byte) Op {
 		w.CleanHeld(op.Proof, number)
 	default:
 		step := Step{Code: DeliverFrame, Number: number, Proof: op.Proof, Report: op.Reports, Data: []byte{}}
+		if op.Came != (Came{}) {
+			step = Step{Code: KeepAgain, Came: op.Came, Report: op.Reports, Data: []byte{}}
+		}
 		w.Step(&step)
 		op.Data = step.append(nil)
 		if back, err := ReadStep(op.Data); err != nil || !reflect.DeepEqual(back, step) {

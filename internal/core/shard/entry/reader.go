@@ -106,7 +106,7 @@ func (r *Reader) read(op *Op, flags byte) {
 		dst = r.appendReport(dst, r.phrases.next(), false)
 		op.Reports = dst[start:]
 	case Recovered, inferred:
-		op.Expected = nil
+		op.Came, op.Expected = readCame(&r.ops, flags), nil
 		if op.Code == inferred {
 			op.Code, op.Expected = Recovered, r.ops.Small()
 		}

@@ -1,6 +1,9 @@
 package entry
 
 import (
+	"cmp"
+	"time"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -11,7 +14,8 @@ import (
 type StepCode uint8
 
 // Each step is its code (1) and the fields of Step that are named here. From the fourth level on, the
-// Report of a frame that was rebuilt is followed by Data, the damaged reports that it came from.
+// Report of a frame that was rebuilt is followed by Data, the damaged reports that it came from. The code of a
+// KeepFrame, a DeliverAgain or a KeepAgain may be followed by a Came.
 const (
 	// KeepFrame adds one: Follows (1) | Changes (4) | Report.
 	KeepFrame StepCode = iota + 1
@@ -58,8 +62,7 @@ const (
 	FinishPass
 	// DeliverAgain offers an intact frame that has had its verdict: Proof (10) | Report.
 	DeliverAgain
-	// KeepAgain keeps a frame whose reports have: Number (8) | Report. If a meter has been erased
-	// since they came, Number is the earliest time of that on the shard's clock, or CameLongAgo. Otherwise it is 0.
+	// KeepAgain keeps a frame whose reports have: Number, which stands for Came.Earliest in a step that has no Came (8) | Report.
 	KeepAgain
 	// NoteSweep says that keys have come to some shard: Data, their addresses, from passes.AppendAddrs.
 	NoteSweep
@@ -87,12 +90,13 @@ type Step struct {
 	Changes uint32 // at the frame's address, as the leader saw them
 	Number  uint64
 	Proof   Proof
+	Came    Came
 	Report  record.Report
 	Data    []byte
 }
 
 func (s *Step) append(dst []byte) []byte {
-	dst = append(dst, byte(s.Code))
+	dst = s.Came.append(append(dst, byte(s.Code)))
 	switch s.Code {
 	case KeepFrame:
 		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
@@ -116,13 +120,16 @@ func (s *Step) append(dst []byte) []byte {
 // ReadStep reads the data of a Kept operation, and shares it.
 func ReadStep(data []byte) (Step, error) {
 	c := &codec.Cursor{Data: data}
-	s := Step{Code: StepCode(c.U8())}
+	code := c.U8()
+	s := Step{Code: StepCode(code &^ hasCame), Came: readCame(c, code)}
 	switch s.Code {
 	case KeepFrame:
 		s.Follows, s.Changes, s.Report = Follows(c.U8()), c.U32(), record.NextReport(c)
 	case DeliverAgain:
 		s.Proof, s.Report = readPlainProof(c), record.NextReport(c)
-	case MoveFrame, RenewFrame, KeepAgain:
+	case KeepAgain:
+		s.Came.Earliest, s.Report = cmp.Or(s.Came.Earliest, time.Duration(c.U64())), record.NextReport(c)
+	case MoveFrame, RenewFrame:
 		s.Number, s.Report = c.U64(), record.NextReport(c)
 	case DeliverFrame:
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)
@@ -160,6 +167,3 @@ func EachSurvey(data []byte, visit func(addr frame.DevAddr, offsets []uint64)) e
 	}
 	return c.Err()
 }
-
-// CameLongAgo has every erasure that the shard lists cover the frame of a KeepAgain.
-const CameLongAgo = 1

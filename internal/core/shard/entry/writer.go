@@ -88,10 +88,12 @@ func (w *Writer) Clean(p Proof, r record.Report) {
 }
 
 // Recovered delivers a frame that was rebuilt from some reports. expected may be empty.
-func (w *Writer) Recovered(p Proof, rebuilt, reports, expected []byte) {
-	dst := w.begin(byte(Recovered))
-	if len(expected) > 0 {
-		dst = codec.AppendSmall(append(dst[:len(dst)-1], byte(inferred)), expected)
+func (w *Writer) Recovered(p Proof, rebuilt, reports, expected []byte, came Came) {
+	var dst []byte
+	if len(expected) == 0 {
+		dst = came.append(w.begin(byte(Recovered)))
+	} else {
+		dst = codec.AppendSmall(came.append(w.begin(byte(inferred))), expected)
 	}
 	var count uint64
 	for range record.Reports(reports) {

@@ -9,7 +9,7 @@
 //  2. It is forgotten only when the floors have passed all that it covers, and nothing below the floors is served.
 //  3. A List is never changed, so any goroutine may read one. Each change makes another.
 //
-// A report that reaches its shard only after an erasure is left to a Mark.
+// A report that is searched is dated by its record.Epoch. One that reaches its shard only after an erasure is left to a Mark.
 //
 // The journal's erasing-a-meter.md has the options that lost.
 package erased
@@ -18,6 +18,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -44,6 +45,24 @@ type erasure struct {
 	// addrs are those of its sessions in this shard. They stand for the meter in the frames that no session verified.
 	addrs []frame.DevAddr
 	Ends
+	epoch record.Epoch // that it ended
+	// judged is the verdicts' end as it was applied. It is 0 before the shard's first numbered erasure.
+	judged uint64
+}
+
+// numbered reports whether its command named an epoch. The copies that it finds held then get verdicts that
+// are Withheld in themselves, and those of later reports, which lie among them, are served.
+func (e *erasure) numbered() bool { return e.epoch > record.FirstEpoch }
+
+// withheld returns its ends for HasVerdict and HasHeld, just one of which answers for a held copy.
+func (e *erasure) withheld() Ends {
+	ends := e.Ends
+	if e.numbered() {
+		ends.Verdicts = e.judged
+	} else {
+		ends.Held = 0
+	}
+	return ends
 }
 
 // List is a shard's erasures. The zero value is empty.
@@ -55,6 +74,7 @@ type List struct {
 	Floors Ends
 	// Purges counts the times at which the shard's tables must be written afresh, since old copies of them may have an erased meter's keys.
 	Purges uint64
+	epochs epochs
 
 	indexing sync.Once // so that a run of changes makes no index
 	index    index
@@ -66,6 +86,8 @@ type index struct {
 	byAddr map[frame.NwkAddr]Ends
 	all    Ends
 	lastAt map[uint64]time.Duration // by meter
+	// Calls that overlap reach a shard in any order. So these have, by an erasure's place, the latest epoch up to it and the earliest from it on.
+	latestTo, earliestFrom []record.Epoch
 }
 
 func furthest(a, b Ends) Ends {
@@ -76,12 +98,14 @@ func (l *List) indexed() *index {
 	l.indexing.Do(func() {
 		x := index{byEUI: make(map[uint64]Ends, len(l.erasures)), byAddr: map[frame.NwkAddr]Ends{}, lastAt: map[uint64]time.Duration{}}
 		for _, e := range l.erasures {
+			ends := e.withheld()
 			x.lastAt[e.eui] = e.at
-			x.byEUI[e.eui], x.all = furthest(x.byEUI[e.eui], e.Ends), furthest(x.all, e.Ends)
+			x.byEUI[e.eui], x.all = furthest(x.byEUI[e.eui], ends), furthest(x.all, ends)
 			for _, addr := range e.addrs {
-				x.byAddr[addr.NwkAddr()] = furthest(x.byAddr[addr.NwkAddr()], e.Ends)
+				x.byAddr[addr.NwkAddr()] = furthest(x.byAddr[addr.NwkAddr()], ends)
 			}
 		}
+		x.latestTo, x.earliestFrom = epochBounds(l.erasures)
 		l.index = x
 	})
 	return &l.index
@@ -96,7 +120,7 @@ func (l *List) clone() *List {
 
 // sharing returns a list whose slices may be replaced, but not changed.
 func (l *List) sharing() *List {
-	return &List{erasures: l.erasures, moves: l.moves, handovers: l.handovers, Floors: l.Floors, Purges: l.Purges}
+	return &List{erasures: l.erasures, moves: l.moves, handovers: l.handovers, Floors: l.Floors, Purges: l.Purges, epochs: l.epochs}
 }
 
 // Len returns how many erasures there are.
@@ -111,12 +135,18 @@ func (l *List) Meters() []uint64 {
 	return euis
 }
 
-// With returns the list after some meters are erased. Resolved must follow.
-func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, clock time.Duration) *List {
-	next := l.clone()
-	now.Verdicts = open
+// With returns the list after some meters are erased, which ends an epoch. Resolved must follow.
+func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, clock time.Duration, epoch record.Epoch) *List {
+	next, e := l.clone(), erasure{at: clock, Ends: now, epoch: max(epoch, record.FirstEpoch)}
+	if e.Verdicts = open; e.numbered() {
+		next.epochs.ended = max(l.epochs.ended, epoch)
+	}
+	if next.epochs != (epochs{}) {
+		e.judged = now.Verdicts
+	}
 	for _, eui := range euis {
-		next.erasures = append(next.erasures, erasure{eui, clock, addrs[eui], now})
+		e.eui, e.addrs = eui, addrs[eui]
+		next.erasures = append(next.erasures, e)
 	}
 	if len(addrs) > 0 {
 		next.Purges++
@@ -145,18 +175,26 @@ func (l *List) Unresolved() bool {
 	return len(l.erasures) > 0 && l.erasures[len(l.erasures)-1].Verdicts == open
 }
 
+// AwaitsCopies is Unresolved, in a shard that has had a numbered erasure.
+func (l *List) AwaitsCopies() bool { return l.Unresolved() && l.epochs != (epochs{}) }
+
 // Resolved returns the list once the copies before a number have all had their verdicts.
 func (l *List) Resolved(heldBefore, verdicts uint64) *List {
-	next := l
-	for i := len(l.erasures) - 1; i >= 0 && l.erasures[i].Verdicts == open; i-- {
-		if l.erasures[i].Held <= heldBefore {
-			if next == l {
-				next = l.clone()
-			}
-			next.erasures[i].Verdicts = verdicts
-		}
+	from := l.first(func(e *erasure) bool { return e.Verdicts == open })
+	to := l.first(func(e *erasure) bool { return e.Verdicts == open && e.Held > heldBefore })
+	if from == to {
+		return l
+	}
+	next := l.clone()
+	for i := from; i < to; i++ {
+		next.erasures[i].Verdicts = verdicts
 	}
 	return next
+}
+
+// first returns the place of the oldest erasure that passes a test, as all later ones must, or else Len.
+func (l *List) first(passes func(*erasure) bool) int {
+	return sort.Search(len(l.erasures), func(i int) bool { return passes(&l.erasures[i]) })
 }
 
 // Spent returns how many of the oldest erasures are old enough to forget, and cover nothing from some ends on.
@@ -177,9 +215,12 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 	if n == 0 {
 		return l
 	}
-	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges + 1}
+	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges + 1, epochs: l.epochs}
 	for _, e := range l.erasures[:n] {
 		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
+		if e.numbered() {
+			next.epochs.forgotten = max(next.epochs.forgotten, e.epoch)
+		}
 	}
 	return next
 }
@@ -202,11 +243,21 @@ func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format)
 	if position < l.Floors.Verdicts || position >= x.all.Verdicts {
 		return position < l.Floors.Verdicts
 	}
+	return x.covers(verdict, format, func(ends Ends) bool { return position < ends.Verdicts })
+}
+
+// HasHeld reports whether the verdict that a held copy is getting must be stored as Withheld.
+func (l *List) HasHeld(number uint64, verdict []byte, format *frame.Format) bool {
+	return l.indexed().covers(verdict, format, func(ends Ends) bool { return number < ends.Held })
+}
+
+// covers tests the ends of the meter that a verdict names, or else those of the address that it shows.
+func (x *index) covers(verdict []byte, format *frame.Format, reach func(Ends) bool) bool {
 	report, finding, _ := record.ParseVerdict(verdict) // whoever goes on to serve it meets any error
 	if finding.EUI != 0 || finding.Session != 0 {
-		return position < x.byEUI[finding.EUI].Verdicts
+		return reach(x.byEUI[finding.EUI])
 	}
-	return ShowsAny(report, format, func(addr frame.NwkAddr) bool { return position < x.byAddr[addr].Verdicts })
+	return ShowsAny(report, format, func(addr frame.NwkAddr) bool { return reach(x.byAddr[addr]) })
 }
 
 // ShowsAny reports whether a report's address passes a test. A frame of no known layout
@@ -265,7 +316,7 @@ func (l *List) AppendHead(head []byte) []byte {
 func ReadHead(c *codec.Cursor) *List {
 	l := &List{Floors: Ends{Readings: c.U64(), Verdicts: c.U64()}, Purges: c.U64()}
 	c.Counted(func() {
-		e := erasure{eui: c.U64(), at: time.Duration(c.U64()), Ends: Ends{c.U64(), c.U64(), c.U64(), c.U64()}}
+		e := erasure{eui: c.U64(), at: time.Duration(c.U64()), Ends: Ends{c.U64(), c.U64(), c.U64(), c.U64()}, epoch: record.FirstEpoch}
 		c.Counted(func() { e.addrs = append(e.addrs, frame.DevAddr(c.U64())) })
 		l.erasures = append(l.erasures, e)
 	})
@@ -280,7 +331,7 @@ func (l *List) Check(now Ends) error {
 		if e.at < last.at || e.Readings < last.Readings || e.Verdicts < last.Verdicts || e.Kept < last.Kept {
 			return errors.New("the erasures are out of order")
 		}
-		if e.Readings > now.Readings || e.Verdicts != open && e.Verdicts > now.Verdicts || e.Kept > now.Kept {
+		if e.Readings > now.Readings || e.Verdicts != open && e.Verdicts > now.Verdicts || e.judged > min(e.Verdicts, now.Verdicts) || e.Kept > now.Kept {
 			return errors.New("an erasure reaches past the end of a feed")
 		}
 		last = e

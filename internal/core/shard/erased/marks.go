@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -81,7 +82,7 @@ func (ms Marks) Split(whole codec.Range, lower, upper Marks) {
 	ms.Sort(nil, func(row []byte) (codec.Side, bool) { return whole.SideOf(table.First4Bytes(row)), true }).Split(ms.Table, lower.Table, upper.Table)
 }
 
-// Withheld is the finding of a report that a Mark covers. Its verdict has no frame, and is never served.
+// Withheld is the finding of a report that was erased before it had one. Its verdict has no frame, and is never served.
 var Withheld = record.Finding{Reason: api.Reason_REASON_UNKNOWN_METER, Session: math.MaxUint64}
 
 func isWithheld(verdict []byte) bool {
@@ -90,4 +91,12 @@ func isWithheld(verdict []byte) bool {
 	}
 	_, finding, _ := record.ParseVerdict(verdict) // whoever goes on to serve it meets any error
 	return finding.EUI == Withheld.EUI && finding.Session == Withheld.Session
+}
+
+// WithheldVerdict returns the one that is stored for such a report.
+func WithheldVerdict(r record.Report) []byte {
+	r = slices.Clone(r)
+	r.FlagForErasure()
+	clear(r.Frame())
+	return Withheld.Append(r)
 }

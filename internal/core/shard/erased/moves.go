@@ -43,7 +43,7 @@ func (l *List) origin(offset uint64) mark {
 
 // firstMark returns the earliest of an erasure or a handover that passes a test, as all later ones must.
 func (l *List) firstMark(passes func(mark) bool) (first mark, found bool) {
-	if i := sort.Search(len(l.erasures), func(i int) bool { return passes(l.erasures[i].mark()) }); i < len(l.erasures) {
+	if i := l.first(func(e *erasure) bool { return passes(e.mark()) }); i < len(l.erasures) {
 		first, found = l.erasures[i].mark(), true
 	}
 	if i := sort.Search(len(l.handovers), func(i int) bool { return passes(l.handovers[i]) }); i < len(l.handovers) && (!found || first.reaches(l.handovers[i])) {

@@ -323,11 +323,12 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 	return false
 }
 
-// recover writes a candidate whose tag has held, unless its meter has been erased.
+// recover writes a candidate whose tag has held.
 func (c *checks) recover(now time.Duration, request *control.Candidates, candidate *control.Candidate, layout *frame.Layout, proof entry.Proof) bool {
 	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
-	came, old := cameAtEarliest(now+c.skew, request, sources)
-	if request.AfterErasure && c.wasErased(proof.Session, 0) || old && c.wasErased(proof.Session, came) {
+	dates := dating{c.term}
+	came := dates.came(now, greatestAge(request, sources))
+	if dates.mustWithhold(proof.Session, came) {
 		return false
 	}
 	// A prediction is its meter's data, and the search may have taken another at the address for the sender.
@@ -341,7 +342,7 @@ func (c *checks) recover(now time.Duration, request *control.Candidates, candida
 	if request.Again { // the entry does not tell otherwise that no meter waits for this reading
 		record.Report(sources).MarkLate()
 	}
-	c.log.Recovered(proof, candidate.Frame, sources, expected)
+	c.log.Recovered(proof, candidate.Frame, sources, expected, dates.storable(came))
 	c.heardAt(proof.Session, lastOf(sources).Station())
 	c.passOnHearings()
 	return true

@@ -2,41 +2,99 @@ package leader
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-// The search keeps a copy after its verdict, and any other that resembles it sets off a search of both.
-// No shard knows by then when it came, so the search says how long it has had it.
+// A copy can give a reading in another shard, and long after its verdict. So its age goes with it through the search,
+// and into the entry. Whether an erasure covers it is decided only where that is applied.
 
-// OutlastsHold reports whether a copy that has been in the search for so many seconds may have had its verdict.
-func OutlastsHold(waitedS uint32) bool { return time.Duration(waitedS)*time.Second >= timing.Hold }
-
-// cameAtEarliest returns that time, on the shard's clock, of the oldest such copy among some of a request's reports.
-// It allows as much for the copy's time outside the search as the shard does for any copy that it lacks.
-func cameAtEarliest(clock time.Duration, request *control.Candidates, among []byte) (_ time.Duration, found bool) {
-	var longest uint32
-	waits := request.WaitedS
-	for r := range record.Reports(request.Reports) {
-		if len(waits) == 0 {
-			break
-		}
-		if bytes.Contains(among, r) {
-			longest = max(longest, waits[0])
-		}
-		waits = waits[1:]
+// AgeOf returns that of a copy which is about to be searched.
+func (l *Leader) AgeOf(now time.Duration, r *SearchRequest) record.Age {
+	if r.Number >= held.Again {
+		return r.AgeAgain(now + l.skew)
 	}
-	return clock - time.Duration(longest)*time.Second - timing.CopiesLast, OutlastsHold(longest)
+	return record.Age{Epoch: l.shard.EpochAt(r.Since)}
 }
 
-// undated returns the Number of a KeepAgain for reports whose age is not known.
-func undated(afterErasure bool) time.Duration {
-	if afterErasure {
-		return entry.CameLongAgo
+// OutlastsHold reports whether a copy that has waited for so many seconds may have had its verdict.
+func OutlastsHold(waitedS uint32) bool { return time.Duration(waitedS)*time.Second >= timing.Hold }
+
+// greatestAge returns the earliest epoch and the longest wait among some of a request's reports.
+func greatestAge(request *control.Candidates, among []byte) (greatest record.Age) {
+	at := func(values []uint32, i int) uint32 {
+		if i < len(values) {
+			return values[i]
+		}
+		return 0
 	}
-	return 0
+	i, found := 0, false
+	for r := range record.Reports(request.Reports) {
+		if bytes.Contains(among, r) {
+			if epoch := record.Epoch(at(request.Epochs, i)); !found || epoch < greatest.Epoch {
+				greatest.Epoch = epoch
+			}
+			greatest.WaitedS, found = max(greatest.WaitedS, at(request.WaitedS, i)), true
+		}
+		i++
+	}
+	return greatest
+}
+
+// dating is the part of a term that puts ages into entries.
+type dating struct{ *term }
+
+// came puts an age as an entry does. It allows as much for a copy's time outside the search as the shard does for any copy that it lacks.
+func (t dating) came(now time.Duration, age record.Age) entry.Came {
+	came := entry.Came{Epoch: age.Epoch}
+	if OutlastsHold(age.WaitedS) {
+		came.Earliest = max(1, now+t.skew-time.Duration(age.WaitedS)*time.Second-timing.CopiesLast)
+	}
+	return came
+}
+
+// storable returns what an entry may say of that at the shard's level.
+func (t dating) storable(came entry.Came) entry.Came {
+	if !t.level().Has(levels.ErasureEpochs) {
+		return entry.Came{}
+	}
+	return came
+}
+
+// mustWithhold stands in for the shard at a level whose entries cannot date a frame. It reports whether
+// a session's meter, or another that has had its keys, has been erased since a copy that the shard no longer holds.
+func (t dating) mustWithhold(r table.Row, came entry.Came) bool {
+	if t.storable(came).Earliest == came.Earliest {
+		return false
+	}
+	m := t.shard.Sessions.At(r)
+	_, ended := t.shard.Sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
+	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), came.Earliest) })
+}
+
+// epochWatch brings a shard into the others' epoch if it has missed an erasure, as after a call that failed or an
+// accepted loss. Its new reports would otherwise seem to precede that erasure until the next.
+type epochWatch struct {
+	lookedAt time.Duration
+	seen     record.Epoch // in other shards, then
+}
+
+// tick leaves an erasure that is under way the time to come by itself.
+func (w *epochWatch) tick(t *term, now time.Duration) {
+	if t.LatestEpoch == nil || now-w.lookedAt < timing.Execute {
+		return
+	}
+	if own := t.shard.EpochAt(math.MaxInt64); own != record.NoEpoch && own < w.seen {
+		t.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: uint32(w.seen)}}))
+	}
+	w.lookedAt, w.seen = now, t.LatestEpoch()
 }

@@ -102,7 +102,7 @@ func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) ke
 	if !k.inFleet(r) {
 		limit, failure = limit/othersPart, notKept
 	}
-	if !k.keepWithin(limit, r, nil, next) {
+	if !k.keepWithin(limit, r, nil, next, entry.Came{}) {
 		return failure
 	}
 	k.copies.Add(r.Frame(), key, uint64(now/time.Minute))
@@ -121,11 +121,11 @@ func (k *keeper) reserve(limit uint64, r record.Report, sources []byte) bool {
 }
 
 // keepWithin adds a frame if reserve allows.
-func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next entry.Follows) bool {
+func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next entry.Follows, came entry.Came) bool {
 	if !k.reserve(limit, r, sources) {
 		return false
 	}
-	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: k.shard.Kept.ChangesAt(k.addrOf(r)), Report: r, Data: sources})
+	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: k.shard.Kept.ChangesAt(k.addrOf(r)), Came: came, Report: r, Data: sources})
 	if next == entry.FollowsSearch {
 		k.queue.Search(k.addrOf(r), r)
 	}

@@ -65,8 +65,8 @@ type View struct {
 	RescueDue func(clock time.Duration) bool
 	// ErasedSince reports whether a meter has been erased at or after some time.
 	ErasedSince func(eui uint64, clock time.Duration) bool
-	// AnyErasedSince is the same for any meter.
-	AnyErasedSince func(clock time.Duration) bool
+	// EpochAt returns that of a copy which has been held since some time.
+	EpochAt func(since time.Duration) record.Epoch
 	// Marks yields the time of day and the clock of each erasure at an address.
 	Marks func(frame.NwkAddr) iter.Seq2[int64, time.Duration]
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
@@ -95,6 +95,8 @@ type Settings struct {
 	IgnoreDrift bool
 	// Pace, if it is set, returns what the search asks for now.
 	Pace func() Pace
+	// LatestEpoch, if it is set, returns the latest that the node has seen any shard in.
+	LatestEpoch func() record.Epoch
 	// UnixMs returns the time of day. Without it, the shard's clock is taken for that.
 	UnixMs   func() int64
 	Sweeping Sweeping
@@ -122,6 +124,7 @@ type Leader struct {
 	keeper   keeper
 	sweeps   sweeps
 	restarts restarts
+	epochs   epochWatch
 
 	// Requests wait in the order of their operations.
 	waiting    []Answer   // on the open entry
@@ -275,6 +278,7 @@ func (l *Leader) Tick(now time.Duration) {
 	l.searches.giveUp(clock)
 	l.sweeps.freeRows(clock)
 	l.sweeps.spillCold(clock)
+	l.epochs.tick(l.term, now)
 	if l.log.Empty() && len(l.inFlight) == 0 && (l.shard.RescueDue(clock) || l.holdsUnnoted(clock)) {
 		l.nudge()
 	}

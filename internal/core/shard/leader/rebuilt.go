@@ -62,23 +62,15 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
 	}
-	came := undated(request.AfterErasure)
-	if earliest, old := cameAtEarliest(now+k.skew, request, sources); came == 0 && old && k.shard.AnyErasedSince(earliest) {
-		came = max(earliest, entry.CameLongAgo)
-	}
+	dates := dating{k.term}
+	came := dates.storable(dates.came(now, greatestAge(request, sources)))
 	if request.Again { // without a session it is left to the pass that its keys will bring
 		if c.Sure && k.mayHaveSender(addr, sources) {
 			k.keepAgain(k.KeptRoom, r, sources, came)
 		}
 		return
 	}
-	if came != 0 && k.level().Has(levels.SecondPass) {
-		if !k.keepAgain(limit, r, sources, came) {
-			k.countDropped(r)
-		}
-		return
-	}
-	if k.copies.Add(c.Frame, key, uint64(now/time.Minute)); !k.keepWithin(limit, r, sources, next) {
+	if k.copies.Add(c.Frame, key, uint64(now/time.Minute)); !k.keepWithin(limit, r, sources, next, came) {
 		k.countDropped(r)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -65,21 +64,17 @@ func (s SecondPass) Advance(id uint64, to passes.Cursor) {
 // Finish says that it has none left.
 func (s SecondPass) Finish(id uint64) { s.l.step(entry.Step{Code: entry.FinishPass, Number: id}) }
 
-// Offer takes a report again, unless the risk budget has nothing to spare for it, or it needs room that is not there. No meter
-// was erased between its coming and clearUntil, on the shard's clock.
-func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Duration) (taken bool) {
+// Offer takes a report again, unless the risk budget has nothing to spare for it, or it needs room that is not there.
+func (s SecondPass) Offer(now time.Duration, r record.Report, age record.Age) (taken bool) {
 	l, layout := s.l, s.l.layoutOf(r)
 	if l.shard.Sealed() || !l.level().Has(levels.SecondPass) || !l.Budget.Ample(now) {
 		return false
 	}
-	h := &held.Copy{Number: held.Again, Report: r, Since: now + l.skew}
-	if l.shard.AnyErasedSince(clearUntil) {
-		h.Number = held.AgainAfterErasure
-	}
+	h := held.NewAgain(r, age, now+l.skew)
 	switch {
 	case layout == nil:
 	case r.CRC() != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame()):
-		return s.offerIntact(now, h, layout)
+		return s.offerIntact(now, h, layout, dating{l.term}.came(now, age))
 	case searchable(layout, l.level()):
 		addr := layout.NwkAddr(r.Frame())
 		h.Reason = l.checks.whyUnexplained(shown{report: r, layout: layout, addr: addr})
@@ -90,9 +85,9 @@ func (s SecondPass) Offer(now time.Duration, r record.Report, clearUntil time.Du
 
 // offerIntact is for a frame that found no room to be kept in. If it must be kept now and still finds none, it will be offered
 // again. It is then tried only if the meters at its address have moved on, or its wait would drain the risk budget.
-func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.Layout) (taken bool) {
+func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.Layout, came entry.Came) (taken bool) {
 	const noMinute = math.MaxInt64 - 2
-	l, addr, afterErasure := s.l, layout.Addr(h.Report.Frame()), h.Number == held.AgainAfterErasure
+	l, addr := s.l, layout.Addr(h.Report.Frame())
 	if !l.shard.Sessions.AnyAt(addr) {
 		return true
 	}
@@ -102,13 +97,13 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 	}
 	if !l.keeper.copies.Has(h.Report.Frame(), meters, noMinute) {
 		if result := l.tryIntact(now, h.Report, layout, addr); result.OK {
-			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) && (!afterErasure || !l.wasErased(p.Session, 0)) {
-				l.step(entry.Step{Code: entry.DeliverAgain, Proof: p, Report: h.Report})
+			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) {
+				l.step(entry.Step{Code: entry.DeliverAgain, Came: came, Proof: p, Report: h.Report})
 			}
 			return true
 		}
 	}
-	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, undated(afterErasure)); !taken {
+	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, came); !taken {
 		l.keeper.copies.Add(h.Report.Frame(), meters, noMinute)
 	}
 	return taken
@@ -116,9 +111,9 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 
 // keepAgain keeps a frame whose reports have had their verdicts and that no session verifies, once for each change
 // of the sessions at its address. It reports false if that must wait for room.
-func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, came time.Duration) bool {
+func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, came entry.Came) bool {
 	const noMinute = math.MaxInt64 - 1
-	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Number: uint64(came), Report: r, Data: sources}
+	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Came: came, Report: r, Data: sources}
 	key := k.copyKey(r) ^ uint64(k.shard.Kept.ChangesAt(addr))
 	if k.KeptRoom == 0 || k.copies.Has(r.Frame(), key, noMinute) {
 		return true
@@ -135,14 +130,6 @@ func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, came t
 // for a cold session, whose frame has not been kept before if its copies have only now met.
 func (t *term) mayHaveSender(addr frame.DevAddr, sources []byte) bool {
 	return t.shard.Sessions.AnyAt(addr) || t.shard.Cold.MayHave(addr) && slices.ContainsFunc(slices.Collect(record.Reports(sources)), record.Report.Late)
-}
-
-// wasErased reports whether any erasure since some time is still listed of a session's meter, or of another that has had its keys.
-// Those that are not applied yet, the shard holds against every frame whose copies it does not have.
-func (t *term) wasErased(r table.Row, since time.Duration) bool {
-	m := t.shard.Sessions.At(r)
-	_, ended := t.shard.Sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
-	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), since) })
 }
 
 // passUpkeep is what a leader does for the passes whether or not its node has time to read them. Its times count from the term's start.

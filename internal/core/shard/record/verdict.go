@@ -14,7 +14,8 @@ type Feed interface{ Append(record []byte) }
 //
 //	| reason (1) | EUI (8) | session (8) | counter (4) | frame | standard frame |
 //
-// Each frame follows its length (1). From the fifth level on, the reason's top bit stands for Presumed.
+// Each frame follows its length (1). From the fifth level on, the reason's top bit stands for Presumed,
+// and in a stored verdict the next bit for FollowsErasures.
 type Finding struct {
 	Reason       api.Reason // why it has no reading; 0 if it has one
 	Presumed     bool       // as in api.Verdict
@@ -30,7 +31,11 @@ const (
 	FindingHead   = 1 + IdentityBytes
 )
 
-const presumedBit = 0x80
+const (
+	presumedBit        = 0x80
+	followsErasuresBit = 0x40
+	reasonBits         = followsErasuresBit - 1
+)
 
 // StandardHeader and MICBytes are what a standard frame with no options has around its payload.
 const (
@@ -56,7 +61,7 @@ func (f *Finding) Append(dst []byte) []byte {
 // NextFinding reads what Append wrote. The result shares the cursor's data.
 func NextFinding(c *codec.Cursor) Finding {
 	head := c.Take(FindingHead)
-	return Finding{api.Reason(head[0] &^ presumedBit), head[0]&presumedBit != 0, le.Uint64(head[1:]), le.Uint64(head[9:]), le.Uint32(head[17:]), c.Small(), c.Small()}
+	return Finding{api.Reason(head[0] & reasonBits), head[0]&presumedBit != 0, le.Uint64(head[1:]), le.Uint64(head[9:]), le.Uint32(head[17:]), c.Small(), c.Small()}
 }
 
 // ParseFinding is NextFinding for bytes that have only that.
@@ -68,7 +73,7 @@ func ParseFinding(data []byte) (Finding, error) {
 // Peek reads some fields of a stored finding that is known to be whole.
 func Peek(finding []byte) (reason api.Reason, session uint64, fcnt uint32, hasFrame bool) {
 	head := (*[FindingHead + 1]byte)(finding)
-	return api.Reason(head[0] &^ presumedBit), le.Uint64(head[9:]), le.Uint32(head[17:]), head[FindingHead] != 0
+	return api.Reason(head[0] & reasonBits), le.Uint64(head[9:]), le.Uint32(head[17:]), head[FindingHead] != 0
 }
 
 // ParseVerdict reads a record of the verdict feed, which is a report and then
@@ -76,6 +81,20 @@ func Peek(finding []byte) (reason api.Reason, session uint64, fcnt uint32, hasFr
 func ParseVerdict(record []byte) (Report, Finding, error) {
 	c := codec.Cursor{Data: record}
 	return NextReport(&c), NextFinding(&c), c.Err()
+}
+
+// FollowsErasures reports whether a verdict says that its report came after every erasure before it in the log.
+// It need say so only where it lies among those of copies that were held since before one.
+func FollowsErasures(verdict []byte) bool {
+	at := reportSize(verdict)
+	return at < len(verdict) && verdict[at]&followsErasuresBit != 0
+}
+
+// FollowingErasures returns a copy that says so.
+func FollowingErasures(verdict []byte) []byte {
+	verdict = slices.Clone(verdict)
+	verdict[reportSize(verdict)] |= followsErasuresBit
+	return verdict
 }
 
 // VerdictStation returns the station in a record of the verdict feed, or 0.

@@ -1,0 +1,110 @@
+package erased
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// Epochs reads a list by its record.Epochs. The shard that has a report gives it one, and
+// the shard that verifies its frame turns that into a time of its own with Date.
+type Epochs struct{ l *List }
+
+// Epochs returns that view.
+func (l *List) Epochs() Epochs { return Epochs{l} }
+
+// epochs has the latest that a numbered erasure has ended, and the latest of one that is no longer listed.
+type epochs struct{ ended, forgotten record.Epoch }
+
+// Now returns that of a report which comes now.
+func (es Epochs) Now() record.Epoch { return max(es.l.epochs.ended, record.FirstEpoch) + 1 }
+
+// Beginning returns the list of a shard that has heard of an epoch from others, and has missed the erasure before it.
+func (es Epochs) Beginning(epoch record.Epoch) *List {
+	if epoch <= es.Now() {
+		return es.l
+	}
+	next := es.l.sharing()
+	next.epochs.ended = epoch - 1
+	return next
+}
+
+// At returns that of a copy which has been held since some time.
+func (es Epochs) At(since time.Duration) record.Epoch {
+	return es.before(func(e *erasure) bool { return e.at >= since })
+}
+
+// OfVerdict returns that of the report whose verdict lies at a position.
+func (es Epochs) OfVerdict(position uint64, verdict []byte) record.Epoch {
+	if record.FollowsErasures(verdict) {
+		return es.before(func(e *erasure) bool { return position < e.judged })
+	}
+	return es.before(func(e *erasure) bool { return position < e.Verdicts })
+}
+
+// before returns the latest that is covered by all the erasures which pass a test, and by all that are yet to come.
+func (es Epochs) before(later func(*erasure) bool) record.Epoch {
+	if n := len(es.l.erasures); n == 0 || !later(&es.l.erasures[n-1]) {
+		return es.Now()
+	}
+	return es.l.indexed().earliestFrom[es.l.first(later)]
+}
+
+// Date returns the time nearest to an estimate that lies within an epoch: after the erasures that spare it, and before those that cover it.
+func (es Epochs) Date(epoch record.Epoch, estimate time.Duration) time.Duration {
+	if epoch == record.NoEpoch {
+		return estimate
+	}
+	covering := len(es.l.erasures)
+	if epoch < es.Now() {
+		covering, _ = slices.BinarySearch(es.l.indexed().latestTo, epoch)
+	}
+	if covering > 0 {
+		estimate = max(estimate, es.l.erasures[covering-1].at+1)
+	}
+	if covering < len(es.l.erasures) {
+		estimate = min(estimate, es.l.erasures[covering].at)
+	}
+	return estimate
+}
+
+// Forgot reports whether an erasure that covers an epoch is no longer listed. Only its Mark is then left.
+func (es Epochs) Forgot(epoch record.Epoch) bool {
+	return epoch != record.NoEpoch && epoch <= es.l.epochs.forgotten
+}
+
+func epochBounds(erasures []erasure) (latestTo, earliestFrom []record.Epoch) {
+	n := len(erasures)
+	latestTo, earliestFrom = make([]record.Epoch, n), make([]record.Epoch, n)
+	latest, earliest := record.NoEpoch, record.Epoch(math.MaxUint32)
+	for i := range n {
+		latest, earliest = max(latest, erasures[i].epoch), min(earliest, erasures[n-1-i].epoch)
+		latestTo[i], earliestFrom[n-1-i] = latest, earliest
+	}
+	return latestTo, earliestFrom
+}
+
+// AppendHead appends nothing before the first numbered erasure, and then these words (8):
+//
+//	| ended | forgotten | for each erasure, its epoch and judged |
+func (es Epochs) AppendHead(head []byte) []byte {
+	if es.l.epochs == (epochs{}) {
+		return head
+	}
+	head = codec.AppendWords(head, uint64(es.l.epochs.ended), uint64(es.l.epochs.forgotten))
+	for _, e := range es.l.erasures {
+		head = codec.AppendWords(head, uint64(e.epoch), e.judged)
+	}
+	return head
+}
+
+// ReadHead reads what AppendHead wrote, into a list that has just been read.
+func (es Epochs) ReadHead(c *codec.Cursor) {
+	es.l.epochs = epochs{record.Epoch(c.U64()), record.Epoch(c.U64())}
+	for i := range es.l.erasures {
+		es.l.erasures[i].epoch, es.l.erasures[i].judged = record.Epoch(c.U64()), c.U64()
+	}
+}

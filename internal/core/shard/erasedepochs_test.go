@@ -1,0 +1,276 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+func TestAnothersErasureSparesTheSecondPassOfAMeterThatWasErasedEarlier(t *testing.T) {
+	for _, first := range []uint32{0, 500_000} { // the second must be kept for a far search
+		r, m := crowdedOut(t, frame.Lean)
+		r.eraseAt(0, m)
+		r.wait(time.Hour)
+		r.offer(r.heard(m, first, 0))
+		r.offer(r.heard(m, first+1, 0))
+		r.run(2 * timing.HoldAtMost)
+		r.eraseAt(0, newMeter(3, frame.Lean, 0))
+		r.put(m)
+		r.passAgain()
+		r.run(10 * time.Second)
+		if got := r.countersOf(m); len(got) != 2 {
+			t.Errorf("from counter %d, the readings are %v", first, got)
+		}
+		r.checkFollower()
+	}
+}
+
+func TestASecondPassTellsTheFramesAroundAnErasureApartThoughTheirVerdictsAreMixed(t *testing.T) {
+	r, m := crowdedOut(t, frame.Lean)
+	r.offer(r.heard(m, 0, 0))
+	r.eraseAt(0, m)
+	r.offer(r.heard(m, 1, 0)) // which is given up in the same entry
+	r.leader.MaxHeld = 0
+	r.offer(r.heard(m, 2, 0)) // whose verdict comes first
+	r.wait(time.Minute)
+	r.put(m)
+	r.passAgain()
+	r.wantCounters(m, 2, 1)
+	r.checkFollower()
+}
+
+func TestASecondPassUndoesNoErasureHoweverLongItIsSuspended(t *testing.T) {
+	for _, pause := range []time.Duration{time.Hour, 4 * day, 400 * day} {
+		for _, forgotten := range []bool{false, true} {
+			w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+			neighbour := newMeter(2, frame.Lean, 0) // for whose sake a second pass keeps a frame
+			neighbour.DevAddr = m.DevAddr
+			w.home.put(neighbour)
+			w.arrive(w.hear(m), w.away, true)
+			w.wait(time.Minute)
+			w.erase(m)
+			w.wait(time.Minute)
+			if w.readAgain(w.away); forgotten {
+				w.wait(pause)
+				w.forget()
+			}
+			w.home.leader.Try(w.home.now, leader.Nobody, w.searching[1])
+			if !forgotten {
+				w.wait(pause)
+			}
+			w.home.put(m)
+			w.home.run(time.Second)
+			if w.home.wantOnly(m); w.home.state.Kept().End != 1 {
+				t.Errorf("after %v the kept frames are %+v", pause, w.home.state.Kept())
+			}
+		}
+	}
+}
+
+func TestAShardThatHasMissedAnErasureJoinsTheOthersEpoch(t *testing.T) {
+	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+	w.home.eraseAt(0, m)
+	w.home.put(m)
+	w.away.leader.LatestEpoch = w.home.epoch
+	w.wait(timing.Execute)
+	w.wait(timing.Execute)
+	w.arrive(w.hear(m), w.away, true)
+	w.home.try(w.searching[0])
+	w.home.wantOnly(m, 0)
+	w.away.checkFollower()
+}
+
+// twoShards are the meters' home, and one that gets the copies whose addresses are damaged. Each has a clock of its own.
+type twoShards struct {
+	t          rapid.TB
+	home, away *rig
+	sent       []*sentFrame
+	// searching are the candidates that the search may bring at any time.
+	searching []*control.Candidates
+}
+
+// sentFrame has a counter that no other has, which is also its report's id.
+type sentFrame struct {
+	meter   meter
+	fcnt    uint32
+	heardAt time.Duration
+	in      *rig // nil while it is at its station
+	// erased says that its meter has been, and known that its shard then had both the report and the meter's address.
+	erased, known bool
+	mayExpire     bool
+}
+
+func newTwoShards(t rapid.TB) *twoShards {
+	return &twoShards{t: t, home: (&rig{t: t, ample: true}).start(), away: (&rig{t: t, ample: true}).start()}
+}
+
+func (w *twoShards) both() []*rig { return []*rig{w.home, w.away} }
+
+func (w *twoShards) wait(d time.Duration) {
+	w.home.wait(d)
+	w.away.wait(w.home.now - w.away.now)
+}
+
+func (w *twoShards) hear(m meter) *sentFrame {
+	w.wait(time.Millisecond)
+	w.sent = append(w.sent, &sentFrame{meter: m, fcnt: uint32(len(w.sent)), heardAt: w.home.now})
+	return w.sent[len(w.sent)-1]
+}
+
+func (w *twoShards) arrive(f *sentFrame, in *rig, isDamaged bool) {
+	report := in.heard(f.meter, f.fcnt, 0)
+	if report.Id, f.in = uint64(f.fcnt), in; isDamaged {
+		report = damaged(report)
+	}
+	stored := record.AppendReport(nil, report, 1, f.heardAt.Milliseconds())
+	in.searches = nil
+	in.leader.Backdate(in.now, stored, in.now.Milliseconds(), in.now.Milliseconds)
+	in.leader.Admit(in.now, mustTake, stored)
+	w.search(in)
+}
+
+// search repairs the copies that a shard's leader passes on.
+func (w *twoShards) search(in *rig) {
+	in.commit()
+	for _, request := range in.searches {
+		f, age := w.sent[request.Report.ID()], in.leader.AgeOf(in.now, request)
+		w.searching = append(w.searching, &control.Candidates{
+			Candidates: []*control.Candidate{{Frame: in.heard(f.meter, f.fcnt, 0).Frame, Likely: true, Sure: true}},
+			Reports:    slices.Clone(request.Report), Again: request.Number >= held.Again, Epochs: []uint32{uint32(age.Epoch)}, WaitedS: []uint32{age.WaitedS},
+		})
+	}
+}
+
+// readAgain is a second pass over a shard's damaged reports.
+func (w *twoShards) readAgain(in *rig) {
+	in.searches = nil
+	for position, verdict := range in.verdicts {
+		report, finding, _ := record.ParseVerdict(verdict)
+		if finding.EUI == 0 && !in.state.Erased().HasVerdict(uint64(position), verdict, frame.Default()) && !in.leader.SecondPass().Offer(in.now, report, in.ageOfVerdict(position)) {
+			w.t.Fatal("a report was not taken again")
+		}
+	}
+	w.search(in)
+}
+
+// erase takes the registry's steps.
+func (w *twoShards) erase(m meter) {
+	inEach := func(listed []*control.SessionRef) {
+		w.wait(time.Millisecond)
+		epoch := uint32(max(w.home.epoch(), w.away.epoch()))
+		for _, r := range w.both() {
+			r.execute(&control.Command{UnixMs: r.now.Milliseconds(), Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: listed, Epoch: epoch}}})
+			listed = nil
+		}
+	}
+	inEach(nil)
+	w.home.removeForGood(m)
+	listed := m.refs().Refs
+	if _, has := w.home.state.sessions.LookUp(listed[0]); !has {
+		listed = nil
+	}
+	inEach(listed)
+	for _, f := range w.sent {
+		if f.meter.DevEui == m.DevEui {
+			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
+		}
+	}
+}
+
+// forget has the home let go of its old erasures, while the other shard still has the reports before them.
+func (w *twoShards) forget() {
+	w.home.execute(&control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{Readings: math.MaxUint64, Verdicts: math.MaxUint64}}})
+}
+
+// serves says whether a consumer is given a frame's reading, and its report's verdict.
+func (w *twoShards) serves(f *sentFrame) (reading, verdict bool) {
+	for position, got := range w.home.delivered() {
+		reading = reading || got.Fcnt == f.fcnt && !w.home.state.Erased().HasReading(uint64(position), w.home.readings[position])
+	}
+	for position, stored := range f.in.verdicts {
+		verdict = verdict || record.Report(stored).ID() == uint64(f.fcnt) && !f.in.state.Erased().HasVerdict(uint64(position), stored, frame.Default())
+	}
+	return reading, verdict
+}
+
+// A frame comes live or as backlog, whole or damaged, before or after its keys. Its repair comes at any time, or only in a second pass.
+func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
+	meters := rapid.SampledFrom([]meter{newMeter(1, frame.Lean, 0), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)})
+	delays := rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 3 * time.Second, 20 * time.Second, 10 * time.Minute})
+	rapid.Check(t, func(t *rapid.T) {
+		w, spooled := newTwoShards(t), []*sentFrame(nil)
+		either := func(t *rapid.T) *rig { return w.both()[rapid.IntRange(0, 1).Draw(t, "shard")] }
+		arrive := func(t *rapid.T, f *sentFrame) {
+			in := either(t)
+			w.arrive(f, in, in == w.away || rapid.Bool().Draw(t, "damaged"))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"live":    func(t *rapid.T) { arrive(t, w.hear(meters.Draw(t, "meter"))) },
+			"spool":   func(t *rapid.T) { spooled = append(spooled, w.hear(meters.Draw(t, "meter"))) },
+			"backlog": func(t *rapid.T) { arrive(t, takeAny(t, &spooled)) },
+			"repair": func(t *rapid.T) {
+				w.home.leader.Try(w.home.now, leader.Nobody, takeAny(t, &w.searching))
+				w.wait(delays.Draw(t, "before its entry"))
+			},
+			"shed":        func(t *rapid.T) { takeAny(t, &w.searching) },
+			"second pass": func(t *rapid.T) { w.readAgain(either(t)) },
+			"erase":       func(t *rapid.T) { w.erase(meters.Draw(t, "meter")) },
+			"register":    func(t *rapid.T) { w.home.put(meters.Draw(t, "meter")) },
+			"wait":        func(t *rapid.T) { w.wait(delays.Draw(t, "for")) },
+			"restart": func(t *rapid.T) {
+				r := either(t)
+				r.appliedAt = r.now // so its clock loses the time since its last entry
+				r.elect()
+			},
+			"suspend": func(*rapid.T) {
+				for _, f := range w.sent {
+					f.mayExpire = true
+				}
+				w.wait(4 * day)
+				w.forget()
+			},
+		})
+		for _, f := range spooled {
+			arrive(t, f)
+		}
+		for _, f := range w.sent {
+			w.home.put(f.meter)
+		}
+		for range 3 {
+			w.wait(timing.HoldAtMost)
+		}
+		w.readAgain(w.home)
+		w.readAgain(w.away)
+		for _, request := range w.searching {
+			w.home.try(request)
+		}
+		w.home.run(time.Second)
+		for _, f := range w.sent {
+			if reading, verdict := w.serves(f); f.erased && (reading || verdict && f.known) || !f.erased && !f.mayExpire && (!reading || !verdict) {
+				t.Fatalf("frame %d was heard before an erasure: %v. Its reading is served: %v, and its verdict: %v", f.fcnt, f.erased, reading, verdict)
+			}
+		}
+		w.home.checkFollower()
+		w.away.checkFollower()
+	})
+}
+
+func takeAny[T any](t *rapid.T, from *[]T) T {
+	if len(*from) == 0 {
+		t.Skip()
+	}
+	i := rapid.IntRange(0, len(*from)-1).Draw(t, "which")
+	one := (*from)[i]
+	*from = slices.Delete(*from, i, i+1)
+	return one
+}

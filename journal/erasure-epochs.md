@@ -1,0 +1,46 @@
+# Which erasures a report precedes
+
+**The problem.** One shard takes a report in, and its frame may verify in another, seconds or days later. Five paths each guessed whether its meter had been erased in between, by three means: a flag for "some erasure since", the seconds in the search, and a flat 15 s.
+The leader decided some cases and the entry others. Each mend moved the error to another path.
+
+**How I knew.** These failed on the shard's rig, on 0dcef1fb.
+
+| case | result |
+|---|---|
+| A meter is erased, sends two frames, another meter is erased, and a second pass offers them | Neither was delivered. |
+| A second pass keeps an erased frame, and 4 days pass between the leader's decision and its entry | It was delivered. After 1 hour it was not. |
+| A meter is erased and returns while another's copy is held | Its verdict was withheld. |
+| A copy waits in the search while its keys pass to another meter, its frame is kept, and the first meter is erased | It was delivered to the second. |
+
+The last came from reading 7016853d. That commit was right for what it set out to do, but it dated a kept frame only if the leader had already seen an erasure, and not for a handover. It also left the second pass with a date that was counted back from the entry, which is the second row.
+
+**The options.**
+
+| option | finding |
+|---|---|
+| Leave every second pass to the marks, which go by the time of day | A wrong clock lets an erased frame through, as [an earlier trial](bugs/search-outlasts-erasure.md) showed, and an uncertain time loses a new one. |
+| Send how long ago the next erasure came | A shard's clock loses the time since its last entry at each restart, so two shards disagree by hours. |
+| Name the next erasure by its meter | Erasing that meter again moves it, and calls that overlap reach shards in different orders. |
+| Send the meters that were erased since | There can be 100,000. |
+| **Number the erasures alike in all shards** | Chosen. No clock takes part. |
+
+**How it works.** An erasure already went to every shard three times: to check, to list and to finish. Each answer now has the shard's epoch, and the next command names the latest. So whatever a shard had when the call began lies in an epoch that the erasure ends.
+A searched copy carries its epoch through strays, advertisements and candidates into the entry. `Epochs.Date` turns it into a time of the applying shard, and `isErased` decides as it always did. The leader decides nothing at level 5.
+The wait is still sent, since a handover of keys has no epoch. A repaired frame's entry grows by two bytes, and by one more for each 128-fold of epochs beyond the first 127. A clean report's does not grow.
+
+If the shard has forgotten an erasure that covers the epoch, which takes three days, the frame's reports are flagged and left to the marks. I first meant to drop such frames. But a shard that had missed an erasure would then have lost every repair in other shards.
+For the same reason, a leader whose shard stays behind its node's other replicas for 5 s writes an entry that begins their epoch.
+
+**Verdicts.** The known fix was a mark on each verdict that an erasure spares. One bit cannot say which of two erasures in 5 s spares it. So it went the other way round: an erasure's verdicts end where it is applied, and a copy that it finds held is stored as withheld when its verdict comes.
+A second pass still needs to tell the unexplained verdicts of those seconds apart, since their addresses may be damaged. Held copies are given up in order, so the end is now fixed within an entry. Only a verdict that was never held needs a bit.
+
+**Old logs.** An erasure that names no epoch follows the old rules, so the frozen samples of levels 4 and 5 replay unchanged.
+
+**The test.** `shard.TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse` runs two shards through live reports, backlogs, repairs at any time, second passes, erasures, returns, restarts and suspensions. It passed 15,000 runs. Taking out either bound of `Date`, the flag for a forgotten erasure, or the withholding of held copies fails it within the usual 100.
+It did not find that the registry took the missing answer of a split's pending child for a shard of level 4. Reading did.
+
+**What is left.**
+
+- Erasures from before level 5 share one epoch and leave no mark. A round's limit of 12 hours and a report's of two days still guard them, and a suspension of days between an offer and its entry can still outlast that. In the moment in which only some shards are at level 5, a copy that is already in the search can escape such an erasure too.
+- A second pass dates a report against a handover only to a step of the feed's ages, which is 7 minutes by default. It errs towards erasing.
+- The list drops a handover that no kept frame precedes, at the next one. By reading, a frame that a second pass keeps after that counts as the heir's. This was so before, and has no test.
