@@ -115,6 +115,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [backup-key](backup-key.md) | Why only the authority gives the backups a key, and is sealed to no other. |
 | [resend](resend.md) | Stations send again what a backup lacks. |
 | [erasing-a-meter](erasing-a-meter.md) | An erased meter's records are withheld until they age out, and a backup holds no confirmed reading. |
+| [erasure-epochs](erasure-epochs.md) | All shards number erasures alike, so no clock decides which of them a searched report precedes. |
 | [keys-on-disk](keys-on-disk.md) | The log, checkpoints and tables are encrypted under a key in the node's credential. |
 | [frozen-formats](frozen-formats.md) | Golden files hold each release to what earlier ones stored. |
 | [upgrade-levels](upgrade-levels.md) | New rules begin at one entry of the log, once the operator has made the upgrade final. |
