@@ -280,7 +280,7 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 		defer stored.Close()
 		witnesses = append(witnesses, stored)
 	}
-	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), backup.Witnesses{All: witnesses, AcceptRepeats: c.AcceptRepeats})
+	made, err := from.Restore(ctx, provision.Dir(c.Dir), provision.ParseNodes(c.Nodes), backup.Witnesses{All: witnesses, AcceptRepeats: c.AcceptRepeats})
 	if err != nil {
 		return err
 	}

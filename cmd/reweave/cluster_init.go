@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -30,21 +29,13 @@ func (c *clusterInitCmd) Run() error {
 		}
 		return hosted.Bootstrap(loop.System, vfs.System, data, id, genesis, credential.StorageKeys()...)
 	}
-	plan := provision.Plan{Nodes: parseNodes(c.Nodes), Shards: c.Shards, Replicas: c.Replicas, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
+	plan := provision.Plan{Nodes: provision.ParseNodes(c.Nodes), Shards: c.Shards, Replicas: c.Replicas, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
 	genesis, err := dir.Init(plan)
 	if err != nil {
 		return err
 	}
 	printNextSteps("Made", dir, genesis)
 	return nil
-}
-
-func parseNodes(places []string) (nodes []*api.Node) {
-	for i, text := range places {
-		address, zone, _ := strings.Cut(text, "@")
-		nodes = append(nodes, &api.Node{Id: uint32(i + 1), Address: address, Zone: zone})
-	}
-	return nodes
 }
 
 func printNextSteps(did string, dir provision.Dir, top *api.Topology) {

@@ -23,12 +23,7 @@ func TestTheFirstBackupsRestore(t *testing.T) {
 	kept := map[string]bool{}
 	send := func(counters ...uint32) {
 		s.send(f, counters...)
-		for _, fcnt := range counters {
-			for meter := known; meter < meters; meter++ {
-				delete(s.sent, payload(meter, fcnt))
-				kept[payload(meter, fcnt)] = true
-			}
-		}
+		maps.Copy(kept, s.forget(known, counters...))
 		s.wantEachOnce("before the backup")
 	}
 	used := []uint32{1, 2, 50, 51, 100, 101, 150, 151}
@@ -58,7 +53,7 @@ func TestTheFirstBackupsRestore(t *testing.T) {
 	s.wantEachOnce("once final and restarted")
 }
 
-// This is why the drafts' disks stay refused. Nodes that were stopped in order have only their logs, which two builds
+// This is why only a draft's own code may replay its log. Nodes that were stopped in order have only their logs, which two builds
 // both accept. One takes a late frame that the other had turned away, so offsets move, and a cursor gives readings again.
 func TestTwoDraftsMakeOtherReadingsOfOneLog(t *testing.T) {
 	s, f := newSite(t, "8d0579b"), profiles[1:3]
@@ -70,9 +65,7 @@ func TestTwoDraftsMakeOtherReadingsOfOneLog(t *testing.T) {
 	}
 	const tooOld = 20
 	s.send(f, tooOld, 181)
-	for meter := range meters {
-		delete(s.sent, payload(meter, tooOld))
-	}
+	s.forget(0, tooOld)
 	s.wantEachOnce("before the stop")
 	for _, n := range s.nodes {
 		must(0, n.Stop(t.Context()))
@@ -91,4 +84,12 @@ func TestTwoDraftsMakeOtherReadingsOfOneLog(t *testing.T) {
 	if t.Logf("%d readings became %d, of which %d are repeats", len(s.sent), len(got), repeats); repeats == 0 {
 		t.Error("the cursors held")
 	}
+
+	// The cursors now follow the second build's offsets, so a migration must take its view of the whole log.
+	s.send(f, tooOld, 182)
+	before := s.awaitFeed()
+	s.killNodes()
+	s.wantOtherBuildsRefused("abef19f")
+	s.do(migrator(), s.migration(s.nodes[0].Argv[0], 1, 2, 3)...)
+	s.startMigrated(before)
 }

@@ -57,8 +57,8 @@ func TestStoppedUpgrade(t *testing.T) {
 
 // TestDraftsAreRefused requires this release to leave the disks of an unfinished level 2 whole, for the program that wrote it.
 func TestDraftsAreRefused(t *testing.T) {
-	const says = "between releases 0.2 and 0.3"
-	for _, commit := range []string{"8d0579b", "79bbf05", "abef19f", "6699bf9"} {
+	const says = "reweave-migrate"
+	for _, commit := range drafts {
 		t.Run(commit, func(t *testing.T) {
 			s, f := newSite(t, commit), profiles[:3]
 			s.register(s.earlier, f)

@@ -12,4 +12,5 @@ for commit in fec473c d3a9ffb c56e3ee 62d01fb 8d0579b 79bbf05 abef19f 6699bf9 d5
 	git archive $commit | tar -x -C "$work/$commit"
 	go -C "$work/$commit" build ./cmd/reweave
 done
+go build -o "$work" ./cmd/reweave-migrate
 go test -count 1 -timeout 60m -v "$@" ./experiments/releases -programs "$work"

@@ -220,6 +220,9 @@ func (a *Authority) issue(id Identity, gateways []uint64, servers []string, vali
 // Cluster returns the same name as its credentials do.
 func (a *Authority) Cluster() string { return a.pair.Leaf.Subject.CommonName }
 
+// ClusterID returns what a node's data directory knows its cluster by.
+func (a *Authority) ClusterID() []byte { return clusterID(a.pair.Leaf) }
+
 // Signed reports whether c belongs to this authority's cluster.
 func (a *Authority) Signed(c *Credential) bool {
 	return bytes.Equal(c.ClusterID(), clusterID(a.pair.Leaf))

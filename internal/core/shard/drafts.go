@@ -24,6 +24,6 @@ func orDraft(level levels.Level, err error) error {
 	if level != levels.Second {
 		return err
 	}
-	return fmt.Errorf("%w: %w at level 2, so it is probably from a build between releases 0.2 and 0.3, which can still read it: "+
-		"if that is 6699bf9, take a backup with it and restore that with this release, and otherwise see drafts-of-level-2 in docs/known-issues.md", errors.ErrUnsupported, err)
+	return fmt.Errorf("%w: %w at level 2, so it is probably from a build between releases 0.2 and 0.3: "+
+		"keep that build's program, stop all nodes, and convert their disks with reweave-migrate, as docs/upgrade.md describes", errors.ErrUnsupported, err)
 }

@@ -43,11 +43,17 @@ func (d Delivery) WithAppSKey(fingerprint *string) Delivery {
 // backup lacks. Subscriptions may since have been sent all before it, so what they
 // had not confirmed will be in doubt, and is not sent again.
 func (s *State) Reopen() (end uint64) {
-	s.raiseTo(levels.Second)
+	end = Restoring{s}.Resume()
 	s.consumers.AssumeAllSent()
 	if s.level.Has(levels.LostHistories) {
 		s.consumers.NoteRestore()
 	}
+	return end
+}
+
+// Resume is Reopen for a state after which its cluster did nothing.
+func (s Restoring) Resume() (end uint64) {
+	s.raiseTo(levels.Second)
 	for r := range table.Row(s.sessions.Rows()) { // a backup has no traces
 		if m := s.sessions.At(r); m.Live() && (!m.Profile().IsStandard() || s.level.Has(levels.PlainRepairs)) {
 			s.traces.MakeRoom(r, byte(s.format.ReadingLen()))

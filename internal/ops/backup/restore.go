@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -41,6 +43,8 @@ type Backup struct {
 	rest      *reader
 	hasDays   bool
 	roster    *api.NodeStatus
+	// stopped says that its cluster has done nothing since.
+	stopped bool
 	// These two are only for a scheduled one.
 	keys     []age.Identity
 	erasures *erasureRecords
@@ -56,11 +60,26 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 	return b, err
 }
 
+// OpenStopped begins to read a backup's bare messages, which were made from the disks of a cluster that has stopped for good.
+// Nothing came after them, so the restored cluster needs no witness and no recovery, and puts no reading in doubt.
+func OpenStopped(messages io.Reader, authority *pki.Authority) (*Backup, error) {
+	b, _, err := readHead(&reader{bufio.NewReader(messages), manual}, nil)
+	if err != nil {
+		return nil, err
+	}
+	b.Authority, b.stopped = authority, true
+	return b, nil
+}
+
 func openHead(file io.Reader, keys ...age.Identity) (*Backup, *control.BackupHead, error) {
 	r, err := newReader(file, keys...)
 	if err != nil {
 		return nil, nil, err
 	}
+	return readHead(r, keys)
+}
+
+func readHead(r *reader, keys []age.Identity) (*Backup, *control.BackupHead, error) {
 	head := new(control.BackupHead)
 	if err := r.read(head); err != nil {
 		return nil, nil, err
@@ -139,7 +158,9 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	for _, w := range witnesses.All {
 		r.recovery.Stored = append(r.recovery.Stored, &api.NamedCount{Name: w.Consumer()})
 	}
-	r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
+	if !b.stopped {
+		r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
+	}
 	err = fillAtOnce(dir, func(dir provision.Dir) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})
@@ -266,8 +287,10 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from *Backup) e
 		return err
 	}
 	defer first.Close()
-	era, err := r.catchUp(ctx, first, uint32(number))
-	if err != nil {
+	var era uint64
+	if from.stopped {
+		era = shard.Restoring{State: first.State()}.Resume()>>api.EraShift + 1
+	} else if era, err = r.catchUp(ctx, first, uint32(number)); err != nil {
 		return err
 	}
 	// This comes second, to cover the rows that the witnesses' readings have added.

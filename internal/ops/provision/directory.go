@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -38,6 +39,15 @@ func (d Dir) NodeCredential(id uint32) string { return filepath.Join(d.Node(id),
 
 // NodeData returns the path of a node's data directory.
 func (d Dir) NodeData(id uint32) string { return filepath.Join(d.Node(id), "data") }
+
+// ParseNodes numbers nodes that are given as HOST:PORT or HOST:PORT@ZONE.
+func ParseNodes(places []string) (nodes []*api.Node) {
+	for i, text := range places {
+		address, zone, _ := strings.Cut(text, "@")
+		nodes = append(nodes, &api.Node{Id: uint32(i + 1), Address: address, Zone: zone})
+	}
+	return nodes
+}
 
 // Plan describes a new cluster.
 type Plan struct {

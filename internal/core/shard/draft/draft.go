@@ -1,4 +1,5 @@
 // Package draft turns a shard's snapshot from a backup of commit 6699bf9 into the one that release 0.3 would have written.
+// Package migrate gives the state of abef19f in that form too.
 //
 // Both have version 5, because the second level's layouts changed under that number until 0.3. A snapshot has no log
 // to replay, so that commit's rules do not matter, and only these parts differ:
