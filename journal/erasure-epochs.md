@@ -37,7 +37,7 @@ A second pass still needs to tell the unexplained verdicts of those seconds apar
 **Old logs.** An erasure that names no epoch follows the old rules, so the frozen samples of levels 4 and 5 replay unchanged.
 
 **The test.** `shard.TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse` runs two shards through live reports, backlogs, repairs at any time, second passes, erasures, returns, restarts and suspensions. It passed 15,000 runs. Taking out either bound of `Date`, the flag for a forgotten erasure, or the withholding of held copies fails it within the usual 100.
-It did not find that the registry took the missing answer of a split's pending child for a shard of level 4. Reading did.
+It did not find that the registry took the missing answer of a split's pending child for a shard of level 4. Reading did. It also found that each kept frame would have indexed all erasures again, so lists with the same erasures now share an index.
 
 **What is left.**
 

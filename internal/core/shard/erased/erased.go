@@ -76,12 +76,13 @@ type List struct {
 	Purges uint64
 	epochs epochs
 
-	indexing sync.Once // so that a run of changes makes no index
-	index    index
+	index *index // shared by the lists that have the same erasures, and nil only if there are none
 }
 
 // index has the furthest ends of the erasures: of each meter, of each address, and of all.
 type index struct {
+	filling sync.Once // so that a run of changes fills none
+
 	byEUI  map[uint64]Ends
 	byAddr map[frame.NwkAddr]Ends
 	all    Ends
@@ -90,13 +91,19 @@ type index struct {
 	latestTo, earliestFrom []record.Epoch
 }
 
+var emptyIndex index
+
 func furthest(a, b Ends) Ends {
 	return Ends{max(a.Readings, b.Readings), max(a.Verdicts, b.Verdicts), max(a.Kept, b.Kept), max(a.Held, b.Held)}
 }
 
 func (l *List) indexed() *index {
-	l.indexing.Do(func() {
-		x := index{byEUI: make(map[uint64]Ends, len(l.erasures)), byAddr: map[frame.NwkAddr]Ends{}, lastAt: map[uint64]time.Duration{}}
+	x := l.index
+	if x == nil {
+		return &emptyIndex
+	}
+	x.filling.Do(func() {
+		x.byEUI, x.byAddr, x.lastAt = make(map[uint64]Ends, len(l.erasures)), map[frame.NwkAddr]Ends{}, map[uint64]time.Duration{}
 		for _, e := range l.erasures {
 			ends := e.withheld()
 			x.lastAt[e.eui] = e.at
@@ -106,21 +113,20 @@ func (l *List) indexed() *index {
 			}
 		}
 		x.latestTo, x.earliestFrom = epochBounds(l.erasures)
-		l.index = x
 	})
-	return &l.index
+	return x
 }
 
 // clone returns a list that may be changed until it is shown to anyone.
 func (l *List) clone() *List {
 	next := l.sharing()
-	next.erasures = slices.Clone(l.erasures)
+	next.erasures, next.index = slices.Clone(l.erasures), new(index)
 	return next
 }
 
-// sharing returns a list whose slices may be replaced, but not changed.
+// sharing returns a list with the same erasures, whose other slices may be replaced, but not changed.
 func (l *List) sharing() *List {
-	return &List{erasures: l.erasures, moves: l.moves, handovers: l.handovers, Floors: l.Floors, Purges: l.Purges, epochs: l.epochs}
+	return &List{erasures: l.erasures, moves: l.moves, handovers: l.handovers, Floors: l.Floors, Purges: l.Purges, epochs: l.epochs, index: l.index}
 }
 
 // Len returns how many erasures there are.
@@ -215,7 +221,7 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 	if n == 0 {
 		return l
 	}
-	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges + 1, epochs: l.epochs}
+	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges + 1, epochs: l.epochs, index: new(index)}
 	for _, e := range l.erasures[:n] {
 		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
 		if e.numbered() {
@@ -314,7 +320,7 @@ func (l *List) AppendHead(head []byte) []byte {
 
 // ReadHead reads what AppendHead wrote.
 func ReadHead(c *codec.Cursor) *List {
-	l := &List{Floors: Ends{Readings: c.U64(), Verdicts: c.U64()}, Purges: c.U64()}
+	l := &List{Floors: Ends{Readings: c.U64(), Verdicts: c.U64()}, Purges: c.U64(), index: new(index)}
 	c.Counted(func() {
 		e := erasure{eui: c.U64(), at: time.Duration(c.U64()), Ends: Ends{c.U64(), c.U64(), c.U64(), c.U64()}, epoch: record.FirstEpoch}
 		c.Counted(func() { e.addrs = append(e.addrs, frame.DevAddr(c.U64())) })
