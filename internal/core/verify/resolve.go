@@ -52,7 +52,7 @@ type Resolver struct {
 	frames  []Frame
 	hints   []Hint
 	guesses [][]guess // by frame: those that matched or, until one does, all
-	// By meter: the next counters whose Windows are worth trying, and the counters that matched.
+	// By meter: the next counters whose Windows are worth trying, in order, and the counters that matched.
 	reached, matched map[uint32][]uint32
 
 	// Once all are tried, the frames are weighed from the last on. later is matched for those that have been.
@@ -132,10 +132,10 @@ func (s *Resolver) prove(i int, g guess) {
 // reach notes that a meter has been at a counter. Of those that lie close, the lowest and the highest stand for all, in whichever order they come.
 func (s *Resolver) reach(meter, fcnt uint32) {
 	next, all := min(fcnt, math.MaxUint32-1)+1, s.reached[meter]
-	if i := slices.IndexFunc(all, func(n uint32) bool { return n/PlainStep == next/PlainStep }); i >= 0 {
+	if i, _ := slices.BinarySearch(all, next-next%PlainStep); i < len(all) && all[i]/PlainStep == next/PlainStep {
 		all[i], all[i+1] = min(all[i], next), max(all[i+1], next)
 	} else {
-		s.reached[meter] = append(all, next, next)
+		s.reached[meter] = slices.Insert(all, i, next, next)
 	}
 }
 
@@ -158,7 +158,7 @@ type choice struct {
 	distance int // -1 if it has been tried
 }
 
-// untried returns the guesses that a frame has yet to get, likeliest first.
+// untried returns the guesses that a frame has yet to get, likeliest first. It leaves out the ways that try would not come to.
 func (s *Resolver) untried(i int) []choice {
 	f, choices := s.frames[i], s.choices[:0]
 	for _, g := range s.guesses[i] {
@@ -171,8 +171,11 @@ func (s *Resolver) untried(i int) []choice {
 		}
 	}
 	for m := range f.Meters {
+		if !s.wide && f.Meters[m].Odds != Expected && !f.Layout.HasOnlyMIC() {
+			continue
+		}
 		around(m, f.Meters[m].Next)
-		for _, next := range s.reached[f.Meters[m].ID] {
+		for next := range counter.nearest(s.reached[f.Meters[m].ID]) {
 			around(m, next)
 		}
 		for _, hint := range s.hints { // a Remote way is tried only Near a counter, so no other can stand for its hint
@@ -198,7 +201,8 @@ func (s *Resolver) untried(i int) []choice {
 // with a tag those that its station can pay for, up to the first that holds.
 func (s *Resolver) try(i int) bool {
 	f, choices := s.frames[i], s.untried(i)
-	s.trials += max(1, len(f.Meters))
+	const choicesATrial = 8 // which take about as long to list
+	s.trials += max(1, len(f.Meters), len(choices)/choicesATrial)
 	for _, c := range choices {
 		session := f.Meters[c.meter].Session
 		if f.Layout.HasOnlyMIC() {

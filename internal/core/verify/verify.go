@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -178,6 +179,22 @@ func CounterIn(l *frame.Layout, low uint32) Counter { return Counter{int64(low),
 func (c Counter) guess(next uint32) int64 {
 	start := max(0, int64(next)-c.wrap/2)
 	return start + (c.low-start)&(c.wrap-1)
+}
+
+// nearest yields those of some rising next counters that lie closest to a guess, on either side. So they give
+// every guess that the others do, with its least Distance, and are at most two for each wrap.
+func (c Counter) nearest(nexts []uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for rest := nexts; len(rest) > 0; {
+			guess := c.guess(rest[0])
+			end := sort.Search(len(rest), func(i int) bool { return c.guess(rest[i]) > guess })
+			above := sort.Search(end, func(i int) bool { return int64(rest[i]) > guess })
+			if above > 0 && !yield(rest[above-1]) || above < end && !yield(rest[above]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
 }
 
 // Below yields the counters with these bits that lie at most so far below next, the highest first.

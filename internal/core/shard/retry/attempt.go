@@ -20,6 +20,7 @@ type attempt struct {
 	hinted   int  // how many of the job's finds the resolver has
 	resolver *verify.Resolver
 	meters   []metersCopy // by frame
+	distinct []metersCopy // by layout
 }
 
 // metersCopy is a copy of what metersAt gave for one layout.
@@ -53,6 +54,7 @@ func (k *rounds) newAttempt(r *Round) *attempt {
 			a.meters[i] = a.meters[alike]
 		} else {
 			a.meters[i] = k.copyMetersAt(frames[i].Layout, addr, a.cause&(kept.Changed|kept.Advanced) != 0)
+			a.distinct = append(a.distinct, a.meters[i])
 		}
 		frames[i].Meters = k.withSilences(a.meters[i].meters, f.offset)
 		if a.cause&kept.Put != 0 && len(k.savings.proven) > 0 {
@@ -66,7 +68,7 @@ func (k *rounds) newAttempt(r *Round) *attempt {
 
 // hasMoved reports whether some session has left the row by which an attempt knows it.
 func (k *rounds) hasMoved(a *attempt) bool {
-	return slices.ContainsFunc(a.meters, func(c metersCopy) bool {
+	return slices.ContainsFunc(a.distinct, func(c metersCopy) bool {
 		for i, p := range c.proofs {
 			if !k.shard.Sessions.Holds(p.Session, c.ids[i]) {
 				return true
