@@ -45,7 +45,7 @@ type cli struct {
 	Kill    bool          `help:"Kill a node once a third of the backlog has been acknowledged."`
 	Speedup float64       `default:"1" help:"Live traffic is played so many times faster than a reading in 15 minutes."`
 	Live    time.Duration `default:"10s" help:"Live traffic goes on until the backlog has cleared, and at least so long."`
-	Passes  time.Duration `default:"1m" help:"Wait at most so long for second passes afterwards."`
+	Passes  time.Duration `default:"5m" help:"Wait at most so long for second passes afterwards."`
 
 	SpoolMB  float64 `default:"1125" help:"The cluster's part of a spool, if the stations heard 50 reports a second on average. It is scaled to what they do hear. The default is for 1.5 GB beyond the reserve."`
 	Spools   string  `default:"/dev/shm" help:"Where the spools lie. They should not share a disk with the nodes."`

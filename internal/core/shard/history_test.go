@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -11,6 +12,8 @@ import (
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/passes"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -214,6 +217,60 @@ func TestALiveCopyGetsASecondPassOnlyAsAnOutageEnds(t *testing.T) {
 		if r.wait(timing.HoldAtMost); r.state.passes.Owed() > before != c.want {
 			t.Errorf("%s: %d passes were owed, and then %d", name, before, r.state.passes.Owed())
 		}
+	}
+}
+
+func TestThePassForLiveCopiesWaitsForTheBacklogButNotForGood(t *testing.T) {
+	for name, c := range map[string]struct {
+		liveEach            uint32 // damaged copies for each of the backlog's
+		drains, then, reach time.Duration
+		wantOwed, wantReady bool
+	}{
+		"a small backlog":     {4, time.Minute, 0, passes.Reach, false, false},
+		"while it drains":     {1, time.Minute, 0, passes.Reach, true, false},
+		"once it has":         {1, time.Minute, 6 * time.Second, passes.Reach, true, true},
+		"with little history": {1, 2 * time.Minute, 0, time.Minute, true, true},
+		"if it never ends":    {1, 32 * time.Minute, 0, passes.Reach, true, true},
+	} {
+		const every, first = 2 * time.Second, 1000
+		r, m, stranger := newRig(t), newMeter(1, frame.Plain, 0), newMeter(2, frame.Plain, 0)
+		r.put(m)
+		r.passAgain()
+		r.offer(r.heard(m, 0, 0))
+		r.offer(r.heard(m, first, 0))
+		r.offer(r.heard(m, first+1, 0))
+		r.run(time.Second)
+		ready := func() []passes.Pass {
+			all, _ := r.leader.SecondPass().Ready(r.now)
+			return r.leader.SecondPass().NotAwaitingBacklog(r.now, c.reach, all)
+		}
+		for i := range uint32(c.drains / every) {
+			r.admit(r.heard(m, 1+i, 0))
+			late := record.Report(record.AppendReport(nil, damaged(r.heard(stranger, i, 0)), 1, 0))
+			late.MarkLate()
+			r.leader.Admit(r.now, mustTake, late)
+			for j := range c.liveEach {
+				r.admit(damaged(r.heard(stranger, i, byte(1+j))))
+			}
+			r.commit()
+			for _, p := range ready() {
+				if !p.ForAll {
+					r.leader.SecondPass().Finish(p.ID)
+				}
+			}
+			r.wait(every)
+		}
+		r.wait(c.then)
+		isReady := func() bool {
+			return slices.ContainsFunc(ready(), func(p passes.Pass) bool { return p.Cause == passes.LateCopies && p.ForAll })
+		}
+		if isReady() != c.wantReady {
+			t.Errorf("%s: it is ready: %t", name, !c.wantReady)
+		}
+		if r.elect(); isReady() != c.wantOwed {
+			t.Errorf("%s: a new leader has it: %t", name, !c.wantOwed)
+		}
+		r.checkFollower()
 	}
 }
 

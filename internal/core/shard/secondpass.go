@@ -34,6 +34,8 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 		d.passes.NoteSweep(passes.ReadAddrs(data))
 	case entry.BeginSweep:
 		d.passes.BeginSweep()
+	case entry.NoteSpoilt:
+		d.passes.NoteSpoilt(d.totals.Verdicts())
 	case entry.AdvancePass:
 		d.passes.Advance(s.Number, passes.ReadCursor(data))
 	default:

@@ -78,6 +78,25 @@ func TestHistoryRepairsABacklogUnderANewLeader(t *testing.T) {
 	})
 }
 
+func TestHistoryRepairsALiveReadingOnceTheBacklogBeforeItHasCome(t *testing.T) {
+	const spooled, firstWaits, apart = 40, 4 * time.Second, 700 * ms
+	withHistory(t, func(k *secondChance) {
+		for _, m := range k.meters {
+			for i, tx := range k.sendOn(m, spooled) {
+				wait := firstWaits + time.Duration(i)*apart
+				k.hear(1, tx, k.garbled(tx, 0, len(tx.frame)), wait)
+				k.hear(2, tx, tx.frame, wait)
+			}
+		}
+		k.wait(firstWaits)
+		for i, m := range k.meters {
+			k.sent[i] = k.sendOn(m, 1)[0]
+		}
+		k.hearBeyondTheChecks(0, true)
+		k.hearClean(1)
+	})
+}
+
 func TestHistoryRepairsTheFirstReadingAfterDaysOfSilence(t *testing.T) {
 	withHistory(t, func(k *secondChance) {
 		k.leap(keptFor)

@@ -135,6 +135,7 @@ func (w *Worker) ready(ctx context.Context) (all []*owed) {
 				l.BeginSweep()
 			}
 			ready, dropped = l.Ready(w.Process.Now())
+			ready = l.NotAwaitingBacklog(w.Process.Now(), time.Duration(w.reach.Load()), ready)
 		})
 		if err != nil {
 			continue

@@ -68,10 +68,12 @@ const (
 	NoteSweep
 	// BeginSweep begins the pass for those.
 	BeginSweep
+	// NoteSpoilt says that the end of an outage spoils the searches of live copies, so that the next pass for late ones is for those too.
+	NoteSpoilt
 )
 
 // OfSecondPass reports whether it is one of those.
-func (c StepCode) OfSecondPass() bool { return c >= NoteDropped && c <= BeginSweep }
+func (c StepCode) OfSecondPass() bool { return c >= NoteDropped && c <= NoteSpoilt }
 
 // Follows is what is due once a frame has been kept.
 type Follows uint8
@@ -141,7 +143,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
 	case LegacyProlong:
 		s.Proof.Session = table.Row(c.U32())
-	case DropFrame, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep:
+	case DropFrame, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep, NoteSpoilt:
 	default:
 		c.Fail()
 	}

@@ -149,7 +149,8 @@ func (c *checks) holdUnexplained() {
 	c.warmMeters(len(c.unexplained), func(i int) frame.NwkAddr { return c.unexplained[i].addr })
 	for _, u := range c.unexplained {
 		reason := c.whyUnexplained(u)
-		c.hold(c.forSecondPass(u.report), reason)
+		c.hold(u.report, reason)
+		c.aftermath.noteHeld(u.report.Late())
 		c.glimpses.noteDamaged(u, reason)
 	}
 	clear(c.unexplained)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -16,10 +15,9 @@ type drift struct {
 	leaping, lagging, disordered int
 	leaps                        [15]int32 // the last ones, in a ring
 	leapCount                    int
-	usual, longest               int32         // of those: the lower quartile, and the most
-	alike                        bool          // most of them lie near the usual one
-	alikeSince                   time.Duration // on the shard's clock, as far as forSecondPass has seen
-	deepest                      float32       // about the furthest back that late readings have lain
+	usual, longest               int32   // of those: the lower quartile, and the most
+	alike                        bool    // most of them lie near the usual one
+	deepest                      float32 // about the furthest back that late readings have lain
 }
 
 const (
@@ -100,23 +98,4 @@ func (t *term) nowMs() int64 {
 
 func ageAt(nowMs, heardMs int64) time.Duration {
 	return time.Duration(nowMs-heardMs) * time.Millisecond
-}
-
-// forSecondPass returns a damaged report that is about to be held. It marks a live one as late, so that it gets a second pass if it stays
-// unexplained, while the end of an outage spoils its first: a backlog has the search cut short, or the models have yet to learn of a leap.
-func (t *term) forSecondPass(r record.Report) record.Report {
-	const learningTakes = 20 * time.Second
-	d, clock := &t.drift, t.shard.Clock()
-	leaping := d.leaping > 0 && d.alike
-	if !leaping {
-		d.alikeSince = 0
-	} else if d.alikeSince == 0 {
-		d.alikeSince = clock
-	}
-	spoilt := leaping && clock-d.alikeSince < learningTakes || d.lagging > 0 && t.Pace != nil && t.Pace().Choosy
-	if spoilt && !r.Late() && t.level().Has(levels.SecondPass) {
-		r = slices.Clone(r)
-		r.MarkLate()
-	}
-	return r
 }

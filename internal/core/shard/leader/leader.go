@@ -275,6 +275,7 @@ func (l *Leader) Tick(now time.Duration) {
 	l.glimpses.run(func(request *control.Candidates) { l.Try(now, Nobody, request) })
 	l.keeper.tick(now)
 	l.searches.passOn(clock)
+	l.aftermath.tick(l.term, clock, l.searches.pace())
 	l.searches.giveUp(clock)
 	l.sweeps.freeRows(clock)
 	l.sweeps.spillCold(clock)
@@ -340,6 +341,7 @@ func (l *Leader) hear(e *event) {
 		l.restarts.hear(e, &l.troubled)
 		if e.delivered && !l.IgnoreDrift {
 			l.drift.hear(int32(e.lead), func() time.Duration { return ageAt(l.nowMs(), e.seen.heardMs) })
+			l.aftermath.noteReading(int32(e.lead), l.shard.Clock())
 		}
 	case eventRecovered:
 		if id := pop(&l.recoveries); id != Nobody {

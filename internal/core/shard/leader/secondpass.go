@@ -35,6 +35,15 @@ func (s SecondPass) Ready(now time.Duration) (ready []passes.Pass, dropped []byt
 	return s.l.searches.passes.ready(shard.Passes, shard.Held.First(), now), shard.Passes.DroppedPrefixes(shard.Clock())
 }
 
+// NotAwaitingBacklog leaves out the ready passes that should wait for the readings which are still in the spools.
+// They wait for half of the history's reach at most, so that their reports are still there.
+func (s SecondPass) NotAwaitingBacklog(now, reach time.Duration, ready []passes.Pass) []passes.Pass {
+	if !s.l.aftermath.awaitsBacklog(now+s.l.skew, reach/2) {
+		return ready
+	}
+	return slices.DeleteFunc(ready, func(p passes.Pass) bool { return p.Cause == passes.LateCopies && p.ForAll })
+}
+
 // OweSweep notes that keys have come for some addresses, or for all if none is given. It returns a mark for Stored.
 func (s SecondPass) OweSweep(addrs []frame.NwkAddr) (mark uint64) {
 	if s.l.level().Has(levels.SecondPass) && !s.l.shard.Sealed() {

@@ -41,12 +41,13 @@ type term struct {
 
 	// room charges a damaged copy for as long as it could be held, however soon it is explained.
 	// Otherwise a station could tell from what is refused whether its copies had matched their meters' history.
-	room     admit.Window
-	recent   recent
-	homes    homes
-	drift    drift
-	troubled troubled
-	hearings []earshot.Hearing // of which Earshot has yet to learn
+	room      admit.Window
+	recent    recent
+	homes     homes
+	drift     drift
+	aftermath aftermath
+	troubled  troubled
+	hearings  []earshot.Hearing // of which Earshot has yet to learn
 
 	// Scratch for one address's meters.
 	proofs []entry.Proof // with no counter

@@ -49,7 +49,7 @@ type Pass struct {
 	Cause Cause
 	// Addrs are those of the new keys, and sorted once it has begun. They never change after that.
 	Addrs []frame.NwkAddr
-	// ForAll says that there were too many to list.
+	// ForAll says that there were too many to list. A pass for LateCopies is then for the live ones between them too.
 	ForAll bool
 	// From is the position of the first of the LateCopies.
 	From uint64
@@ -102,6 +102,9 @@ func (v *View) LastID() uint64 { return v.lastID }
 
 // MayBegin reports whether Begin has work.
 func (v *View) MayBegin() bool { return v.mayBegin(NewKeys) || v.mayBegin(LateCopies) }
+
+// GathersAll reports whether NoteSpoilt is still in force.
+func (v *View) GathersAll() bool { return v.open[LateCopies].ForAll }
 
 // MaySweep reports whether BeginSweep has.
 func (v *View) MaySweep() bool { return v.mayBegin(Sweep) }
@@ -160,6 +163,12 @@ func (q *Queue) NoteLate(position uint64) {
 	if p := &q.open[LateCopies]; !p.owed() {
 		p.Cause, p.From = LateCopies, position
 	}
+}
+
+// NoteSpoilt says that all reports which stay unexplained are worth another search, from a position on until their pass begins.
+func (q *Queue) NoteSpoilt(position uint64) {
+	q.NoteLate(position)
+	q.open[LateCopies].ForAll = true
 }
 
 // Ends are the position of a shard's next verdict, and the numbers of its oldest held copy and of its next.

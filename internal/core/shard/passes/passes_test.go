@@ -47,8 +47,8 @@ func TestAllThatIsNotedGetsAPassThroughImagesAndSplits(t *testing.T) {
 				q.NoteSweep([]frame.NwkAddr{frame.NwkAddr(addr)})
 				debts, verdicts = append(debts, debt{Sweep, addr, verdicts, depth}), verdicts+1
 			},
-			"late": func(*rapid.T) {
-				q.NoteLate(verdicts)
+			"late": func(t *rapid.T) {
+				rapid.SampledFrom([]func(uint64){q.NoteLate, q.NoteSpoilt}).Draw(t, "note")(verdicts)
 				debts, verdicts = append(debts, debt{LateCopies, 0, verdicts, depth}), verdicts+3
 			},
 			"begin":  func(*rapid.T) { q.Begin(verdicts) },

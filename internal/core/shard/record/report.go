@@ -203,7 +203,7 @@ func (r Report) DoubtTime() { r[1] |= timeUncertain }
 func (r Report) dataRate() uint8 { return r[2] }
 
 // Late reports whether it is damaged, and has waited at its station for so long that it may miss its siblings. A leader
-// marks others so too, to give them a second pass, and the first source of what such a pass has rebuilt.
+// also marks the first source of what a second pass has rebuilt.
 func (r Report) Late() bool { return r[1]&late != 0 }
 
 // MarkLate makes it so.
