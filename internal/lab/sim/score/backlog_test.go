@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -127,7 +128,7 @@ func (o outage) play(t *testing.T, meters int, live bool) (f figures) {
 	slices.SortStableFunc(late, func(a, b uint64) int { return cmp.Compare(r.offers[a].line.At, r.offers[b].line.At) })
 	for _, id := range late { // the second pass
 		stored, shard := n.stored(r.report(id), stationEUI(&r.offers[id].copy.Station))
-		for stored.MarkLate(); !shard.leader.SecondPass().Offer(n.now, stored, 0); {
+		for stored.MarkLate(); !shard.leader.SecondPass().Offer(n.now, stored, record.Age{}); {
 			n.waitUntil(n.now + time.Second)
 		}
 		n.commit(shard)
