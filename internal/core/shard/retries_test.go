@@ -74,6 +74,12 @@ func TestRetriesAreToldFromLaggingCopies(t *testing.T) {
 		"a retry on the same channel":         {[]airing{{station: 1}, {station: 1, sent: 4 * s}}, 1, 0},
 		"two retries, each with two copies":   {[]airing{{station: 1}, {1, 4 * s, 0, 1, false}, {2, 4 * s, 2 * s, 1, false}, {2, 8 * s, 0, 2, false}, {1, 8 * s, 0, 2, false}}, 2, 0},
 		"a first copy that lags to its retry": {[]airing{{station: 1, lag: 3 * s}, {2, 4 * s, 0, 1, false}, {1, 4 * s, 3 * s, 1, false}}, 1, 0},
+		"a retry soon after a lagging copy":   {[]airing{{station: 1, lag: 3 * s}, {station: 1, sent: 4 * s}}, 1, 0},
+		"the same at another station":         {[]airing{{station: 1, lag: 3 * s}, {station: 2, sent: 4 * s, channel: 1}}, 1, 0},
+		"first copies behind their retry":     {[]airing{{station: 1, lag: 2 * s}, {2, 3 * s, 0, 1, false}, {station: 3, lag: 4 * s}, {station: 2, lag: 5 * s}}, 1, 0},
+		"a ghost that lags":                   {[]airing{{station: 1}, {2, 0, 2 * s, 1, false}, {2, 0, 2 * s, 0, false}, {station: 3, lag: 3 * s}}, 0, 0},
+		"a ghost that gives the reading":      {[]airing{{station: 1, channel: 1}, {station: 1}, {station: 2, lag: 2 * s}}, 0, 0},
+		"a ghost of a retry":                  {[]airing{{station: 1}, {1, 4 * s, 0, 1, false}, {1, 4 * s, 0, 0, false}}, 1, 0},
 	} {
 		for _, between := range []time.Duration{0, time.Minute} { // by then a saving has been counted, and must be taken back
 			r, m := newRig(t), confirmedMeter()

@@ -17,8 +17,6 @@ const (
 	// A shard that is too busy to watch for so long makes do with longestPause.
 	longestPause = 5 * time.Second
 	savedAfter   = 2 * longestPause
-	// apartMs is less than any such pause, even if the earlier report lagged.
-	apartMs = 1500
 
 	// The figures of Retries' accounts.
 	retriesHeardAt, retriesSavedAt, lateAnswersAt, airtimeSavedAt = deliveredAt, rescuedAt, lostAt, airtimeAt
@@ -27,15 +25,16 @@ const (
 // watch is a confirmed reading, with the latest of its transmissions.
 //
 //	 0 session id (8)   16 station (8)   28 frequency (4)       56 air time, µs (4)
-//	 8 counter (4)      24 type (2)      32 clock (8)           60 saving (4)
-//	12 Unix ms (4)      26 day (2)       40 receptions (4 × 4)
+//	 8 counter (4)      24 type (2)      32 clock (8)           60 saving (1), what channels show (1)
+//	12 Unix ms (4)      26 day (2)       40 receptions (4 × 4)  62 former channel (2)
 //
-// The receptions are those of that transmission's first copies, followed by zeros.
+// The receptions are those of that transmission's first stations, followed by zeros.
 type watch []byte
 
 const (
-	watchBytes, savingAt        = 64, 60
-	receptionsAt, receptionsEnd = 40, 56
+	watchBytes, savingAt              = 64, 60
+	receptionsAt, receptionsEnd       = 40, 56
+	frequencyAt, channelsAt, formerAt = 28, 61, 62
 	// A reading saves a retry if it was rebuilt promptly, and neither a clean copy nor a repeat is heard.
 	savesNone, maySave, hasSaved = 1, 2, 3
 )
@@ -45,46 +44,6 @@ func (w watch) fcnt() uint32         { return note(w).first() }
 func (w watch) origin() origin       { return note(w).origin() }
 func (w watch) clock() time.Duration { return note(w).clock() }
 func (w watch) airtime() uint64      { return uint64(le.Uint32(w[56:])) }
-
-// A reception is a hash of its station, above the top 12 bits of its tmst, and is never 0.
-// That rounds tmst to a second, since one gateway can report a transmission twice, a few microseconds apart.
-type reception uint32
-
-func receptionOf(r record.Report) reception {
-	return reception(max(uint32(codec.Mix(r.Station())>>44), 1)<<12 | r.Tmst()>>20)
-}
-
-func (r reception) station() uint32 { return uint32(r >> 12) }
-
-// begin makes a report the first of the latest transmission.
-func (w watch) begin(r record.Report) {
-	le.PutUint32(w[12:], uint32(r.UnixMs()))
-	le.PutUint32(w[28:], r.Frequency())
-	clear(w[receptionsAt:receptionsEnd])
-	le.PutUint32(w[receptionsAt:], uint32(receptionOf(r)))
-}
-
-// hear reports whether a copy is of a new transmission. Time alone cannot tell, since a backhaul may hold a copy up for seconds.
-// But a meter changes its channel, and no station receives one transmission at two moments.
-func (w watch) hear(r record.Report) (isNew bool) {
-	heard, sameStation, free := receptionOf(r), false, w[receptionsAt:receptionsEnd]
-	for ; len(free) > 0 && le.Uint32(free) != 0; free = free[4:] {
-		known := reception(le.Uint32(free))
-		if known == heard {
-			return false
-		}
-		sameStation = sameStation || known.station() == heard.station()
-	}
-	later, sameChannel := int32(uint32(r.UnixMs())-le.Uint32(w[12:])) >= apartMs, r.Frequency() == le.Uint32(w[28:])
-	if later && (!sameChannel || sameStation) {
-		w.begin(r)
-		return true
-	}
-	if sameChannel && len(free) > 0 {
-		le.PutUint32(free, uint32(heard))
-	}
-	return false
-}
 
 // Retries counts what confirmed meters send again, and what they are spared, from the fifth level on.
 // Only the newest watches can change a figure, so a sealed shard keeps all its figures, and its children begin with none.
@@ -138,13 +97,19 @@ func (rs *Retries) Heard(session uint64, fcnt uint32, r record.Report, clean boo
 	if w == nil {
 		return
 	}
-	isNew := w.hear(r)
-	if isNew {
+	switch w.hear(r) {
+	case newRetry:
 		for _, a := range rs.open(w.origin()) {
 			a.add(retriesHeardAt, 1)
 		}
-	} else if !clean {
-		return
+	case falseRetry:
+		for _, a := range rs.open(w.origin()) {
+			a.sub(retriesHeardAt, 1)
+		}
+	case noRetry:
+		if !clean {
+			return
+		}
 	}
 	if w[savingAt] == hasSaved {
 		for _, a := range rs.open(w.origin()) {
