@@ -36,7 +36,7 @@ type gateways struct {
 	all             []*gateway
 	stop            context.CancelFunc
 	agents          sync.WaitGroup
-	downlinks, late atomic.Int64
+	downlinks, late atomic.Uint64
 }
 
 type gateway struct {

@@ -120,7 +120,8 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 	defer forwarders.close()
 
 	var accountsBefore *api.Tally
-	traffic.Log = meters.withRetries(traffic.Log)
+	var feedsBefore feedEnds
+	traffic.Log = meters.withRetries(traffic.Log, c.Stations)
 	played, err := play.Run(ctx, play.Config{
 		Traffic: traffic, Local: cluster, Auditor: gateways.auditor, Sink: gateways, KillAt: c.KillAt,
 		Before: func(ctx context.Context, registered *sim.Fleet) error {
@@ -132,6 +133,9 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 				return err
 			}
 			if accountsBefore, err = tally(ctx, admin); err != nil {
+				return err
+			}
+			if feedsBefore, err = findFeedEnds(ctx, admin); err != nil {
 				return err
 			}
 			return forwarders.start(ctx, c, cluster, server.address)
@@ -154,8 +158,12 @@ func (c *cli) run(ctx context.Context) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &result{Result: played, Answers: sumUp(meters, shardmap.Of(topology), c.Duration)}
-	r.Answers.Downlinks, r.Answers.LateDownlinks = gateways.downlinks.Load(), gateways.late.Load()
+	shards := shardmap.Of(topology)
+	if err := meters.trace(ctx, admin, shards, feedsBefore); err != nil {
+		return nil, err
+	}
+	r := &result{Result: played, Answers: sumUp(meters, shards, c.Duration)}
+	r.Answers.Downlinks, r.Answers.True.LateAnswers = gateways.downlinks.Load(), gateways.late.Load()
 	if r.Answers.Reported, err = reported(ctx, admin, accountsBefore); err != nil {
 		return nil, err
 	}

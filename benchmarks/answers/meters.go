@@ -40,13 +40,18 @@ type reading struct {
 }
 
 type attempt struct {
-	at     time.Duration
-	copies []sim.Copy // whose lags include the backhaul
+	at          time.Duration
+	frequencyHz uint32
+	copies      []sim.Copy // whose lags include the backhaul
 
 	first    *sim.Copy // to reach the server
 	arrived  time.Duration
 	bestRSSI float32 // of the copies that the server chose from
 	answered window
+
+	// The cluster's feeds say these.
+	gaveReading bool
+	matchedAt   []uint64 // stations
 }
 
 // find returns the attempt that a gateway heard at some reading of its counter.
@@ -80,14 +85,15 @@ func (m *meters) now() time.Duration {
 }
 
 // withRetries yields a log just ahead of its time, so that it can add what unanswered meters send again.
-func (m *meters) withRetries(log iter.Seq[sim.Transmission]) iter.Seq[sim.Transmission] {
+func (m *meters) withRetries(log iter.Seq[sim.Transmission], stations int) iter.Seq[sim.Transmission] {
 	const step, ahead = 2 * time.Millisecond, 200 * time.Millisecond
 	return func(yield func(sim.Transmission) bool) {
 		next, stop := iter.Pull(log)
 		defer stop()
 		planned := map[time.Duration][]sim.Transmission{} // by step
 		fresh, more := next()
-		for began, at := time.Now(), time.Duration(0); more || len(planned) > 0; at += step {
+		var at time.Duration
+		for began := time.Now(); more || len(planned) > 0; at += step {
 			time.Sleep(at - ahead - time.Since(began))
 			due := []sim.Transmission{{At: at, Noise: true}} // which nobody hears, and keeps the player's batches short
 			for _, t := range planned[at] {
@@ -109,7 +115,20 @@ func (m *meters) withRetries(log iter.Seq[sim.Transmission]) iter.Seq[sim.Transm
 				}
 			}
 		}
+		yield(heardByAll(at+lastRefusalWithin, stations))
 	}
+}
+
+// lastRefusalWithin of the last chance of a retry, every late downlink has been refused.
+const lastRefusalWithin = 2 * time.Second
+
+// heardByAll is noise that ends a run. An agent tells of late answers with its next report, which a real one always has.
+func heardByAll(at time.Duration, stations int) sim.Transmission {
+	t := sim.Transmission{At: at, Noise: true, FreqHz: 868_100_000, SF: 7}
+	for station := range uint32(stations) {
+		t.Copies = append(t.Copies, sim.Copy{Station: station, RSSI: -100})
+	}
+	return t
 }
 
 // send records a transmission, and reports whether its meter would try again.
@@ -128,7 +147,7 @@ func (m *meters) send(t sim.Transmission) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.attempts = append(r.attempts, &attempt{at: t.At, copies: t.Copies})
+	r.attempts = append(r.attempts, &attempt{at: t.At, frequencyHz: t.FreqHz, copies: t.Copies})
 	return r.confirmed && len(r.attempts) < mostAttempts
 }
 

@@ -1,16 +1,12 @@
 package main
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 // A copy lags if its station holds it up for longer than this, on top of the backhaul.
@@ -37,37 +33,12 @@ type answers struct {
 
 	SentPerReading          float64 `json:"sent_per_reading"`
 	SentPerConfirmedReading float64 `json:"sent_per_confirmed_reading"`
-	Retries                 int     `json:"retries"`
-	RetriesAfterDelivery    int     `json:"retries_after_delivery"`
-	RetriesSaved            int     `json:"retries_saved"`
-	Downlinks               int64   `json:"downlinks"`
-	LateDownlinks           int64   `json:"late_downlinks"`
+	Retries                 retries `json:"retries"`
+	Downlinks               uint64  `json:"downlinks"`
 	ForwarderCores          float64 `json:"forwarder_cores"`
 
+	True     counts `json:"true"`
 	Reported counts `json:"reported"`
-}
-
-// counts are the cluster's own, as `reweave report` gives them.
-type counts struct {
-	RetriesHeard uint64 `json:"retries_heard"`
-	RetriesSaved uint64 `json:"retries_saved"`
-	LateAnswers  uint64 `json:"late_answers"`
-}
-
-func tally(ctx context.Context, admin *client.Client) (*api.Tally, error) {
-	accounts, err := admin.GetAccounts(ctx, &api.AccountsRequest{})
-	sum := new(api.Tally)
-	for _, day := range accounts.GetDays() {
-		sum.Add(day.Tally)
-	}
-	return sum, err
-}
-
-func reported(ctx context.Context, admin *client.Client, before *api.Tally) (counts, error) {
-	const savedWithin = 11 * time.Second
-	loop.Sleep(ctx, loop.System, savedWithin)
-	t, err := tally(ctx, admin)
-	return counts{t.RetriesHeard - before.RetriesHeard, t.RetriesSaved - before.RetriesSaved, t.LateAnswers - before.LateAnswers}, err
 }
 
 // percentiles are the 50th, the 99th and the greatest.
@@ -117,12 +88,10 @@ func sumUp(m *meters, shards *shardmap.Map, duration time.Duration) (sum answers
 		sent.part, sent.whole = sent.part+len(r.attempts), sent.whole+min(len(reached), 1)
 		if r.confirmed {
 			sentConfirmed.part, sentConfirmed.whole = sentConfirmed.part+len(r.attempts), sentConfirmed.whole+min(len(reached), 1)
-			sum.Confirmed, sum.Retries = sum.Confirmed+1, sum.Retries+len(r.attempts)-1
-			if len(reached) > 0 {
-				after := r.attempts[slices.Index(r.attempts, reached[0]):]
-				if sum.RetriesAfterDelivery += len(after) - 1; len(after) == 1 && !slices.ContainsFunc(after[0].copies, sim.Copy.Clean) {
-					sum.RetriesSaved++
-				}
+			sum.Confirmed++
+			sum.Retries.add(r)
+			if len(reached) > 0 && reached[0] == r.attempts[len(r.attempts)-1] && !slices.ContainsFunc(reached[0].copies, sim.Copy.Clean) {
+				sum.True.RetriesSaved++
 			}
 		}
 		for _, a := range reached {
@@ -149,6 +118,7 @@ func sumUp(m *meters, shards *shardmap.Map, duration time.Duration) (sum answers
 		}
 		r.mu.Unlock()
 	}
+	sum.True.RetriesHeard = sum.Retries.Heard
 	sum.CleanMs, sum.RepairedMs, sum.UnconfirmedMs = percentilesOf(clean), percentilesOf(repaired), percentilesOf(unconfirmed)
 	sum.RX1OfPrompt, sum.RX1, sum.RX2, sum.BestGateway = prompt.value(), inRX1.value(), inRX2.value(), best.value()
 	sum.SentPerReading, sum.SentPerConfirmedReading = sent.value(), sentConfirmed.value()
