@@ -45,6 +45,10 @@ type outbound struct {
 }
 
 func (s *Server) push(next dispatch, now time.Time) {
+	rxpks := make([]string, 0, 8)
+	for _, c := range next.copies { // before the lock, for which the pusher waits
+		rxpks = append(rxpks, semtech.RXPKOf(next.phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report))
+	}
 	s.fates.Lock()
 	defer s.fates.Unlock()
 	if next.delivery == nil { // if a retransmission has no answer when it expires, the meter tries again
@@ -54,8 +58,8 @@ func (s *Server) push(next dispatch, now time.Time) {
 	if next.item != nil {
 		d.adopt(next.item, next.gathered, now)
 	}
-	for _, c := range next.copies {
-		rxpk := semtech.RXPKOf(next.phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report)
+	for i, c := range next.copies {
+		rxpk := rxpks[i]
 		if !slices.ContainsFunc(d.copies, func(f *outbound) bool { return f.gateway == c.station && f.rxpk == rxpk }) {
 			d.pushCopy(c.station, rxpk)
 		}

@@ -17,6 +17,8 @@ const (
 	lookUpAfter, lookUpEvery = 2 * time.Second, 10 * time.Second
 	// A NAT may hold on to a dead path for as long as its port is in use. So a datagram goes from a new port if an answer has been owed for so long.
 	newPortAfter = 20 * time.Second
+	// answersBytes of buffer hold the answers to a wide window. Each that is lost has its frames sent twice.
+	answersBytes = 2 << 20
 	// probeToken is that of the empty datagrams which only ask for a sign of life.
 	probeToken = 0
 )
@@ -129,9 +131,9 @@ func (l *Link) tryRivals(now time.Time) {
 	}
 	if others := l.server.others(); len(others) > 0 {
 		l.roundsLeft--
-		l.write(probe(l.gateway), l.server.current)
+		write(l.socket, probe(l.gateway), l.server.current)
 		for _, address := range others {
-			l.write(probe(l.gateway), address)
+			write(l.socket, probe(l.gateway), address)
 		}
 	}
 }
@@ -147,11 +149,18 @@ func (l *Link) sendAgain() {
 // Send sends a datagram, or loses it as the network might.
 func (l *Link) Send(d Datagram) { l.send(d, time.Now()) }
 
+// send writes without mu, which would keep a busy link's answers from being read.
 func (l *Link) send(d Datagram, now time.Time) {
+	socket, to := l.prepare(d, now)
+	write(socket, d, to)
+}
+
+// prepare notes a datagram, and says where it goes.
+func (l *Link) prepare(d Datagram, now time.Time) (*net.UDPConn, netip.AddrPort) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed {
-		return
+		return nil, netip.AddrPort{}
 	}
 	if d.Kind != TxAck { // which gets no answer
 		if l.socket == nil || min(l.server.silence(now), now.Sub(l.openedAt)) >= newPortAfter {
@@ -164,21 +173,22 @@ func (l *Link) send(d Datagram, now time.Time) {
 		l.server.asked(now)
 		l.trips.sent(d.Token, now)
 	}
-	l.write(d, l.server.current)
+	return l.socket, l.server.current
 }
 
-// write needs mu, as does open.
-func (l *Link) write(d Datagram, to netip.AddrPort) {
-	if l.socket != nil && to.IsValid() {
-		_, _ = l.socket.WriteToUDPAddrPort(d.Bytes(), to) // a failure is one more way of getting no answer
+func write(socket *net.UDPConn, d Datagram, to netip.AddrPort) {
+	if socket != nil && to.IsValid() {
+		_, _ = socket.WriteToUDPAddrPort(d.Bytes(), to) // a failure is one more way of getting no answer
 	}
 }
 
+// open needs mu.
 func (l *Link) open(now time.Time) {
 	socket, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return // the next datagram tries again, and the caller reports the silence
 	}
+	_ = socket.SetReadBuffer(answersBytes) // the system may give less
 	if l.former != nil {
 		l.former.Close()
 	}

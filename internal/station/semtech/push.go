@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -66,13 +65,19 @@ func ParsePush(json []byte) (Push, error) {
 
 // PushJSON joins rxpk objects and a status object into a PushData's JSON.
 // Either may be empty.
-func PushJSON(rxpks []string, stat string) []byte {
-	var members []string
+func PushJSON(rxpks []string, stat string) []byte { return appendPushJSON(nil, rxpks, stat) }
+
+func appendPushJSON(b []byte, rxpks []string, stat string) []byte {
+	b = append(b, '{')
+	beforeRXPK, beforeStat := `"rxpk":[`, `"stat":`
+	for _, rxpk := range rxpks {
+		b, beforeRXPK = append(append(b, beforeRXPK...), rxpk...), ","
+	}
 	if len(rxpks) > 0 {
-		members = append(members, `"rxpk":[`+strings.Join(rxpks, ",")+"]")
+		b, beforeStat = append(b, ']'), `,"stat":`
 	}
 	if stat != "" {
-		members = append(members, `"stat":`+stat)
+		b = append(append(b, beforeStat...), stat...)
 	}
-	return []byte("{" + strings.Join(members, ",") + "}")
+	return append(b, '}')
 }

@@ -166,3 +166,19 @@ func BenchmarkParsePush(b *testing.B) {
 		}
 	}
 }
+
+func FuzzWhatIsWrittenAsUsualHasUsualMembers(f *testing.F) {
+	written := RXPK(&api.Report{Frame: []byte{1}, DataRate: 9, RssiDbm: -90})
+	if !isWrittenAsUsual(written) {
+		f.Errorf("%s has to be parsed", written)
+	}
+	for _, change := range [][2]string{{"", ""}, {"4/5", "4/6"}, {"SF9", "SF4"}, {"AQ", "A_"}, {`"modu"`, `"a":{"modu"`}} {
+		f.Add(strings.Replace(written, change[0], change[1], 1) + strings.Repeat("}", strings.Count(change[1], "{")))
+	}
+	f.Fuzz(func(t *testing.T, rxpk string) {
+		mayRepeatAName := max(strings.Count(rxpk, `"datr"`), strings.Count(rxpk, `"codr"`), strings.Count(rxpk, `"data"`)) > 1 || strings.Contains(rxpk, `\u`)
+		if json.Valid([]byte(rxpk)) && !mayRepeatAName && isWrittenAsUsual(rxpk) && !hasUsualMembers(rxpk) {
+			t.Error("it passed for usual")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package semtech
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -12,15 +13,15 @@ import (
 )
 
 const (
-	// window is few enough datagrams to fit a default socket buffer at the server.
-	window = 64
-	// gatewayWindow keeps one gateway from taking all of that.
+	// gatewayWindow keeps one gateway from taking all of the window.
 	gatewayWindow = 8
 	// datagramBytes of rxpk objects fit one packet on any path.
 	datagramBytes = 1200
 	// The Things Stack drops a gateway's datagrams beyond ten in 10 ms. This
 	// leaves half of that to the gateway's live traffic.
 	gatewaySpacing = 2 * time.Millisecond
+	// fillEvery is how often gateways in line get a turn, if no answer or frame brings one.
+	fillEvery = time.Millisecond
 	// After quickTries, a datagram is sent again every slowResend.
 	quickTries = 3
 	slowResend = 2 * time.Second
@@ -36,7 +37,9 @@ const (
 	maxSuspects = 64
 	// askAhead frames behind one that is not ready are asked too.
 	askAhead = 1024
-	tokens   = 1<<16 - 1
+	// acksWaiting may queue for the pusher's goroutine while it sends.
+	acksWaiting = 1024
+	tokens      = 1<<16 - 1
 )
 
 // Outbound is a frame on its way through a Pusher, which calls its methods on
@@ -98,9 +101,9 @@ type Pusher struct {
 	unanswered map[uint16]*flight
 	token      uint16
 	oddNote    rate.Sometimes
-	// Datagrams are numbered as they are first sent. Those up to passed have left
-	// the server's buffer, since they or later ones are answered or overdue.
-	sent, passed uint64
+	window     window
+	rxpks      []string // scratch, as is the next
+	json       []byte
 }
 
 type queued struct {
@@ -159,7 +162,7 @@ func (p *Pusher) setReady(d *flight, ready bool) {
 // NewPusher starts a pusher. Close it after use.
 func NewPusher(config PusherConfig) *Pusher {
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Pusher{PusherConfig: config, welcome: config.ProbeAs, stop: stop, done: make(chan struct{}), acks: make(chan uint16, window), wake: make(chan struct{}, 1),
+	p := &Pusher{PusherConfig: config, welcome: config.ProbeAs, stop: stop, done: make(chan struct{}), acks: make(chan uint16, acksWaiting), wake: make(chan struct{}, 1),
 		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}, oddNote: rate.Sometimes{Interval: time.Minute}}
 	p.lastAck.Store(new(time.Time))
 	p.link = Dial(ctx, ByName(config.Address), config.Log, Listener{Receive: func(d Datagram) {
@@ -236,7 +239,7 @@ func (p *Pusher) run(ctx context.Context) {
 		p.fill(now)
 		switch {
 		case len(p.ready) > 0:
-			timer.Reset(gatewaySpacing)
+			timer.Reset(fillEvery)
 		case len(p.unanswered) > 0:
 			timer.Reset(reviewEvery)
 		}
@@ -286,7 +289,7 @@ func (p *Pusher) consider(g *gateway) {
 
 // fill gives each gateway in line a turn, while the window has room.
 func (p *Pusher) fill(now time.Time) {
-	for turns := len(p.ready); turns > 0 && p.sent-p.passed < window && len(p.unanswered) < tokens; turns-- {
+	for turns := len(p.ready); turns > 0 && p.window.hasRoom(now) && len(p.unanswered) < tokens; turns-- {
 		g := p.ready[0]
 		p.ready, g.isReady = p.ready[1:], false
 		if g.canSend() && now.Sub(g.sentAt) >= gatewaySpacing {
@@ -325,8 +328,7 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 		}
 	}
 	if !g.late { // or else gateways that get no answers could fill the window
-		p.sent++
-		d.number = p.sent
+		d.number = p.window.enter(now)
 	}
 	g.inFlight++
 	p.enrol(d, now)
@@ -358,15 +360,14 @@ func (p *Pusher) enrol(d *flight, now time.Time) {
 }
 
 func (p *Pusher) send(d *flight, now time.Time) {
-	rxpks := make([]string, len(d.frames))
-	for i, f := range d.frames {
-		if rxpks[i] = f.stripped; f.stripped == "" {
-			rxpks[i] = f.RXPK()
-		}
+	p.rxpks = p.rxpks[:0]
+	for _, f := range d.frames {
+		p.rxpks = append(p.rxpks, cmp.Or(f.stripped, f.RXPK()))
 		f.Sent(now)
 	}
 	d.tries, d.sentAt, d.gateway.sentAt = d.tries+1, now, now
-	p.link.Send(Datagram{Version, d.token, PushData, d.gateway.eui, PushJSON(rxpks, "")})
+	p.json = appendPushJSON(p.json[:0], p.rxpks, "")
+	p.link.Send(Datagram{Version, d.token, PushData, d.gateway.eui, p.json})
 }
 
 func (p *Pusher) acked(token uint16) {
@@ -381,7 +382,11 @@ func (p *Pusher) acked(token uint16) {
 	p.mu.Lock()
 	p.welcome = d.gateway.eui
 	p.mu.Unlock()
-	p.passed, d.gateway.late, d.gateway.passOver = max(p.passed, d.number), false, 0
+	if d.tries == 1 && d.number > 0 {
+		p.window.measure(d.sentAt, time.Now())
+	}
+	p.window.pass(d.number)
+	d.gateway.late, d.gateway.passOver = false, 0
 	if d.firstAt.After(d.gateway.heardAt) {
 		d.gateway.heardAt = d.firstAt
 	}
@@ -416,13 +421,13 @@ func (p *Pusher) resendOverdue(now time.Time) {
 	}
 	slices.SortFunc(overdue, func(a, b *flight) int { return a.sentAt.Compare(b.sentAt) })
 	unwanted := func(f queued) bool { return !f.Wanted(now) }
-	room := window
+	room := leastWindow
 	for _, d := range overdue {
 		if room == 0 {
 			break
 		}
 		g := d.gateway
-		p.passed = max(p.passed, d.number)
+		p.window.pass(d.number)
 		if now.Sub(g.sentAt) < gatewaySpacing {
 			continue
 		}

@@ -79,7 +79,18 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 // IsUsual reports whether an rxpk may share a datagram with others. A server acknowledges a datagram that it can parse, and
 // drops all its frames if it cannot convert one. ChirpStack's Gateway Bridge does so for a data rate or a
 // coding rate that it does not know, and The Things Stack for another alphabet of base64.
-func IsUsual(rxpk string) bool {
+func IsUsual(rxpk string) bool { return isWrittenAsUsual(rxpk) || hasUsualMembers(rxpk) }
+
+// isWrittenAsUsual knows what RXPKOf and the stock forwarders write without parsing it, which took a third of a busy pusher's time.
+func isWrittenAsUsual(rxpk string) bool {
+	_, rest, _ := strings.Cut(rxpk, `,"datr":"`)
+	rate, rest, _ := strings.Cut(rest, `","codr":"4/5"`)
+	_, data, found := strings.Cut(rest, `,"data":"`)
+	_, isLoRa := dataRates[rate]
+	return found && isLoRa && !strings.Contains(rxpk[1:], "{") && !strings.ContainsAny(data, `-_\`)
+}
+
+func hasUsualMembers(rxpk string) bool {
 	_, isLoRa := dataRates[gjson.Get(rxpk, "datr").Str]
 	return isLoRa && gjson.Get(rxpk, "codr").Str == "4/5" && !strings.ContainsAny(gjson.Get(rxpk, "data").Str, "-_")
 }

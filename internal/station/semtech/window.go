@@ -1,0 +1,92 @@
+package semtech
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// leastWindow is few enough datagrams to fit a default socket buffer at the server, which holds 92.
+	leastWindow = 64
+	// queueFor is how much work a server may have waiting, if that is more. With less, each
+	// wait for a core at either end leaves a fast server idle.
+	queueFor = 3 * time.Millisecond
+	// Datagrams beyond leastWindow are spread over a round trip. Of the queue that is allowed, paceLead may go before their time,
+	// since timers are coarse, and paceGain more go in each round trip than the server has been seen to take. Together they fit its buffer.
+	paceLead, paceGain = 0.65, 0.75
+	// A rate is measured over a round trip, and at least over rateSpan. What is measured lasts one or two epochs.
+	rateSpan, epoch = 10 * time.Millisecond, 10 * time.Second
+)
+
+// window says how many datagrams may be unanswered: those that fill the path at the best rate that the server has lately
+// shown, and those that may wait in its buffer. It never looks for the limit by causing loss, since
+// a lost frame is overtaken by its meter's next, and the server then drops it. It has no clock of its own.
+type window struct {
+	// Datagrams are numbered as they are first sent. Those up to passed have left
+	// the server's buffer, since they or later ones are answered or overdue.
+	sent, passed uint64
+	pacedTo      time.Time
+
+	// path is the round trip with no queue, or 0 if that is unknown. It rises only after draining, or
+	// else a queue would pass for part of the path, and so grow without end.
+	path     time.Duration
+	draining bool
+
+	began           time.Time // the epoch
+	current, former measures
+
+	answers                int // since the one that came at countedAt
+	countedAt, countedSent time.Time
+}
+
+type measures struct {
+	bestRate  float64 // answers a second
+	leastTrip time.Duration
+}
+
+// parts returns how many datagrams fill the path, and how many more may wait at the server.
+func (w *window) parts() (inPath, queued float64) {
+	rate := max(w.current.bestRate, w.former.bestRate)
+	return rate * w.path.Seconds(), max(leastWindow, rate*queueFor.Seconds())
+}
+
+// timeFor returns how long some datagrams take at the pace.
+func (w *window) timeFor(datagrams float64) time.Duration {
+	inPath, queued := w.parts()
+	return time.Duration(float64(w.path) * datagrams / (inPath + paceGain*queued))
+}
+
+func (w *window) hasRoom(now time.Time) bool {
+	inFlight := float64(w.sent - w.passed)
+	inPath, queued := w.parts()
+	return !w.draining && (inFlight < leastWindow || inFlight < inPath+queued && w.pacedTo.Sub(now) <= w.timeFor(paceLead*queued))
+}
+
+// enter returns a new datagram's number.
+func (w *window) enter(now time.Time) uint64 {
+	w.pacedTo = now.Add(min(max(w.pacedTo.Sub(now), 0), w.timeFor(leastWindow)) + w.timeFor(1))
+	w.sent++
+	return w.sent
+}
+
+// pass is for a datagram that is answered or overdue.
+func (w *window) pass(number uint64) {
+	if w.passed = max(w.passed, number); w.draining && w.passed == w.sent {
+		w.draining, w.path = false, 0
+	}
+}
+
+// measure takes the answer to a datagram that was sent only once. It comes before pass.
+func (w *window) measure(sentAt, now time.Time) {
+	trip := now.Sub(sentAt)
+	w.path, w.current.leastTrip = min(cmp.Or(w.path, trip), trip), min(cmp.Or(w.current.leastTrip, trip), trip)
+	if w.answers++; now.Sub(w.countedAt) >= max(w.path, rateSpan) {
+		took := max(now.Sub(w.countedAt), sentAt.Sub(w.countedSent)) // since answers that were held up come in a rush
+		w.current.bestRate = max(w.current.bestRate, float64(w.answers)/took.Seconds())
+		w.answers, w.countedAt, w.countedSent = 0, now, sentAt
+	}
+	if now.Sub(w.began) >= epoch {
+		w.draining = w.sent-w.passed >= leastWindow && w.current.leastTrip > w.path+queueFor/2
+		w.began, w.current, w.former = now, measures{}, w.current
+	}
+}
