@@ -91,7 +91,7 @@ func (m *meters) trace(ctx context.Context, admin *client.Client, shards *shardm
 		admin.ReadReadings(ctx, client.ReadOptions{Cursors: from.readings, ToEnd: true}, func(b *api.ReadingBatch) error {
 			for _, r := range b.Readings {
 				for _, heard := range r.Receptions {
-					mark(b.Shard, r.DevEui, r.Fcnt, heard.Station, heard.Report, func(a *attempt) { a.gaveReading = true })
+					mark(b.Shard, r.DevEui, r.Fcnt, heard.Station, heard.Report, func(a *attempt) { a.gaveReading, a.matchedAt = true, append(a.matchedAt, heard.Station) })
 				}
 			}
 			return nil
