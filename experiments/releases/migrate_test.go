@@ -223,6 +223,7 @@ func (s *site) wantOtherBuildsRefused(commit string) {
 // startMigrated requires the earlier readings at their offsets. No credential is admitted, and no meter imported.
 func (s *site) startMigrated(before []placedReading) {
 	s.startNodes(s.this, "migrated", 101)
+	s.admin = s.path("prod", "admin.pem")
 	s.repeat(s.this, "status", "--nodes-only")
 	after := map[placedReading]bool{}
 	for _, r := range must(s.feed(s.this)) {
