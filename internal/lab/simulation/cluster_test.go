@@ -70,6 +70,8 @@ type shape struct {
 	lodgers bool
 	// leaps is the chance that hours or days pass before a fault, and echoes that a call on meters arrives a second time.
 	leaps, echoes float64
+	// newHolders is the chance that the subscription gets one before a fault.
+	newHolders float64
 
 	usualSync, pulse, deadAfter time.Duration
 	keepHistory, keepVote       time.Duration
@@ -149,7 +151,7 @@ func newCluster(seed uint64) *cluster {
 	c.shape = shape{
 		nodes: pick(c, 3, 3, 3, 4, 4, 6), size: topology.Replicas, diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2, otherLen: frame.DefaultReadingLen,
 		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second, keepHistory: time.Hour,
-		recentBytes: 4 << 20, waitingBytes: 8 << 20, compareEvery: 256,
+		recentBytes: 4 << 20, waitingBytes: 8 << 20, compareEvery: 256, newHolders: 0.3,
 	}
 	if seed%2 == 0 { // or else no run would be long enough for a demotion
 		c.keepVote = 5 * time.Second

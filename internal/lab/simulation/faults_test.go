@@ -176,7 +176,7 @@ func (c *cluster) drainNode(m *machine) {
 
 // churn has a few meters take new keys, which reach the cluster up to a while later, and others send once as they are imported. The subscription may get a new holder.
 func (c *cluster) churn(within time.Duration) {
-	if c.chance(0.3) {
+	if c.chance(c.newHolders) {
 		c.subscribe()
 	}
 	for range 1 + c.IntN(8) {

@@ -23,6 +23,14 @@ var mixes = map[string]mix{
 		steps: []string{"send", "send through a station that is offline", "are imported"},
 		shape: func(c *cluster) { c.cohortFrames = slices.Repeat([]int{60}, 12) },
 	},
+	"newcomers": {
+		steps: []string{"send", "are imported"},
+		shape: func(c *cluster) { c.cohortFrames, c.usualSync = slices.Repeat([]int{1}, 100), 100*ms },
+	},
+	"mistakes": {
+		steps: []string{"send", "are imported", "are imported with mistakes"},
+		shape: func(c *cluster) { c.cohortFrames, c.usualSync = slices.Repeat([]int{120}, 24), 100*ms },
+	},
 	"removals": {
 		steps: []string{"send", "are imported", "are removed"},
 		shape: func(c *cluster) { c.cohortFrames, c.usualSync = []int{2400, 2400}, 20*ms },
@@ -45,6 +53,11 @@ var mixes = map[string]mix{
 			c.sweeping = leader.Sweeping{After: 300 * ms, Sweep: 300 * ms, ArchiveAt: 16, Spare: 1}
 		},
 	},
+	"holders": {
+		faults: []string{"restarted"},
+		shape:  func(c *cluster) { c.newHolders, c.rate, c.logSizedFor, c.compareEvery = 1, 150, 128<<10, 4 },
+	},
+	"clocks":    {faults: []string{"wrong about the time of day"}, shape: func(c *cluster) { c.keepHistory = time.Hour }},
 	"blackouts": {episodes: []string{"the power fails again and again"}},
 	"relays":    {episodes: []string{"one node carries all from one majority to the next"}},
 }
