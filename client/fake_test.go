@@ -15,10 +15,14 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/pki"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	long.Overlap()
+	goleak.VerifyTestMain(m)
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {

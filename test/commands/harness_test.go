@@ -7,13 +7,10 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"flag"
 	"fmt"
-	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -33,10 +30,7 @@ var program string
 
 func TestMain(m *testing.M) {
 	program = must(clustertest.Build())
-	// These tests mostly wait, so more of them than there are cores may run at once.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(5, runtime.GOMAXPROCS(0)))); err != nil {
-		log.Panic(err)
-	}
+	long.Overlap()
 	m.Run()
 }
 

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/server/daybook"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -108,6 +109,7 @@ func TestEveryReadingThatASilentMeterOwesIsCounted(t *testing.T) {
 }
 
 func TestStationsDaysOutlastTheShardsBooksADiskAndTheSite(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
 	s := &site{T: t, ctx: t.Context(), work: t.TempDir()}
 	s.Cluster = clustertest.Start(t, localcluster.Config{Binary: program, Shards: 1})

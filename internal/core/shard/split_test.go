@@ -54,9 +54,6 @@ func (w *medley) request() {
 func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 	for seed := range *splits {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if seed >= 2 && testing.Short() {
-				t.Skip("left out by -short")
-			}
 			t.Parallel()
 			run(t, seed)
 		})

@@ -1,22 +1,34 @@
-// Package long marks the tests that `go test -short` leaves out.
+// Package long keeps long tests from holding up `go test -short`.
 package long
 
 import (
+	"cmp"
 	"flag"
+	"os"
+	"runtime"
+	"strconv"
 	"testing"
 )
 
 // Skip leaves a test out of the short suite. It is for scenarios of whole clusters that take seconds, and never for a unit test.
+// With REWEAVE_EVERY_TEST set, -short only makes tests smaller, and none is left out.
 func Skip(t testing.TB) {
 	t.Helper()
-	if testing.Short() {
+	if testing.Short() && os.Getenv("REWEAVE_EVERY_TEST") == "" {
 		t.Skip("left out by -short")
 	}
 }
 
-// Shorten lowers a count of seeds to so many in the short suite. It is for a TestMain.
-func Shorten(seeds *int, most int) {
+// Shorten lowers a count of seeds, or a sample's size, to so many in the short suite. It is for a TestMain.
+func Shorten[N cmp.Ordered](size *N, most N) {
 	if flag.Parse(); testing.Short() {
-		*seeds = min(*seeds, most)
+		*size = min(*size, most)
+	}
+}
+
+// Overlap lets more tests run at once than a small machine has cores. It is for the TestMain of tests that mostly wait.
+func Overlap() {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(5, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
 	}
 }

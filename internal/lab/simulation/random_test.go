@@ -89,7 +89,7 @@ func randomRuns(t *testing.T, play func(*cluster) error, alsoWanted ...string) {
 	t.Logf("no seed reached: %q", total.unseen(everyOutcome()...))
 	missed := total.unseen("node: crashes", "meter: rejoins", stationMoved, snapshotInstalled, spanInDoubt, "time: leaps", "operator: makes an upgrade final", shardSplit, searchedAgain, backupRestored)
 	missed = append(missed, total.unseen(alsoWanted...)...)
-	if *seeds >= 50 && !t.Failed() && (total.recovered == 0 || len(missed) > 0) {
+	if *seeds >= 50 && chosenMix == nil && !t.Failed() && (total.recovered == 0 || len(missed) > 0) {
 		t.Errorf("%d readings were recovered, and these never happened: %q", total.recovered, missed)
 	}
 }
@@ -126,6 +126,6 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(300)
 	hugepage.Prefer(runtime.GOMAXPROCS(0) * 256 << 20)
-	long.Shorten(seeds, 6)
+	long.Shorten(seeds, 3)
 	m.Run()
 }

@@ -137,6 +137,7 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	long.Skip(t)
 	forgetful := func(w *world) machine {
 		m := newToy(w).(*toy)
 		m.dedupOutsideLog = true

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -30,18 +31,20 @@ func lesson(meter uint64) *shard.Lesson {
 
 func noPeer(context.Context) ([]byte, error) { return nil, errors.New("no peer") }
 
-// live runs a historian for a few seconds, and reports whether it can then predict.
+// live runs a historian for a few simulated seconds, and reports whether it can then predict.
 func live(t *testing.T, cfg Config, lessons int) (h *Historian, predicts bool) {
 	cfg.Busy, cfg.Logger = func() bool { return false }, slog.New(slog.DiscardHandler)
-	h = New(cfg)
-	q := NewQueue(func(func(*shard.State)) bool { return false })
-	h.Attach(q)
-	for meter := range lessons {
-		q.Learn(lesson(uint64(meter)))
-	}
-	ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
-	defer stop()
-	h.Run(ctx)
+	synctest.Test(t, func(t *testing.T) {
+		h = New(cfg)
+		q := NewQueue(func(func(*shard.State)) bool { return false })
+		h.Attach(q)
+		for meter := range lessons {
+			q.Learn(lesson(uint64(meter)))
+		}
+		ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
+		defer stop()
+		h.Run(ctx)
+	})
 	return h, h.Models.For(kind, lesson(1).After) != nil
 }
 
