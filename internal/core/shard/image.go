@@ -84,6 +84,9 @@ func (p *parts) tables() table.Tables {
 	return all
 }
 
+// AddedBytes returns about how much a shard's table file must grow at its next checkpoint.
+func AddedBytes(s *State) uint64 { return uint64(s.tables().AddedBytes()) }
+
 // Capture returns the present state, sharing the tables' memory with it until
 // Release. There may be one image at a time.
 func (s *State) Capture() *Image { return s.capture() }

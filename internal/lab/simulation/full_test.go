@@ -64,15 +64,39 @@ func TestAFullDiskStandsInForALostNode(t *testing.T) {
 	}
 }
 
+// registerSilent adds 5,000 meters that never send. Each call needs another number.
+func (c *cluster) registerSilent(call uint64) (silent []*meter) {
+	for i := range uint64(5000) {
+		silent = append(silent, &meter{eui: 1<<32 + call<<16 + i, session: c.newSession()})
+	}
+	c.do("more meters", func() { c.register(silent...) })
+	return silent
+}
+
+// Only a checkpoint frees the log's room, so the log must leave room for all that the tables have gained.
+func TestTablesThatGrewWithoutACheckpointStillFitTheDisk(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 3, 128<<20 }, func(c *cluster) {
+		small := c.shrinkADisk()
+		small.readOnly, small.spoilt = dataDir+"/tables", true
+		var last []*meter
+		for call := range uint64(5) {
+			last = c.registerSilent(call)
+		}
+		c.await("a full disk", patience, func() bool {
+			c.do("the same meters", func() { c.register(last[:2000]...) })
+			return c.exhausted(small)
+		})
+		c.wait(2 * time.Second)
+		small.readOnly = ""
+		c.await("its return", patience, func() bool { return !c.exhausted(small) && small.ready() })
+	})
+}
+
 func TestADiskThatIsTooSmallForTheTablesSaysSo(t *testing.T) {
 	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.diskBytes, s.logSizedFor = 3, 1, 128<<20, 20<<20 }, func(c *cluster) {
 		small := c.shrinkADisk()
-		for call := range uint64(12) {
-			var silent []*meter
-			for i := range uint64(5000) {
-				silent = append(silent, &meter{eui: 1<<32 + call<<16 + i, session: c.newSession()})
-			}
-			c.do("more meters", func() { c.register(silent...) })
+		for call := range uint64(24) {
+			c.registerSilent(call)
 			c.wait(time.Second)
 		}
 		c.await("the alert", patience, func() bool {

@@ -42,7 +42,7 @@ func diskAlerts(set *Set) (alerts []string) {
 	for _, s := range shards {
 		sum, end := s.summary.Load(), s.Readings.End()
 		kept += aboutBytes(end-min(sum.needed, end), s.Readings.Bytes())
-		tables += s.tables.Bytes() + s.archiveBytes()
+		tables += s.tables.Bytes() + s.archiveBytes() + int64(sum.addedBytes)
 		for _, lag := range sum.lags {
 			behind[lag.Name] += end - min(lag.OldestNeeded, end)
 		}

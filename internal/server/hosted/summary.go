@@ -35,6 +35,7 @@ type summary struct {
 	commitWait  time.Duration // see term.commitWait
 	prefixes    repair.Prefixes
 	bytesToCome uint64 // see shard.BytesToCome
+	addedBytes  uint64 // see shard.AddedBytes
 	// overdue is the last survey of the silent meters, and surveying the next.
 	overdue, surveying *stats.Overdue
 	kept               kept.Summary
@@ -100,6 +101,7 @@ func (s *Shard) summarize() {
 		env.importingUntil.Store(int64(now.at + importLingers))
 	}
 	now.totals.Behind, now.bytesToCome = !now.current, shard.BytesToCome(s.state)
+	now.addedBytes = shard.AddedBytes(s.state)
 	now.looks, now.totals.AppKeyChanges = s.state.PayloadLooks(), s.state.AppKeyChanges()
 	env.pauses.recent(env.Process) // so that a pause is noticed when it ends
 	s.summarizeKept(now)

@@ -34,7 +34,7 @@ func tickLeaders(ctx context.Context, set *Set) {
 	})
 }
 
-// measureDisk counts as used what waits to be written, and the copy of a shard's tables that a
+// measureDisk counts as used what waits to be written, new rows of the tables too, and the copy of a shard's tables that a
 // checkpoint may need, but for what the spare holds. That is on top of the reserve, which a replica that catches up may overrun.
 func measureDisk(set *Set) error {
 	set.measuring.Lock()
@@ -42,7 +42,7 @@ func measureDisk(set *Set) error {
 	owed, tables := set.env.Host.Health().UnsyncedBytes, int64(0)
 	for _, s := range set.Shards() {
 		tables = max(tables, s.tables.Bytes()+s.archiveBytes())
-		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten()
+		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten() + s.summary.Load().addedBytes
 	}
 	set.env.copyBytes.Store(tables)
 	available, total, err := set.env.spare.Space(tables)

@@ -71,11 +71,14 @@ func (l *File) Limit(whole int64) int64 {
 	if l.retired || l.mark.Generation != 0 && l.damaged.Load() == l.mark.Generation || l.Keys.Outdated(l.sealedBy) {
 		return 0
 	}
-	if l.Filling != nil && l.Filling() {
-		return whole * 33 / 32
+	if l.Cramped() { // every shard may need a checkpoint before the log frees any room, and the disk's reserve is a sixteenth
+		return min(whole*33/32, l.Bytes()+whole/16)
 	}
 	return whole * 3 / 2
 }
+
+// Cramped reports whether room counts for more than the time that a copy takes.
+func (l *File) Cramped() bool { return l.Filling != nil && l.Filling() }
 
 // Retire says that the file holds something that must leave the disk, so the next part should begin a new one.
 func (l *File) Retire() { l.retired = true }

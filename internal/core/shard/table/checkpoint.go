@@ -12,6 +12,7 @@ import (
 type File interface {
 	Bytes() int64
 	Limit(whole int64) int64
+	Cramped() bool
 	Begin(write func(io.Writer) error) (tablefile.Mark, error)
 	Append(write func(io.Writer) error) (tablefile.Mark, error)
 	Read(mark tablefile.Mark, read func(io.Reader) error) error
@@ -57,6 +58,16 @@ func (ts Tables) Write(w io.Writer) error {
 	return views.Write(w)
 }
 
+// AddedBytes returns about how much the rows that no checkpoint has yet will add to a table file.
+func (ts Tables) AddedBytes() (total int64) {
+	for _, t := range ts {
+		if !t.stored.sparse { // a copy that is short of room saves more on the others than these take
+			total += max(0, int64(t.rows)-t.filedRows.Load()) * int64(t.stored.width)
+		}
+	}
+	return total
+}
+
 // Save brings a table file up to date, by a part that has one of its own for each table. Each
 // write goes through wrap's writer. Changes are compressed if packed, as from the second level on.
 func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (tablefile.Mark, error) {
@@ -75,8 +86,9 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (ta
 	store := to.Append
 	if !extends || grown > to.Limit(whole) {
 		store = to.Begin
+		compressed := extends || to.Cramped() // a growing fleet's copies are soon replaced, but must fit where the last did
 		for i := range parts {
-			parts[i] = part{compressed: extends} // a growing fleet's copies are soon replaced
+			parts[i] = part{compressed: compressed}
 		}
 	}
 	mark, err := store(func(file io.Writer) error {
@@ -92,6 +104,7 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (ta
 	}
 	for _, im := range ims {
 		im.saved() // even if this checkpoint fails, the next can build on them
+		im.of.filedRows.Store(int64(im.rows))
 	}
 	return mark, nil
 }
@@ -115,6 +128,7 @@ func (ts Tables) Load(from File, mark tablefile.Mark, packed bool) error {
 	}
 	for _, t := range ts {
 		t.loaded()
+		t.filedRows.Store(int64(t.rows))
 	}
 	ts.reindex()
 	ts.pack()

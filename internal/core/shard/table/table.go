@@ -41,6 +41,8 @@ type Table struct {
 	stored  Shape
 	changes changes // since the last image
 	unsaved unsaved
+	// filedRows is how many the table file has. Unlike unsaved, it may be read while there is an image.
+	filedRows atomic.Int64
 	// truncated says that rows were dropped since the last image.
 	truncated bool
 	// index is open-addressed and at most 4/5 full. A cell is 0, or a row plus
