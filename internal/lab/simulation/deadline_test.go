@@ -19,12 +19,18 @@ const spareLimit = timing.Deadline - 2*time.Second
 
 // timeVerdicts plays a script on three nodes, and holds every verdict to spareLimit, as a consumer sees it.
 func timeVerdicts(t *testing.T, script func(c *cluster)) {
+	t.Helper()
+	timeVerdictsOn(t, 25, 3, script)
+}
+
+// timeVerdictsOn does so for one seed in every so many.
+func timeVerdictsOn(t *testing.T, every, shards int, script func(c *cluster)) {
 	long.Skip(t)
 	t.Helper()
 	var mu sync.Mutex
 	var slowest []time.Duration
-	forSeeds(t, *seeds/25, func(c *cluster) error {
-		c.nodes, c.shards, c.damaged, c.diskBytes = 3, 3, 0.5, 256<<20
+	forSeeds(t, *seeds/every, func(c *cluster) error {
+		c.nodes, c.shards, c.damaged, c.diskBytes = 3, shards, 0.5, int64(shards)*256<<20/3
 		return c.run(func() {
 			c.wait(timing.Hold + c.upTo(time.Second))
 			script(c)
@@ -73,6 +79,26 @@ func TestDeadlineWhenASlowDiskBecomesNeeded(t *testing.T) {
 		slow.syncTime = 700 * ms
 		c.wait(c.upTo(15 * time.Second))
 		c.takeAway(c.other(slow), c.upTo(12*time.Second))
+	})
+}
+
+// Some seconds after an import, every shard stores the new addresses for its sweep. A vote must not wait behind all of those.
+func TestDeadlineWhenASlowDiskBecomesNeededAfterAnImport(t *testing.T) {
+	timeVerdictsOn(t, 100, 24, func(c *cluster) {
+		for call := range uint64(12) {
+			c.registerSilent(call)
+		}
+		slow := c.anyMachine()
+		lost := c.other(slow)
+		c.wait(time.Second)
+		slow.syncTime, slow.byteTime = 500*ms, 1500*time.Nanosecond
+		before := len(lost.life.entrySizes)
+		c.await("the call for sweeps", patience, func() bool {
+			return slices.ContainsFunc(lost.life.entrySizes[before:], func(size int) bool { return size > 32<<10 })
+		})
+		c.wait(time.Second)
+		c.takeAway(lost, timing.Deadline)
+		slow.byteTime = 0
 	})
 }
 

@@ -52,6 +52,8 @@ type machine struct {
 	// A sync takes syncTime, and nothing happens on the disk before hungUntil.
 	syncTime, hungUntil time.Duration
 	syncs               int
+	// byteTime is how long it takes to write each byte.
+	byteTime time.Duration
 	// busyUntil is the end of the last operation that it has begun.
 	busyUntil time.Duration
 	// readOnly is a folder that takes no writes, if any.
@@ -108,14 +110,14 @@ func (c *cluster) newMachine() *machine {
 
 func (c *cluster) machine(id uint32) *machine { return c.machines[id-1] }
 
-func (m *machine) delay(op fake.Op, _ int) (wait time.Duration) {
+func (m *machine) delay(op fake.Op, bytes int) (wait time.Duration) {
 	hung := max(0, m.hungUntil-m.c.Now())
 	switch op {
 	case fake.Sync:
 		m.syncs++
 		wait = hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
 	case fake.Write:
-		wait = hung
+		wait = hung + time.Duration(bytes)*m.byteTime
 	case fake.Read:
 		wait = hung + m.readTime
 	case fake.Delete:

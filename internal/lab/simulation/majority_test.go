@@ -77,5 +77,5 @@ func (m *machine) hasFault() bool {
 	}
 	return m.life == nil || !m.life.listening || m.life.Paused() || m.life.StepCost > 0 || cutFrom > c.tolerance() || c.delay[m.id] > 0 ||
 		c.Now() < m.hungUntil || m.syncTime != c.usualSync || m.readOnly != "" || m.refusing != "" || m.disk.Taken > 0 ||
-		m.deleteTime+m.readTime > 0 || m.undeletable+m.unreadable != ""
+		m.deleteTime+m.readTime+m.byteTime > 0 || m.undeletable+m.unreadable != ""
 }

@@ -26,6 +26,10 @@ import (
 // longestWait between two sweeps leaves them most of a day's history.
 const longestWait = 4 * time.Hour
 
+// notedPerSecond bounds the addresses that a node has the shards store, at 4 bytes each. Every shard stores the whole
+// list. All at once, that would put a slow disk seconds behind, and an election that needs that disk would wait as long.
+const notedPerSecond = 1 << 16
+
 var errNotStored = errors.New("a shard has not stored that it owes a sweep")
 
 // putOffSweeps keeps them to a tenth of the time where keys come all day. One that has begun goes on.
@@ -51,8 +55,22 @@ func (r *round) callForSweeps(ctx context.Context) error {
 	} else if len(addrs) == 0 { // a split has given them to the other child
 		return nil
 	}
+	var pause time.Duration
+	for shards := range slices.Chunk(r.Router.Map().Live(), max(1, notedPerSecond/max(1, len(addrs)))) {
+		if pause > 0 && !loop.Sleep(ctx, r.Process, pause) {
+			return ctx.Err()
+		}
+		if err := r.tellLeaders(ctx, shards, addrs); err != nil {
+			return err
+		}
+		pause = time.Duration(len(shards)*len(addrs)) * time.Second / notedPerSecond
+	}
+	return nil
+}
+
+func (r *round) tellLeaders(ctx context.Context, shards []int, addrs []uint32) error {
 	led := map[uint32][]uint32{}
-	for _, shard := range r.Router.Map().Live() {
+	for _, shard := range shards {
 		id := r.Router.Leader(shard).Node
 		led[id] = append(led[id], uint32(shard))
 	}
