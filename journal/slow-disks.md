@@ -187,3 +187,35 @@ snapshots, but a survivor that restarts reads all of it before it votes. Sending
 | By reasoning: a leader would hand over to a follower that had stored everything and applied little | A replica that replays says that it would rather not lead |
 
 The threshold in service is high on purpose. A follower that acknowledges without applying gives its leader no sign of overload.
+
+## The node's own chores in the way of a vote
+
+`TestSlowDiskBesideCrash/slow-first` once had verdicts of 12.0 s. The first guesses were repeated elections, and a slow node that led. Both were wrong.
+Two copies of the test on four cores gave 6.9 to 12.2 s in eight runs, of which two failed, and the worst had the same late reports as the first failure. No election was repeated for a vote that was being synced.
+A verdict needs four syncs in turn: the one under way, the vote, the term's first entry, and its own. A group that was handed over just before the crash needs a fifth, since the answer to its pre-vote waits for that term.
+What varied was how long a sync took. The log alone takes 0.17 s on that disk.
+
+**The call for sweeps.** In the worst run, the first two syncs had 13.1 and 8.7 MB and took 3.8 and 2.0 s, although the load writes 1.4 MB a second. Those bytes were `NoteSweep` steps.
+Some seconds after an import, a node tells every shard the new addresses, so a list of up to 256 KB was written 48 times at once. That it came by chance is by reading. A list of over 65,536 addresses is
+replaced by a few bytes that mean all, so the burst needs a round that has only a few of a node's 16 shards, as when the node was busy for a moment. Any import of some tens of thousands of meters would bring it every time.
+
+| option | outcome |
+|---|---|
+| Shorter lists in larger clusters | Not built. A sweep for all addresses repeats every failed trial |
+| Store the list as differences | Not built. It would only halve the burst, and change a frozen format |
+| A slow follower takes no entries while a second's worth is queued | Not built. It would bound any burst. But once it is needed it must skip, and snapshots on that disk cost more than the backlog |
+| **A node has the shards store 65,536 addresses a second in all** | Chosen. The longest list now takes a second for each shard, and one of a thousand addresses is told at once |
+
+**The roster.** With that change ten runs took 6.5 to 9.7 s, since syncs of under 1 MB still took 0.5 to 1.1 s. A log of every slow operation showed the roster being saved throughout the election.
+It was saved for each newcomer and every 10 s, past the gate of the feeds, and each save is two commits of the file system's journal. On a slow disk it is now saved once a minute.
+
+| two copies on four cores | runs | slowest verdict |
+|---|---|---|
+| Before | 8 | 6.9 to 12.2 s, with a median of 9.1 |
+| With the sweeps paced | 10 | 6.5 to 9.7 s, with a median of 7.4 |
+| The same, with nothing else on those cores | 4 | 6.5 to 7.1 s |
+| With the roster put off too, and nothing else on those cores | 10 | 5.7 to 7.7 s, with a median of 6.2 |
+
+A simulation shared the cores for part of the first two rows. `TestDeadlineWhenASlowDiskBecomesNeededAfterAnImport` stages the first cause on the fake clock. Before, 4 of 8 seeds took 9.7 to 11.8 s. Now 24 take at most 7.0 s.
+
+A feed's first write still makes its folders in one turn at the gate, which takes four syncs. And an import itself can outrun such a disk, which then counts as failed.

@@ -78,6 +78,8 @@ func (s *server) keepRoster(ctx context.Context) {
 			complaint.Do(func() { s.Logger.Warn("cannot store the roster; peers will supply it after a restart", "error", err) })
 		}
 	}
-	loop.Every(ctx, loop.System, time.Second, func() { keep(s.roster.SaveIfDue) })
+	loop.Every(ctx, loop.System, time.Second, func() {
+		keep(func(now time.Time) error { return s.roster.SaveIfDue(now, s.node.Load().DiskIsSlow()) })
+	})
 	keep(s.roster.Save)
 }

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/admin"
 	"fernmoor.example/reweave/internal/server/feedserver"
@@ -42,6 +43,12 @@ func (n *Node) Intake() *intake.Intake { return n.intake }
 
 // Mustered is closed once a station's handshake is worth its cost.
 func (n *Node) Mustered() <-chan struct{} { return n.watcher.Mustered() }
+
+// DiskIsSlow reports whether writes that can wait should leave the disk to the log.
+func (n *Node) DiskIsSlow() bool {
+	host := n.replicas.Host()
+	return host.Gate().Slow() || host.Health().FsyncLatency >= timing.DiskSlow
+}
 
 // Metrics returns the node's instruments.
 func (n *Node) Metrics() *metrics.Node { return n.metrics }

@@ -17,6 +17,8 @@ const (
 	version = 1
 	// saveEvery is how far the stored times may lag. A crash then makes a silence look that much longer.
 	saveEvery = 10 * time.Second
+	// saveSlowlyEvery is the same on a slow disk, and for news too. Each save there triples the time of the log's next few syncs.
+	saveSlowlyEvery = time.Minute
 	// meanOver is how much the traffic of earlier runs weighs, at most.
 	meanOver = 24 * time.Hour
 )
@@ -82,11 +84,12 @@ func Open(files vfs.FS, dir string) (*Roster, error) {
 	return r, nil
 }
 
-// SaveIfDue stores the roster at once if it has someone new, and otherwise from time to time.
+// SaveIfDue stores the roster at once if it has someone new and the disk is quick, and otherwise from time to time.
 // Only one goroutine may save.
-func (r *Roster) SaveIfDue(now time.Time) error {
+func (r *Roster) SaveIfDue(now time.Time, slowDisk bool) error {
 	r.mu.Lock()
-	due := r.news || now.Sub(r.file.savedAt) >= saveEvery
+	age := now.Sub(r.file.savedAt)
+	due := age >= saveSlowlyEvery || !slowDisk && (r.news || age >= saveEvery)
 	r.mu.Unlock()
 	if !due {
 		return nil

@@ -29,13 +29,29 @@ func described(r *Roster) *api.NodeStatus {
 	return s
 }
 
+func TestASlowDiskGetsTheRosterOnlyOnceAMinute(t *testing.T) {
+	dir := t.TempDir()
+	r := open(t, dir)
+	for i, step := range []struct {
+		at     time.Duration
+		slow   bool
+		stored int
+	}{{0, false, 1}, {59 * time.Second, true, 1}, {time.Minute, true, 3}, {time.Minute, false, 4}} {
+		r.Observe([]*api.StationStatus{{Station: uint64(i), LastReportUnixMs: now.UnixMilli()}}, now)
+		err := r.SaveIfDue(now.Add(step.at), step.slow)
+		if got := len(described(open(t, dir)).Stations); err != nil || got != step.stored {
+			t.Errorf("%+v: %d stations are stored: %v", step, got, err)
+		}
+	}
+}
+
 func TestARestartKeepsWhoWasHeardAndHowOften(t *testing.T) {
 	dir := t.TempDir()
 	r, last := open(t, dir), now.Add(-time.Hour)
 	r.Observe([]*api.StationStatus{{Station: 7, Connected: true, Reports: 6000, LastReportUnixMs: last.UnixMilli(), Position: &api.Position{Latitude: 52}}}, last.Add(-time.Minute))
 	r.Connect(&api.Holder{Identity: "consumer:billing", Step: 1, Serial: "ab", LastSeenUnixMs: last.UnixMilli()})
 	for range 2 { // a run with no traffic changes nothing
-		if err := r.SaveIfDue(now); err != nil {
+		if err := r.SaveIfDue(now, false); err != nil {
 			t.Fatal(err)
 		}
 		r = open(t, dir)
