@@ -53,8 +53,10 @@ Running the suite on a badly crowded machine showed four more tests that could f
 | `TestClientsTrustNoRemovedNode` | By reading, the sound node took over 1 s for its opinion. So the removed one was asked for a ticket, which its mock could not give. | The mock gives one, and must still get no keys. |
 | `TestASplitIsRefusedWhileItWouldDoHarm` | `status` took a busy node for down. | That was the product's fault, and such a node now gets 4 s. |
 
-## A slow disk beside a crash, which is open
+## A slow disk beside a crash
 
 A whole run on 7016853d took 1,887 s, and failed only `TestSlowDiskBesideCrash/slow-first`. That had passed in the run before, on 2552db49. The machine was calm, with wake-ups at most 28 ms late.
 Node 2's disk was slowed to 1.2 s for a sync, and node 1 lost power 5 s later. The 1,882 late reports had been acknowledged 0.8 to 2.8 s after the slowing. The one whose story was printed was noise, and so was held for 4 s.
 Their verdicts came 7.6 s after the crash at the latest, about when node 1 was ready again, and the worst took 12.0 s. So the first thing to look at is how many syncs on the slow disk an election and its first commits need. The test is unchanged.
+
+The number of syncs was not the cause. [The node's own chores made each one long](slow-disks.md#the-nodes-own-chores-in-the-way-of-a-vote).

@@ -47,6 +47,7 @@ With `WatchLog` polled in the harness's slow link the seed passes, but its run d
 
 The rest may be a fault of the product. Once the backup had ended, each checkpoint failed for lack of room for the tables, so the log was never trimmed. The node had its reserve of 1 MB and a spare of about 0.36 MB, and its stored tables took 0.26 MB.
 The likely cause, which is not proven, is that the spare is sized by the stored tables, which the tables in memory outgrow while no checkpoint is made. The reserve is a sixteenth of the disk, up to 1 GB. The other four replicas were not waiting.
+It was later [traced and mended](../bugs/tables-outgrow-the-spare.md).
 
 ### 87008730
 
