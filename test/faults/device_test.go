@@ -111,7 +111,7 @@ func (n *node) failDevice() {
 
 // remount recovers the file system, as a boot would.
 func (n *node) remount() {
-	// A child that another test has forked may hold the directory until its exec.
+	// A child that the test has just forked may hold the directory until its exec.
 	n.rig.await(fmt.Sprintf("node %d has lost its unsynced writes", n.id), patience, func() bool { return unix.Unmount(n.data(), 0) == nil })
 	n.mountImage()
 }

@@ -20,8 +20,9 @@ import (
 
 // The fleet's history is sent once. Each storm after that plays meters that have
 // sent nothing since, so it is recovered only from what outlasted the faults.
-func TestHistoryOutlastsFaults(t *testing.T) {
-	t.Parallel()
+func TestHistoryOutlastsFaults(t *testing.T) { apart(t, false, historyOutlastsFaults) }
+
+func historyOutlastsFaults(t *testing.T) {
 	ctx, cluster := t.Context(), clustertest.Start(t, localcluster.Config{Shards: 12})
 	check := func(err error) {
 		if err != nil {

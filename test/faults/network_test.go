@@ -10,8 +10,6 @@ import (
 // clientsIP is where stations, consumers and admins connect from.
 const clientsIP = "127.0.0.1"
 
-func (r *rig) table() string { return fmt.Sprintf("rig%d", r.subnet) }
-
 // link is one direction between two IP addresses.
 type link struct{ from, to string }
 
@@ -21,16 +19,16 @@ func (r *rig) cut(links ...link) { r.lose(100, links...) }
 
 // lose drops a percentage of the packets on some links, until heal.
 func (r *rig) lose(percent int, links ...link) {
-	script := fmt.Sprintf("add table ip %[1]s; add chain ip %[1]s in { type filter hook input priority 0; };", r.table())
+	script := "add table ip rig; add chain ip rig in { type filter hook input priority 0; };"
 	for _, l := range links {
-		script += fmt.Sprintf("add rule ip %s in ip saddr %s ip daddr %s numgen random mod 100 <= %d drop;", r.table(), l.from, l.to, percent-1)
+		script += fmt.Sprintf("add rule ip rig in ip saddr %s ip daddr %s numgen random mod 100 <= %d drop;", l.from, l.to, percent-1)
 	}
 	r.command("nft", script)
 	r.note("lose %d%% on %v", percent, links)
 }
 
 func (r *rig) heal() {
-	r.command("nft", "delete table ip "+r.table())
+	r.command("nft", "delete table ip rig")
 	r.note("healed")
 }
 

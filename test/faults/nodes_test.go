@@ -35,7 +35,7 @@ type node struct {
 	device  *device
 }
 
-func (r *rig) ip(id uint32) string      { return fmt.Sprintf("127.0.%d.%d", r.subnet, id) }
+func (r *rig) ip(id uint32) string      { return fmt.Sprintf("127.0.1.%d", id) }
 func (r *rig) address(id uint32) string { return r.ip(id) + ":7400" }
 func (n *node) ip() string              { return n.rig.ip(n.id) }
 func (n *node) data() string            { return n.rig.dir.NodeData(n.id) }
@@ -90,7 +90,7 @@ func (r *rig) newNode(id uint32) *node {
 	n := &node{rig: r, id: id, address: r.address(id)}
 	n.process = &localcluster.Process{
 		Argv: append([]string{
-			"env", "GOMAXPROCS=" + strconv.Itoa(cmp.Or(len(r.cpus), coresPerTest)),
+			"env", "GOMAXPROCS=" + strconv.Itoa(cmp.Or(len(r.cpus), threads)),
 			r.program, "serve", "--credential", r.dir.NodeCredential(id), "--data", n.data(),
 			"--listen", r.address(id), "--http", n.ip() + ":7401",
 		}, r.serveFlags...),

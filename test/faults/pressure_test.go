@@ -88,7 +88,7 @@ func TestFloodingStation(t *testing.T) {
 // TestBacklogFlush has a station come back with six hours of its meters' frames,
 // whose newest have been delivered through another station already.
 func TestBacklogFlush(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, setup{prompt: true}, func(r *rig) {
 		const frames = 24
 		meters := make([]*meter, 1000)
 		for i := range meters {
@@ -121,7 +121,9 @@ func TestBacklogFlush(t *testing.T) {
 
 // TestOverload finds what the nodes can take on one processor between them, and
 // offers three times that. Nothing else may use that processor, or its share would count as the nodes' loss.
-func TestOverload(t *testing.T) {
+func TestOverload(t *testing.T) { apart(t, true, overload) }
+
+func overload(t *testing.T) {
 	// Away from another run of this test, and from the processors that benchmarks take first.
 	cpus, err := localcluster.CPUsFor(runtime.NumCPU()-1-os.Getpid()%max(1, runtime.NumCPU()/2), 1)
 	if err != nil {
@@ -136,7 +138,7 @@ func TestOverload(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	run(t, setup{portable: true, alone: true, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
+	run(t, setup{portable: true, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
 		measure := func(over time.Duration) (offered, acked float64) {
 			before, cpuBefore := r.history.Progress(), r.nodesCPU()
 			time.Sleep(over)

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,8 +47,8 @@ type setup struct {
 	agents int
 	// program is what nodes and agents run at first, if not the program under test.
 	program string
-	// alone keeps other tests from running at the same time.
-	alone bool
+	// prompt says that the test must not wait for a processor: it allows a failover a second or two, or allows no election.
+	prompt bool
 	// unwitnessed leaves out the readers that follow each single node.
 	unwitnessed bool
 	// unregistered leaves it to the test to call registerConsumers.
@@ -81,7 +80,6 @@ type rig struct {
 	began time.Time
 	seed  uint64
 	dice
-	subnet  uint32
 	dir     provision.Dir
 	history *audit.Auditor
 
@@ -97,20 +95,18 @@ type rig struct {
 	machine machine
 }
 
-var subnets atomic.Uint32
-
 func newRig(t *testing.T, s setup) *rig {
 	if attached() && !s.portable {
 		t.Fatal("this test needs nodes of its own, and cannot use -cluster")
 	}
-	if !s.alone {
-		t.Parallel()
+	if !attached() && !isApart() {
+		t.Fatal("a rig needs a process of its own: call run or apart")
 	}
 	s.nodes, s.shards = cmp.Or(s.nodes, 3), cmp.Or(s.shards, 12)
 	s.meters, s.stations, s.rate = cmp.Or(s.meters, 100_000), cmp.Or(s.stations, 60), cmp.Or(s.rate, 1000)
 	name := fnv.New64a()
 	name.Write([]byte(t.Name() + os.Getenv(seedVariable)))
-	r := &rig{T: t, setup: s, began: time.Now(), seed: name.Sum64(), subnet: subnets.Add(1), history: audit.New(audit.Config{Agent: isAgent})}
+	r := &rig{T: t, setup: s, began: time.Now(), seed: name.Sum64(), history: audit.New(audit.Config{Agent: isAgent})}
 	r.program = cmp.Or(s.program, os.Getenv(binaryVariable))
 	r.rand = rand.New(rand.NewPCG(r.seed, 0))
 	r.fleet = sim.Fleet{Seed: r.seed, Format: frame.Default(), Profile: []frame.Profile{frame.Lean, frame.Strong}[r.rand.IntN(2)]}
@@ -164,11 +160,13 @@ func (r *rig) addLoad(stop func()) {
 
 // run makes a rig, lets the load reach its stride, and audits after the faults.
 func run(t *testing.T, s setup, faults func(*rig)) {
-	r := newRig(t, s)
-	defer r.describeIfFailed()
-	time.Sleep(audit.Lag + s.warmUp)
-	faults(r)
-	r.finish()
+	apart(t, s.prompt, func(t *testing.T) {
+		r := newRig(t, s)
+		defer r.describeIfFailed()
+		time.Sleep(audit.Lag + s.warmUp)
+		faults(r)
+		r.finish()
+	})
 }
 
 func (r *rig) must(err error) {

@@ -185,7 +185,9 @@ func readExcuses(path string) (excused []period, err error) {
 
 // TestRealLossIsCaught checks the checker. No system survives all of its disks
 // going back in time, so the record must show it.
-func TestRealLossIsCaught(t *testing.T) {
+func TestRealLossIsCaught(t *testing.T) { apart(t, false, realLossIsCaught) }
+
+func realLossIsCaught(t *testing.T) {
 	r := newRig(t, setup{})
 	time.Sleep(audit.Lag)
 	r.backUp(r.nodes...)
