@@ -21,7 +21,7 @@ type cost struct{ seconds, cores float64 }
 
 func (c cost) cpu() float64 { return c.seconds * c.cores }
 
-// unknownCost is more than nearly any test's, so a new one starts early and with room.
+// unknownCost is more than most tests cost, so a new one starts early and with room.
 var unknownCost = cost{seconds: 120, cores: 2}
 
 //go:embed testdata/costs.txt
