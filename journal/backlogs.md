@@ -58,9 +58,47 @@ For a rejoin, a put carries the old session's trace, which is a rule of level 5.
 - Stations out of step stayed at 95.5%. I blamed the refills, and then the choice of entries, and changed both for no clear gain. The cause was that a bookmark's entry for three counters ahead is the next trace's entry for one ahead, and went with it.
 - Keeping a candidate lists the meters afresh, and the leader then looked its proof up in the new list. A property test met that once candidates had more counters.
 
+## The readings that were still lost
+
+A rejoin stayed at 97.0 to 97.3%, and live readings during a drain at 95 to 96%. I wrote out every transmission's copies and fate, and compared a rejoin with the same traffic without one. [The runs](runs/outages-traced.md) have the final figures.
+
+### A refill dropped the bookmarks
+
+The rejoin lost 50 readings that the other run recovered, and gained 23. Of the 50, 29 were sent in the first 1.9 s of 20, and 27 of those had a damaged address.
+Their meters were just those that had sent again before the index of senders last grew, at 21.5 s. So the inherited trace had become a bookmark, and **a refill entered only the sessions' own traces.**
+The copies were kept and the pass was run, but nothing named their senders. A rejoin doubles the traces, so the index was made afresh five times. A refill now enters the bookmarks too.
+
+| first readings recovered, % | before | after |
+|---|---|---|
+| Seed 71001, with this fix alone (98.0 with no rejoin) | 97.3 | 98.2 |
+| Seeds 84011, 84012, 84013 | 98.05, 98.06, 98.13 | 98.21, 98.33, 98.38 |
+| Seed 84011, with `--rejoin 45s --live 50s`, so that every meter sends again before the last refill | 91.3 | 98.05 |
+
+So the usual case hid most of the loss: how much it shows depends on when the last refill falls. I had first suspected that a referral forgets that its copy is in a second pass, and looks at too few counters. It does forget, but a bookmark's next two counters are always tried.
+
+### A live reading came before its backlog
+
+Each meter's first live reading is predicted from its last one before the outage, and the index has no entry so far ahead. After an hour, 34 of 136 lone copies with a damaged address were lost, against 9% live. Later live readings were as good as ever.
+Minutes later the backlog brings the reading just before it, with a bookmark, but nothing searched the copy again.
+
+| option | result |
+|---|---|
+| Mark live copies as late, as was done for a leap and an overload | It widens their first search, and a repaired reading then counts as too late to save a retry. The pass also ran before the backlog had come. Removed. |
+| Owe a sweep when the drain ends | Not built. It reads the whole history. |
+| Run the passes as usual, and repeat them after the drain | Not built. It doubles their work. |
+| Widen the pass in the leader's memory | Not built. An election loses that, and the copies between two passes' ranges belong to neither. |
+| **A step that makes the open pass cover live copies too, which then waits for the drain** | Chosen. A pass already had the bit, so no image changes. |
+
+With seed 71001 and a node killed, live recovery was 98.5% during the hour and 98.4% during the day. Before, and with no kill, it was 94.8% and 95.7%.
+
+The price is that such a backlog's late copies wait too. The wait ends after half an hour, since their bookmarks last an hour, or after half of the history's reach.
+A day's backlog of 27 million meters drains for longer. Its first live readings are then predicted backwards from the next, which finds no sender of a damaged address. That was not measured.
+
+My first test for a drain counted the readings whose reports were marked late. The benchmark rose to 98.7% with it, but the simulation's test failed: intake marks only damaged copies. The benchmark's starved nodes had probably met the rule for an overload instead. A drain is now told by the held copies.
+
 ## What remains
 
-- **The first reading after a gap misses its goal of 5 points, by about 0.2.** Three days on, the whole hourly log is new, so a lone copy with a sound address is lost 4.6% of the time, against 0.8% live.
+- **The first reading after a gap is 3.9 to 4.8 points below live, against a goal of 5.** Three days on, the whole hourly log is new, so a lone copy with a sound address is lost 4.6% of the time, against 0.8% live.
   A second pass for the first 20 s of a leap gave 0.5 points. One that waited for the meter's next reading could predict backwards by one step, but would need entries for that in the index, and a pass over all of a quarter of an hour's noise.
 - If counters have run on by many different amounts, four more entries a meter find under half of the senders. Each meter's own clock would say more, but only meters with an interval have one.
 - If other stations stayed up, a lone hole looks like a loss on the air, and its bookmark is gone long before its station returns. That station's clean repeats could make some again.

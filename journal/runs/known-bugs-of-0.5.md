@@ -77,7 +77,7 @@ One of the two tests of `L12` gave way to [a refusal](../leaving-old-levels.md).
 A reader that is no witness of a restore is listed, as `restore-repeats-unwitnessed`.
 Strangers' frames can still [use up the risk budget](../bugs/L2-lone-far-frame.md) until a far frame expires. Promise 2 states that limit, and only its case of a late `plain` frame has an expected failure, `lone-frame-far-behind`.
 
-Two leads from ca0658d6 were each seen once, and have not been traced. After an outage of 35 s, 6 of 10,554 readings with two complementary copies ended as `too_damaged`. And 27M meters met 50,880 refusals in the first 7 s of load after their import.
+Two leads from ca0658d6 were each seen once, and have not been traced. After an outage of 35 s, 6 of 10,554 readings with two complementary copies ended as `too_damaged`, which [0.6 does not show](outages-traced.md#copies-that-make-a-whole-frame). And 27M meters met 50,880 refusals in the first 7 s of load after their import.
 
 ## Who tried to break each fix
 
