@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
+)
+
+// Its peers take a short cut for the lateness of an overloaded node, and so wait longer for it the next time.
+func TestAFailoverIsAsQuickSoonAfterAShortCut(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	cutTwice := func(rest time.Duration) (late error) {
+		const failover = 1500 * ms // as docs/layouts.md gives it
+		c := newCluster(1)
+		threeNodes(&c.shape)
+		if err := c.run(func() {
+			leader := c.leader()
+			c.isolate(leader, true, true)
+			c.wait(time.Second)
+			clear(c.cut)
+			c.wait(rest)
+			c.isolate(c.leader(), true, true)
+			c.wait(failover)
+			if id := c.replicaOn(c.other(leader), 0).GetLeader(); id == 0 || id == leader.id {
+				late = fmt.Errorf("the shard has no new leader after %v", failover)
+			}
+			clear(c.cut)
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return late
+	}
+	if err := cutTwice(12 * time.Second); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "short-cut-slows-next-failover", func() error { return cutTwice(2 * time.Second) })
+}
