@@ -72,3 +72,19 @@ Without the controller, one pair of runs took 4.15 against 3.19 s killed, and 4.
 
 With the pulse no longer running on an idle node, it takes 0.038 to 0.045 of a core. With the groups ticking five times slower, as a bound on most of what silence could gain, it took 0.027 to 0.030.
 Quiet groups would need new rules for every timer that rests on heartbeats, and no group is idle under load. They are not built.
+
+## A short cut teaches patience
+
+With 80 ms between sites, receipts once waited 3.2 s when faults followed each other with no rest. The guess was that stations had no standby yet. It was wrong.
+Five real replicas in three sites took the same faults of one node or two in each run of a column, on a calm machine. Each fault began as soon as all nodes were ready. The figures are the longest waits for a receipt, in one run each.
+
+| build | 16 faults of 4 s or more | 22 faults of 0.4 to 3.2 s |
+|---|---|---|
+| As it is | 1.6 s for one node, and 2.3 s for two | 2.6 and 3.1 s |
+| A new standby after 0.1 to 0.3 s | 1.5 and 2.3 s | 3.0 and 3.6 s |
+| A node remembers no silence | | 1.6 and 1.7 s |
+
+A silence of under 2 s counts towards a peer's pace, whatever caused it. In one trace, two followers gave up a leader after 0.44 s. The other two, whose links to it had lately been cut for a moment, did so after 1.99 s, and the election needed one of them.
+
+It is listed as `short-cut-slows-next-failover`, and `TestAFailoverIsAsQuickSoonAfterAShortCut` shows it. To forget silences would bring back elections in an overload.
+A peer could say for how long its process was held up, so that only such silences count. That was not built: it changes the messages between nodes, and a link that loses packets may need the same patience.

@@ -27,7 +27,7 @@ Five real replicas in three sites took 1,000 packets a second. Every audit passe
 | 80 | 14 with no rest, of one node or any two: no power, cut off, mute or deaf | 211,140 | 3.2 s for two nodes, and 3.0 s for one |
 | 10, 80 and 200 | The same | 221,380 | 2.7 s for two nodes, and 1.3 s for one |
 
-The second row exceeds the 2 s and 3 s of [the layouts](../../docs/layouts.md). Each of its faults began as soon as the last had healed, though a station takes 5 to 30 s to get a new standby, and a compiler shared its cores. Which of those caused it was not traced.
+The second row exceeds the 2 s and 3 s of [the layouts](../../docs/layouts.md). Each of its faults began as soon as the last had healed, though a station takes 5 to 30 s to get a new standby, and a compiler shared its cores. [Neither was the cause](../one-verdict.md#a-short-cut-teaches-patience).
 
 ## What was only read
 
