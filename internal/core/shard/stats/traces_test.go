@@ -15,7 +15,7 @@ import (
 func TestTheFirstTraceOfALateSessionIsOneAllocation(t *testing.T) {
 	const session = 230_000
 	var ts Traces
-	allocations := testing.AllocsPerRun(1, func() {
+	allocations := testing.AllocsPerRun(20, func() { // one run may also count a few of the runtime's
 		ts = Traces{}
 		ts.add(session, 40, 40)
 	})
