@@ -122,7 +122,7 @@ func (c *checker) checkReports() {
 		if gone, _ := c.erasure(x.Of); gone || x.Acked == 0 || x.MayBeLost && len(c.verdicts[i]) == 0 {
 			continue
 		}
-		if len(c.verdicts[i]) == 0 && !c.mayWithholdVerdicts(x.Of) {
+		if len(c.verdicts[i]) == 0 && !c.showsErasedAddress(x.Of) {
 			c.flag(unresolved, x.Of, "report %d", i)
 		} else if wait := c.wait(i); wait > deadline {
 			c.flag(late, x.Of, "report %d waited %v", i, wait)
@@ -244,7 +244,7 @@ func (c *checker) checkReplicas() {
 		switch final, ok := r.Digests[p.Offset]; {
 		case !ok || final != digest && final != 0:
 			c.flag(diverged, of, "node %d has another record or none at %v (verdicts: %v)", r.Node, p, r.OfVerdicts)
-		case final == 0 && !may && (!r.OfVerdicts || !c.mayWithholdVerdicts(of)):
+		case final == 0 && !may && (!r.OfVerdicts || !c.showsErasedAddress(of)):
 			c.flag(hidden, of, "node %d withholds %v (verdicts: %v)", r.Node, p, r.OfVerdicts)
 		case final != 0 && must && named:
 			c.flag(unerased, of, "node %d gives %v (verdicts: %v)", r.Node, p, r.OfVerdicts)
@@ -265,16 +265,12 @@ func (c *checker) checkReplicas() {
 	}
 }
 
-// mayWithholdVerdicts allows for an erasure that lasts until the reports which were waiting then have had their verdicts.
-func (c *checker) mayWithholdVerdicts(of int) bool {
-	e, ok := c.Erasures[c.Sent[of].Name.Meter]
-	return ok && c.Sent[of].At < e.To+deadline || slices.ContainsFunc(c.copies[of], c.showsErasedAddress)
-}
-
-// showsErasedAddress reports whether damage has given a report such an address, as a tagged frame or as a plain one.
-func (c *checker) showsErasedAddress(report int) bool {
-	f := c.Reports[report].Frame
-	return c.Withheld[binary.LittleEndian.Uint32(f)%(1<<25)] || c.Withheld[binary.LittleEndian.Uint32(f[1:])%(1<<25)]
+// showsErasedAddress reports whether a copy was heard before the erasure of a meter whose address it shows, as a tagged frame or as a plain one.
+func (c *checker) showsErasedAddress(of int) bool {
+	return slices.ContainsFunc(c.copies[of], func(report int) bool {
+		f := c.Reports[report].Frame
+		return c.Sent[of].At < max(c.Withheld[binary.LittleEndian.Uint32(f)%(1<<25)], c.Withheld[binary.LittleEndian.Uint32(f[1:])%(1<<25)])
+	})
 }
 
 // recovery counts, by case, the transmissions that had no clean copy, and how many of those were delivered.

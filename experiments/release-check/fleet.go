@@ -121,20 +121,20 @@ func (f *fleet) each(cohort int, change func(*meter)) {
 // upset has a cohort's meters rejoin or be erased. All go on sending.
 func (f *fleet) upset(rng *rand.Rand, cohort int) {
 	var euis []uint64
+	var addrs []uint32
 	f.each(cohort, func(m *meter) {
 		switch m.story {
 		case rejoins:
 			m.join(rng)
 		case erased:
-			euis, m.row = append(euis, m.eui), ""
-			f.rec.change(func() { f.rec.Withheld[m.addr%(1<<25)] = true })
+			euis, addrs, m.row = append(euis, m.eui), append(addrs, m.addr), ""
 		}
 	})
 	from := now()
 	f.cluster.do("meters erase --yes %s", strings.Trim(fmt.Sprintf("%016x", euis), "[]"))
 	f.rec.change(func() {
-		for _, eui := range euis {
-			f.rec.Erasures[eui] = period{from, now()}
+		for i, eui := range euis {
+			f.rec.Erasures[eui], f.rec.Withheld[addrs[i]%(1<<25)] = period{from, now()}, now()
 		}
 	})
 }

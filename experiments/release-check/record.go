@@ -21,9 +21,9 @@ type record struct {
 	Refusals  map[string]int
 	Consumers map[string]consumer
 	Replicas  []replica
-	Erasures  map[uint64]period // by meter, from the call to its answer
-	Withheld  map[uint32]bool   // the low 25 bits of erased meters' addresses
-	Outages   []period          // in which no majority was up
+	Erasures  map[uint64]period        // by meter, from the call to its answer
+	Withheld  map[uint32]time.Duration // when an erasure returned, by the low 25 bits of its meter's address
+	Outages   []period                 // in which no majority was up
 	Takeovers []takeover
 	Restored  time.Duration // when the last restore began, if any did
 	Drained   time.Duration // Consumers and replicas were read after this, so they may lack what a second pass gave later.
