@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
@@ -47,7 +50,7 @@ func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*co
 	if err != nil {
 		return nil, err
 	}
-	return g.eraseInEach(ctx, euis, nil, latestEpoch(checked), atMs)
+	return g.eraseInEach(ctx, euis, nil, checked, atMs)
 }
 
 // allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
@@ -84,26 +87,33 @@ func (g Registry) withhold(ctx context.Context, euis []uint64, reserved []*contr
 			}
 		}
 	}
-	results, err := g.eraseInEach(ctx, euis, byShard, latestEpoch(reserved), atMs)
+	results, err := g.eraseInEach(ctx, euis, byShard, reserved, atMs)
 	if err == nil && g.OnErased != nil {
 		g.OnErased(allRefs(results))
 	}
 	return err
 }
 
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
+// eraseInEach takes the results of the call's step before.
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, before []*control.Result, atMs int64) ([]*control.Result, error) {
+	epoch, err := latestEpoch(before)
+	if err != nil {
+		return nil, err
+	}
 	return g.Shards.InEach(ctx, func(number int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs, Epoch: epoch}}}
 	})
 }
 
-// latestEpoch returns the record.Epoch that an erasure must end, to cover all that the shards had when they gave some results. It is none unless each has one.
-func latestEpoch(results []*control.Result) (latest uint32) {
+// latestEpoch returns the record.Epoch that an erasure must end, to cover all that the shards had when they gave some results.
+// If only some have one, the call must wait: the others would list it as older than the copies which those have numbered.
+func latestEpoch(results []*control.Result) (latest uint32, _ error) {
 	for _, result := range results {
-		if result != nil && result.Epoch == 0 { // a split's pending child gives no result
-			return 0
-		}
 		latest = max(latest, result.GetEpoch())
 	}
-	return latest
+	// A split's pending child gives no result.
+	if behind := slices.IndexFunc(results, func(r *control.Result) bool { return r != nil && r.Epoch == 0 }); behind >= 0 && latest > 0 {
+		return 0, status.Errorf(codes.Unavailable, "shard %d has yet to hear that the upgrade is final: try again", behind)
+	}
+	return latest, nil
 }
