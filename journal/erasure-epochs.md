@@ -39,8 +39,19 @@ A second pass still needs to tell the unexplained verdicts of those seconds apar
 **The test.** `shard.TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse` runs two shards through live reports, backlogs, repairs at any time, second passes, erasures, returns, restarts and suspensions. It passed 15,000 runs. Taking out either bound of `Date`, the flag for a forgotten erasure, or the withholding of held copies fails it within the usual 100.
 It did not find that the registry took the missing answer of a split's pending child for a shard of level 4. Reading did. It also found that each kept frame would have indexed all erasures again, so lists with the same erasures now share an index.
 
-**What is left.**
+**A second look.** Each of these failed a test of its package first. None was shown on real processes, since each needs a moment of an upgrade, or minutes to days of a shard's clock.
 
-- Erasures from before level 5 share one epoch and leave no mark. A round's limit of 12 hours and a report's of two days still guard them, and a suspension of days between an offer and its entry can still outlast that. In the moment in which only some shards are at level 5, a copy that is already in the search can escape such an erasure too.
-- A second pass dates a report against a handover only to a step of the feed's ages, which is 7 minutes by default. It errs towards erasing.
-- The list drops a handover that no kept frame precedes, at the next one. By reading, a frame that a second pass keeps after that counts as the heir's. This was so before, and has no test.
+| find | mend |
+|---|---|
+| While only some shards were at level 5, an erasure named no epoch. A copy that one of those had numbered then counted as later than it. | The call fails as unavailable until all have risen, and the client repeats it. Naming the epoch anyway is not enough, since a shard of level 4 cannot store it, and may rise before the copy comes. |
+| The list drops a handover that no kept frame precedes, at the next one. A frame from before it that a second pass then kept was delivered to the heir, though the former meter was erased. | The ended session's row still has the handover's time, so keeping such a frame lists it again. Listing all handovers for three days would have changed the replay of old logs. |
+| A second pass dated a report with an uncertain time a year back, so before every handover. | No guess is later than its report's coming, so it bounds the wait like any other time. |
+| A `KeepAgain` of 0dcef1fb that said "long ago" meant 72 hours, and was now read as "before all". With an older erasure still listed, a replay lost two readings that had been delivered. | It has its old meaning again. |
+
+The last came from reading. 1,000 random logs and their images from 0dcef1fb, a third of which began at level 4, had replayed to the same bytes even before the mend. Only a log that was written for the case differed.
+The release check excused the verdicts of 10 s after an erasure, and also every later one that showed an erased meter's address, so it could not have seen a verdict withheld wrongly. It now excuses only what was heard before the erasure returned.
+
+**What is left.** Both are [known issues](../docs/known-issues.md).
+
+- Erasures from before level 5 share one epoch and leave no mark. A round's limit of 12 hours and a report's of two days still guard them, and a suspension of days during a search can outlast that. Dropping such frames by their wait would lose other meters' old backlogs.
+- A second pass dates a report against a handover only to a step of the feed's ages, and errs towards erasing. Going by the time of day would narrow that to 15 s and the round's length, but a wrong clock would then let an erased frame through. An exact answer needs a handover to end an epoch, so that every shard must answer before an import that passes keys on. That was not built.

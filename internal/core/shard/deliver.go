@@ -62,7 +62,7 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {
 		addr := o.layout.Addr(o.data)
 		if d.kept.Add(addr, r, d.clock); h != nil {
-			d.backdateKept(arrival{held: h})
+			d.backdateKept(addr, arrival{held: h})
 		}
 		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
 	}

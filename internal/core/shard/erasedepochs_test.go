@@ -10,6 +10,8 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -99,7 +101,7 @@ type twoShards struct {
 	searching []*control.Candidates
 }
 
-// sentFrame has a counter that no other has, which is also its report's id.
+// sentFrame has a counter that no other has. Its report's id is its place among those sent.
 type sentFrame struct {
 	meter   meter
 	fcnt    uint32
@@ -129,7 +131,7 @@ func (w *twoShards) hear(m meter) *sentFrame {
 
 func (w *twoShards) arrive(f *sentFrame, in *rig, isDamaged bool) {
 	report := in.heard(f.meter, f.fcnt, 0)
-	if report.Id, f.in = uint64(f.fcnt), in; isDamaged {
+	if report.Id, f.in = uint64(slices.Index(w.sent, f)), in; isDamaged {
 		report = damaged(report)
 	}
 	stored := record.AppendReport(nil, report, 1, f.heardAt.Milliseconds())
@@ -198,7 +200,7 @@ func (w *twoShards) serves(f *sentFrame) (reading, verdict bool) {
 		reading = reading || got.Fcnt == f.fcnt && !w.home.state.Erased().HasReading(uint64(position), w.home.readings[position])
 	}
 	for position, stored := range f.in.verdicts {
-		verdict = verdict || record.Report(stored).ID() == uint64(f.fcnt) && !f.in.state.Erased().HasVerdict(uint64(position), stored, frame.Default())
+		verdict = verdict || record.Report(stored).ID() == uint64(slices.Index(w.sent, f)) && !f.in.state.Erased().HasVerdict(uint64(position), stored, frame.Default())
 	}
 	return reading, verdict
 }
@@ -273,4 +275,19 @@ func takeAny[T any](t *rapid.T, from *[]T) T {
 	one := (*from)[i]
 	*from = slices.Delete(*from, i, i+1)
 	return one
+}
+
+// Such a step has no epoch. Its frame was delivered, so a replica that replays it must deliver that too.
+func TestAStepFromBeforeEpochsStillSparesItsFrameFromAnOlderErasure(t *testing.T) {
+	for since, want := range map[time.Duration][]uint32{erased.RememberFor - time.Hour: nil, erased.RememberFor + time.Hour: {0}} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.eraseAt(0, m)
+		r.wait(since)
+		r.inject(func(w *entry.Writer) {
+			w.Step(&entry.Step{Code: entry.KeepAgain, Number: 1, Report: record.AppendReport(nil, r.heard(m, 0, 0), 1, r.now.Milliseconds())})
+		})
+		r.put(m)
+		r.run(time.Second)
+		r.wantCounters(m, want...)
+	}
 }

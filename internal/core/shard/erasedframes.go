@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -106,10 +107,20 @@ func (p *parts) isErasedSince(m record.Session, a arrival) bool {
 }
 
 // backdateKept must follow the keeping of a frame from copies, which may have come before an erasure.
-func (p *parts) backdateKept(a arrival) {
-	if p.erasureMeets(a) {
-		p.erased = p.erased.KeptFromCopies(a.date(p), p.kept.Floor(), p.kept.End())
+func (p *parts) backdateKept(addr frame.DevAddr, a arrival) {
+	if !p.erasureMeets(a) {
+		return
 	}
+	came := a.date(p)
+	if a.Epoch != record.NoEpoch { // logs from before epochs must replay alike
+		for _, r := range slices.Sorted(p.sessions.Find(addr)) {
+			m := p.sessions.At(r)
+			if until, has := sessions.ClaimOf(m); has && !m.Live() && came <= until && until != sessions.StillClaimed {
+				p.erased = p.erased.Relisting(until)
+			}
+		}
+	}
+	p.erased = p.erased.KeptFromCopies(came, p.kept.Floor(), p.kept.End())
 }
 
 func (p *parts) erasureMeets(a arrival) bool {

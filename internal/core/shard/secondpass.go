@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"time"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 )
@@ -53,7 +56,13 @@ func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 }
 
 func (d secondPass) keepAgain(s *entry.Step, addr frame.DevAddr) {
+	came := s.Came
+	if s.Number == entry.CameLongAgo {
+		came.Earliest = max(1, d.clock-erased.RememberFor)
+	} else if s.Number != 0 {
+		came.Earliest = time.Duration(s.Number)
+	}
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
-	d.backdateKept(arrival{Came: s.Came, sources: s.Data, unverified: true})
+	d.backdateKept(addr, arrival{Came: came, sources: s.Data, unverified: true})
 	d.kept.TryAgain(kept.Due(addr) | kept.Changed)
 }

@@ -75,10 +75,10 @@ func (d *delivery) step(data []byte) error {
 func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
 	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
 	if len(s.Data) > 0 {
-		d.backdateKept(arrival{Came: s.Came, sources: s.Data, unverified: true})
+		d.backdateKept(addr, arrival{Came: s.Came, sources: s.Data, unverified: true})
 	} else if s.Follows == entry.FollowsRetry && d.erasureMeets(arrival{}) {
 		if h := d.held.OldestOf(s.Report); h != nil {
-			d.backdateKept(arrival{held: h})
+			d.backdateKept(addr, arrival{held: h})
 		}
 	}
 	if d.cold.MayHave(addr) { // so that the leader looks for a session to thaw

@@ -92,13 +92,14 @@ func (k *past) since(age time.Duration) uint64 { return k.ages.storedBy(k.now - 
 
 // waitedS returns the most seconds for which the report at a position can have had its verdict. Another shard's clock
 // may have run while this one's stood still, so it goes by the time of day if that makes it longer.
+// Even a time that is a guess serves for that, since none is later than its report's coming.
 func (k *past) waitedS(position uint64, r record.Report) uint32 {
 	const longest = 365 * 24 * time.Hour
 	stored := k.now
 	if i := sort.Search(len(k.ages), func(i int) bool { return k.ages[i].Ends.Verdicts > position }); i < len(k.ages) {
 		stored = k.ages[i].Clock.Truncate(k.ageStep)
 	}
-	return uint32(min(max(0, k.now-stored, r.WaitedBy(k.unixMs)), longest) / time.Second)
+	return uint32(min(max(0, k.now-stored, time.UnixMilli(k.unixMs).Sub(time.UnixMilli(r.UnixMs()))), longest) / time.Second)
 }
 
 func (p *SecondPass) fullReach() time.Duration { return min(p.s.env.History, passes.Reach) }

@@ -17,6 +17,9 @@ type Came struct {
 	Earliest time.Duration
 }
 
+// CameLongAgo dates the frame of a KeepAgain as far back as every erasure is listed. Only logs from before epochs have it.
+const CameLongAgo = 1
+
 const hasCame = 0x80
 
 // append takes bytes that end with the code.

@@ -1,9 +1,6 @@
 package entry
 
 import (
-	"cmp"
-	"time"
-
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -62,7 +59,7 @@ const (
 	FinishPass
 	// DeliverAgain offers an intact frame that has had its verdict: Proof (10) | Report.
 	DeliverAgain
-	// KeepAgain keeps a frame whose reports have: Number, which stands for Came.Earliest in a step that has no Came (8) | Report.
+	// KeepAgain keeps a frame whose reports have: Number (8) | Report. In a step that has no Came, Number is its Earliest, or CameLongAgo.
 	KeepAgain
 	// NoteSweep says that keys have come to some shard: Data, their addresses, from passes.AppendAddrs.
 	NoteSweep
@@ -129,9 +126,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Follows, s.Changes, s.Report = Follows(c.U8()), c.U32(), record.NextReport(c)
 	case DeliverAgain:
 		s.Proof, s.Report = readPlainProof(c), record.NextReport(c)
-	case KeepAgain:
-		s.Came.Earliest, s.Report = cmp.Or(s.Came.Earliest, time.Duration(c.U64())), record.NextReport(c)
-	case MoveFrame, RenewFrame:
+	case MoveFrame, RenewFrame, KeepAgain:
 		s.Number, s.Report = c.U64(), record.NextReport(c)
 	case DeliverFrame:
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)

@@ -1,6 +1,7 @@
 package erased
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -23,6 +24,25 @@ func (l *List) HandedOver(clock time.Duration, floor, end uint64) *List {
 	})
 	next := l.sharing()
 	next.handovers = append(slices.Clip(l.handovers[max(spent, len(l.handovers)+1-Most):]), now)
+	return next
+}
+
+// Relisting returns a list that has the handover at some time, for a frame from before it that is kept only now.
+// It was dropped since no frame that waits precedes it, so the least end that keeps the marks in order serves for its own.
+func (l *List) Relisting(handover time.Duration) *List {
+	place, listed := slices.BinarySearchFunc(l.handovers, handover, func(m mark, at time.Duration) int { return cmp.Compare(m.at, at) })
+	if listed || len(l.handovers) >= Most {
+		return l
+	}
+	again := mark{at: handover}
+	if place > 0 {
+		again.kept = l.handovers[place-1].kept
+	}
+	if later := l.first(func(e *erasure) bool { return e.at >= handover }); later > 0 {
+		again.kept = max(again.kept, l.erasures[later-1].Kept)
+	}
+	next := l.sharing()
+	next.handovers = slices.Insert(slices.Clip(l.handovers), place, again)
 	return next
 }
 

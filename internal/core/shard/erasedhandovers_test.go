@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+)
+
+// handOverOthers has the keys of some other meter pass on, at which the list drops the handovers that it has no use for.
+func (r *rig) handOverOthers() {
+	gone, heir := newMeter(7, frame.Lean, 0), newMeter(7, frame.Lean, 0)
+	heir.DevEui = 8
+	r.put(gone)
+	r.removeForGood(gone)
+	r.put(heir)
+}
+
+func TestAFrameThatASecondPassKeepsIsErasedWithTheFormerMeterThoughOtherKeysHavePassedOnSince(t *testing.T) {
+	for _, erasedAt := range []string{"the handover", "the other", "the pass"} {
+		w := newTwoShards(t)
+		gone, heir := twins()
+		after := func(step string) {
+			if w.wait(time.Minute); step == erasedAt {
+				w.erase(gone)
+			}
+			w.home.elect()
+		}
+		far := func() { // so that the frame is kept for a far search
+			f := w.hear(heir)
+			f.fcnt += 500_000
+			w.arrive(f, w.away, true)
+			w.wait(time.Minute)
+		}
+		w.home.put(gone)
+		w.wait(time.Hour)
+		far()
+		w.home.removeForGood(gone)
+		w.home.put(heir)
+		w.wait(time.Minute)
+		far()
+		after("the handover")
+		w.home.handOverOthers()
+		after("the other")
+		w.searching = nil
+		w.readAgain(w.away)
+		for i, request := range w.searching {
+			request.WaitedS[0] = uint32((w.home.now - w.sent[i].heardAt) / time.Second)
+			w.home.leader.Try(w.home.now, mustTake, request)
+		}
+		w.home.removeForGood(heir)
+		after("the pass")
+		w.home.put(heir)
+		w.home.run(10 * time.Second)
+		if got := w.home.delivered(); len(got) != 1 || got[0].Fcnt != 500_001 {
+			t.Errorf("if it is erased after %s, the other meter gets %d readings", erasedAt, len(got))
+		}
+		w.home.checkFollower()
+	}
+}
+
+func TestASuspendedSecondPassUndoesNoErasureOfTheFourthLevel(t *testing.T) {
+	suspend := func(pause time.Duration) error {
+		r, m := (&rig{t: t, ample: true, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
+		w := &twoShards{t: t, home: r, away: (&rig{t: t, ample: true, upTo: levels.Fourth}).start()}
+		r.put(m)
+		w.arrive(w.hear(m), w.away, true)
+		w.wait(timing.CopiesLast)
+		w.erase(m)
+		for _, r := range w.both() {
+			r.upTo = levels.Fifth
+			r.elect()
+		}
+		w.readAgain(w.away)
+		w.wait(pause)
+		w.forget()
+		r.put(m)
+		if r.try(w.searching[1]); len(r.readings) > 0 {
+			return fmt.Errorf("after %v, the erased reading is delivered", pause)
+		}
+		return nil
+	}
+	if err := suspend(2 * day); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "suspended-pass-outlasts-old-erasure", func() error { return suspend(4 * day) })
+}
