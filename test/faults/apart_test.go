@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -30,7 +31,7 @@ func isApart() bool { return os.Getenv(binaryVariable) != "" }
 // apart runs a test in a process of its own, once the machine has cores for it. So no test waits for
 // another's garbage collection, and no firewall rule or mount touches the machine. That process
 // runs the test's function from the top, so whatever comes before this call happens twice.
-func apart(t *testing.T, prompt bool, test func(*testing.T)) {
+func apart(t *testing.T, turn turn, test func(*testing.T)) {
 	if isApart() {
 		if err := furnishNamespaces(); err != nil {
 			t.Fatal(err)
@@ -43,9 +44,9 @@ func apart(t *testing.T, prompt bool, test func(*testing.T)) {
 	binary := clustertest.Binary(t)
 	t.Parallel()
 	var used cost
-	leave := machineQueue.await(prompt, costs.of(t.Name()))
-	defer func() { leave(used) }()
-	used = runAgain(t, binary, prompt)
+	own := machineQueue.await(turn, costs.of(t.Name()))
+	defer func() { machineQueue.leave(own, used) }()
+	used = runAgain(t, binary, own)
 	fmt.Printf("%4.0f s on %.1f cores, until %3.0f s: %s\n", used.seconds, used.cores, time.Since(suiteBegan).Seconds(), t.Name())
 	if !t.Failed() {
 		costs.note(t.Name(), used)
@@ -53,9 +54,9 @@ func apart(t *testing.T, prompt bool, test func(*testing.T)) {
 }
 
 // runAgain runs one test in new namespaces, and takes on its notes and its result.
-func runAgain(t *testing.T, binary string, prompt bool) cost {
-	argv := commandFor(t)
-	if prompt { // other tests use more than their mean at times
+func runAgain(t *testing.T, binary string, own *ticket) cost {
+	argv := commandFor(t, own.turn)
+	if own.turn != ordinary { // other tests use more than their mean at times
 		argv = append([]string{"nice", "-n", "-5"}, argv...)
 	}
 	var output strings.Builder
@@ -64,6 +65,9 @@ func runAgain(t *testing.T, binary string, prompt bool) cost {
 	test.Stdout = io.MultiWriter(&output, t.Output())
 	test.Stderr = test.Stdout
 	test.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	if own.turn == alone {
+		lendMachine(t, test, own)
+	}
 	runtime.LockOSThread() // the child dies with this thread
 	defer runtime.UnlockOSThread()
 	began := time.Now()
@@ -82,10 +86,48 @@ func runAgain(t *testing.T, binary string, prompt bool) cost {
 	return cost{seconds: took.Seconds(), cores: cpu.Seconds() / took.Seconds()}
 }
 
+// lendMachine ends a process's standard input once no other test runs. It lets others start again when a byte comes on file 3.
+func lendMachine(t *testing.T, test *exec.Cmd, own *ticket) {
+	input, noInput := test.StdinPipe()
+	reading, writing, noPipe := os.Pipe()
+	if err := errors.Join(noInput, noPipe); err != nil {
+		t.Fatal(err)
+	}
+	test.ExtraFiles = []*os.File{writing}
+	t.Cleanup(func() { writing.Close() })
+	go func() {
+		defer reading.Close()
+		select {
+		case <-own.othersEnded:
+		case <-t.Context().Done():
+		}
+		input.Close()
+		_, _ = reading.Read(make([]byte, 1)) // an error means that the test has ended
+		machineQueue.share(own)
+	}()
+}
+
+// awaitEmptyMachine and shareMachine are the test's own side of lendMachine.
+func awaitEmptyMachine() {
+	if isApart() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // only its end matters
+	}
+}
+
+func shareMachine() (err error) {
+	if isApart() {
+		_, err = syscall.Write(3, []byte{0})
+	}
+	return err
+}
+
 // commandFor selects one test, and passes on the flags that tests read.
-func commandFor(t *testing.T) []string {
+func commandFor(t *testing.T, turn turn) []string {
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	argv := []string{os.Args[0], "-test.v", "-test.run=" + only, fmt.Sprint("-test.cpu=", threads)}
+	argv := []string{os.Args[0], "-test.v", "-test.run=" + only}
+	if turn != alone {
+		argv = append(argv, fmt.Sprint("-test.cpu=", threads))
+	}
 	if deadline, ok := t.Deadline(); ok { // a test that hangs must show its stacks before this process ends
 		argv = append(argv, fmt.Sprint("-test.timeout=", time.Until(deadline)*99/100))
 	}

@@ -99,7 +99,7 @@ func TestPowerLoss(t *testing.T) {
 // 10% loss. It never falls silent, but the two good nodes must take its work.
 func TestLossyNode(t *testing.T) {
 	const toNotice = 3 * time.Second
-	run(t, setup{prompt: true, shards: manyShards, stations: 300}, func(r *rig) {
+	run(t, setup{turn: prompt, shards: manyShards, stations: 300}, func(r *rig) {
 		n := r.shuffled()[0]
 		links := slices.Concat(n.toPeers(), []link{{n.ip(), clientsIP}})
 		from := time.Now()

@@ -39,7 +39,7 @@ func (r *rig) awaitMargin(replicas, failures int) {
 func TestAnyTwoOfFive(t *testing.T) {
 	s := checkpointing
 	s.nodes, s.replicas, s.shards, s.rate = 5, 5, 5, 1500
-	s.prompt = true
+	s.turn = prompt
 	run(t, s, func(r *rig) {
 		r.backUp(r.nodes...)
 		wiped := outage{"wiped", func(n *node) { r.kill(n); n.wipeDisk() }, (*node).start}
@@ -59,7 +59,7 @@ func TestAnyTwoOfFive(t *testing.T) {
 func TestReplicasChangeUnderLoad(t *testing.T) {
 	s := checkpointing
 	s.nodes, s.sites, s.shards, s.rate = 6, true, 6, 1500
-	s.prompt = true
+	s.turn = prompt
 	run(t, s, func(r *rig) {
 		resize := func(replicas uint32) {
 			r.must(r.operator().Resize(r.ctx, replicas))

@@ -20,7 +20,7 @@ import (
 
 // The fleet's history is sent once. Each storm after that plays meters that have
 // sent nothing since, so it is recovered only from what outlasted the faults.
-func TestHistoryOutlastsFaults(t *testing.T) { apart(t, false, historyOutlastsFaults) }
+func TestHistoryOutlastsFaults(t *testing.T) { apart(t, ordinary, historyOutlastsFaults) }
 
 func historyOutlastsFaults(t *testing.T) {
 	ctx, cluster := t.Context(), clustertest.Start(t, localcluster.Config{Shards: 12})

@@ -87,7 +87,7 @@ func TestLongRoundTrips(t *testing.T) {
 // TestStarvedNodeKeepsItsGroups runs a node in bursts, as a machine that is ever more
 // crowded does, with gaps that grow to nearly twice the election timeout.
 func TestStarvedNodeKeepsItsGroups(t *testing.T) {
-	run(t, setup{prompt: true}, func(r *rig) {
+	run(t, setup{turn: prompt}, func(r *rig) {
 		time.Sleep(5 * time.Second) // for the first leaders to spread out
 		before, n := terms(r.status()), r.shuffled()[0]
 		var gaps []time.Duration

@@ -69,7 +69,7 @@ func (r *rig) wantReplicas(n *node, want int) {
 
 // TestEveryNodeReplaced ends with none of the nodes that the clients were given.
 func TestEveryNodeReplaced(t *testing.T) {
-	run(t, setup{prompt: true}, func(r *rig) {
+	run(t, setup{turn: prompt}, func(r *rig) {
 		from := time.Now()
 		for _, old := range r.shuffled() {
 			fresh := r.addNode()

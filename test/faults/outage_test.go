@@ -20,7 +20,7 @@ func TestFailover(t *testing.T) {
 	t.Parallel()
 	for _, o := range append(slices.Clone(outages), unhearing, oneLinkCut) {
 		t.Run(o.name, func(t *testing.T) {
-			run(t, setup{prompt: true, shards: manyShards}, func(r *rig) {
+			run(t, setup{turn: prompt, shards: manyShards}, func(r *rig) {
 				for _, n := range r.shuffled() {
 					r.await(fmt.Sprintf("node %d leads shards", n.id), patience, func() bool { return n.leads() > 0 })
 					from := time.Now()
@@ -171,7 +171,7 @@ func TestAllKilled(t *testing.T) {
 }
 
 func TestRollingRestart(t *testing.T) {
-	run(t, setup{prompt: true, shards: manyShards}, func(r *rig) {
+	run(t, setup{turn: prompt, shards: manyShards}, func(r *rig) {
 		from := time.Now()
 		for _, n := range slices.Concat(r.shuffled(), r.shuffled()) {
 			n.stop()
@@ -222,7 +222,7 @@ func terms(status *api.ClusterStatus) map[uint32]uint64 {
 }
 
 func TestNoNeedlessElections(t *testing.T) {
-	run(t, setup{prompt: true, shards: manyShards, rate: 10_000, stations: 600, meters: 500_000, unwitnessed: true}, func(r *rig) {
+	run(t, setup{turn: prompt, shards: manyShards, rate: 10_000, stations: 600, meters: 500_000, unwitnessed: true}, func(r *rig) {
 		time.Sleep(5 * time.Second) // for the first leaders to spread out
 		before := terms(r.status())
 		time.Sleep(30 * time.Second)

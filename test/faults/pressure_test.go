@@ -88,7 +88,7 @@ func TestFloodingStation(t *testing.T) {
 // TestBacklogFlush has a station come back with six hours of its meters' frames,
 // whose newest have been delivered through another station already.
 func TestBacklogFlush(t *testing.T) {
-	run(t, setup{prompt: true}, func(r *rig) {
+	run(t, setup{turn: prompt}, func(r *rig) {
 		const frames = 24
 		meters := make([]*meter, 1000)
 		for i := range meters {
@@ -121,7 +121,7 @@ func TestBacklogFlush(t *testing.T) {
 
 // TestOverload finds what the nodes can take on one processor between them, and
 // offers three times that. Nothing else may use that processor, or its share would count as the nodes' loss.
-func TestOverload(t *testing.T) { apart(t, true, overload) }
+func TestOverload(t *testing.T) { apart(t, alone, overload) }
 
 func overload(t *testing.T) {
 	// Away from another run of this test, and from the processors that benchmarks take first.
@@ -138,7 +138,7 @@ func overload(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	run(t, setup{portable: true, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
+	run(t, setup{portable: true, turn: alone, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
 		measure := func(over time.Duration) (offered, acked float64) {
 			before, cpuBefore := r.history.Progress(), r.nodesCPU()
 			time.Sleep(over)
@@ -163,6 +163,7 @@ func overload(t *testing.T) {
 		r.speed.Store(int64(1000 * 3 * capacity / usual))
 		time.Sleep(audit.Lag)
 		offered, acked := measure(15 * time.Second)
+		r.must(shareMachine())
 		if offered < 2.7*capacity {
 			r.Errorf("the load reached only %.0f reports/s, against a capacity of %.0f", offered, capacity)
 		}

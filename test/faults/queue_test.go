@@ -18,22 +18,36 @@ const (
 	headroom = 1.5
 )
 
-// queue shares a machine's cores among tests. Prompt tests go first, and so run mostly among
-// themselves. Then the longest goes first, so that none ends alone. None is overtaken while it waits for room.
+// turn is a way to share the machine. A higher one starts earlier, so prompt tests run mostly among themselves.
+type turn int
+
+const (
+	ordinary turn = iota
+	// A prompt test must not wait for a processor: it allows a failover a second or two, or allows no election.
+	prompt
+	// alone is prompt, and has the whole machine from the start of its storm until it calls shareMachine.
+	// A processor's speed can vary twofold while others are busy.
+	alone
+)
+
+// queue shares a machine's cores among tests. Within a turn
+// the longest goes first, so that none ends alone. None is overtaken while it waits for room.
 type queue struct {
 	cores float64
 
 	mu               sync.Mutex
 	waiting, running []*ticket
 	lastArrival      time.Time
+	// holder is the test that keeps any more from starting.
+	holder *ticket
 	// expected and used are the seconds of CPU of the tests that have ended.
 	expected, used float64
 }
 
 type ticket struct {
 	cost
-	least    float64 // cores
-	admitted chan struct{}
+	turn                  turn
+	admitted, othersEnded chan struct{}
 }
 
 func newQueue(cores float64) *queue {
@@ -42,13 +56,10 @@ func newQueue(cores float64) *queue {
 }
 
 // await returns when it is a test's turn.
-func (q *queue) await(prompt bool, expected cost) (leave func(used cost)) {
+func (q *queue) await(turn turn, expected cost) *ticket {
 	// Tests arrive together but in no order, and nothing tells which is the last.
 	const gathering = 200 * time.Millisecond
-	own := &ticket{cost: expected, least: 1, admitted: make(chan struct{})}
-	if prompt {
-		own.least = promptCores
-	}
+	own := &ticket{cost: expected, turn: turn, admitted: make(chan struct{}), othersEnded: make(chan struct{}, 1)}
 	q.mu.Lock()
 	q.waiting, q.lastArrival = append(q.waiting, own), time.Now()
 	q.mu.Unlock()
@@ -59,50 +70,83 @@ func (q *queue) await(prompt bool, expected cost) (leave func(used cost)) {
 	}
 	q.mu.Unlock()
 	<-own.admitted
-	return func(used cost) {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.running = slices.DeleteFunc(q.running, func(t *ticket) bool { return t == own })
-		q.expected, q.used = q.expected+expected.cpu(), q.used+used.cpu()
-		q.admit()
+	return own
+}
+
+func (q *queue) leave(own *ticket, used cost) {
+	q.mu.Lock()
+	q.running = slices.DeleteFunc(q.running, func(t *ticket) bool { return t == own })
+	q.expected, q.used = q.expected+own.cpu(), q.used+used.cpu()
+	q.mu.Unlock()
+	q.share(own)
+}
+
+// share ends a test's hold on the machine, if it has one.
+func (q *queue) share(own *ticket) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.holder == own {
+		q.holder = nil
+	}
+	q.admit()
+}
+
+func (q *queue) admit() {
+	if q.holder == nil {
+		q.fill()
+	}
+	if q.holder != nil && len(q.running) == 1 && len(q.holder.othersEnded) == 0 {
+		q.holder.othersEnded <- struct{}{}
 	}
 }
 
-// admit starts all tests that fit. One that needs more than the machine has runs alone.
-func (q *queue) admit() {
+// fill starts all tests that fit, or the next by itself if it needs more than the machine has.
+// Those that start together with a holder use the time in which it loads its meters.
+func (q *queue) fill() {
 	slices.SortFunc(q.waiting, func(a, b *ticket) int {
-		return cmp.Or(cmp.Compare(b.least, a.least), cmp.Compare(b.seconds, a.seconds))
+		return cmp.Or(cmp.Compare(b.turn, a.turn), cmp.Compare(b.seconds, a.seconds))
 	})
 	free := q.cores
 	for _, t := range q.running {
 		free -= q.need(t)
 	}
-	for len(q.waiting) > 0 && (len(q.running) == 0 || q.need(q.waiting[0]) <= free) {
+	for len(q.waiting) > 0 {
 		next := q.waiting[0]
+		if len(q.running) > 0 && q.need(next) > free || next.turn == alone && q.holder != nil {
+			return
+		}
 		q.waiting, q.running, free = q.waiting[1:], append(q.running, next), free-q.need(next)
 		close(next.admitted)
+		if next.turn == alone {
+			q.holder = next
+		}
 	}
 }
 
 // need grows on a machine that proves slower than the one where the costs were measured.
 func (q *queue) need(t *ticket) float64 {
-	return max(t.least, headroom*t.cores*max(1, q.used/q.expected))
+	least := 1.0
+	if t.turn != ordinary {
+		least = promptCores
+	}
+	return max(least, headroom*t.cores*max(1, q.used/q.expected))
 }
 
 func TestQueue(t *testing.T) {
 	type test struct {
-		prompt bool
+		turn
 		cost
 	}
 	for name, c := range map[string]struct {
 		cores, slowness float64
 		starts          map[test]int // in seconds
 	}{
-		"prompt tests go first, with four cores": {6, 1, map[test]int{{true, cost{20, 1}}: 0, {true, cost{10, 1}}: 20, {false, cost{90, 1}}: 20, {false, cost{80, 1}}: 30}},
-		"the longest is not overtaken":           {6, 1, map[test]int{{false, cost{30, 2}}: 0, {false, cost{20, 3}}: 30, {false, cost{10, 1}}: 30}},
-		"what does not fit runs alone":           {2, 1, map[test]int{{true, cost{10, 1}}: 0, {false, cost{30, 3}}: 10, {false, cost{20, 0.1}}: 40}},
-		"a slow machine takes fewer":             {6, 2, map[test]int{{false, cost{100, 4}}: 0, {false, cost{20, 2}}: 100, {false, cost{10, 2}}: 120}},
-		"a fast machine takes no more":           {6, 0.1, map[test]int{{false, cost{100, 4}}: 0, {false, cost{20, 2}}: 100, {false, cost{10, 2}}: 100, {false, cost{5, 2}}: 110}},
+		"prompt tests go first, with four cores": {6, 1, map[test]int{{prompt, cost{20, 1}}: 0, {prompt, cost{10, 1}}: 20, {ordinary, cost{90, 1}}: 20, {ordinary, cost{80, 1}}: 30}},
+		"one has the machine for 5 s":            {8, 1, map[test]int{{alone, cost{30, 1}}: 20, {prompt, cost{20, 1}}: 0, {prompt, cost{10, 1}}: 25}},
+		"the longest is not overtaken":           {6, 1, map[test]int{{ordinary, cost{30, 2}}: 0, {ordinary, cost{20, 3}}: 30, {ordinary, cost{10, 1}}: 30}},
+		"what does not fit runs alone":           {2, 1, map[test]int{{prompt, cost{10, 1}}: 0, {ordinary, cost{30, 3}}: 10, {ordinary, cost{20, 0.1}}: 40}},
+		"a slow machine takes fewer":             {6, 2, map[test]int{{ordinary, cost{100, 4}}: 0, {ordinary, cost{20, 2}}: 100, {ordinary, cost{10, 2}}: 120}},
+		"a fast machine takes no more":           {6, 0.1, map[test]int{{ordinary, cost{100, 4}}: 0, {ordinary, cost{20, 2}}: 100, {ordinary, cost{10, 2}}: 100, {ordinary, cost{5, 2}}: 110}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -110,12 +154,16 @@ func TestQueue(t *testing.T) {
 				var tests sync.WaitGroup
 				for test, want := range c.starts {
 					tests.Go(func() {
-						leave := q.await(test.prompt, test.cost)
+						own := q.await(test.turn, test.cost)
+						if test.turn == alone {
+							<-own.othersEnded
+							time.AfterFunc(5*time.Second, func() { q.share(own) })
+						}
 						if got := int(time.Since(began).Seconds()); got != want {
 							t.Errorf("%v started after %d s, want %d", test, got, want)
 						}
 						time.Sleep(time.Duration(test.seconds) * time.Second)
-						leave(cost{test.seconds, test.cores * c.slowness})
+						q.leave(own, cost{test.seconds, test.cores * c.slowness})
 					})
 				}
 				tests.Wait()

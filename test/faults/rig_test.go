@@ -47,8 +47,8 @@ type setup struct {
 	agents int
 	// program is what nodes and agents run at first, if not the program under test.
 	program string
-	// prompt says that the test must not wait for a processor: it allows a failover a second or two, or allows no election.
-	prompt bool
+	// turn says how the test shares the machine.
+	turn turn
 	// unwitnessed leaves out the readers that follow each single node.
 	unwitnessed bool
 	// unregistered leaves it to the test to call registerConsumers.
@@ -160,7 +160,7 @@ func (r *rig) addLoad(stop func()) {
 
 // run makes a rig, lets the load reach its stride, and audits after the faults.
 func run(t *testing.T, s setup, faults func(*rig)) {
-	apart(t, s.prompt, func(t *testing.T) {
+	apart(t, s.turn, func(t *testing.T) {
 		r := newRig(t, s)
 		defer r.describeIfFailed()
 		time.Sleep(audit.Lag + s.warmUp)

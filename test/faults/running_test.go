@@ -185,7 +185,7 @@ func readExcuses(path string) (excused []period, err error) {
 
 // TestRealLossIsCaught checks the checker. No system survives all of its disks
 // going back in time, so the record must show it.
-func TestRealLossIsCaught(t *testing.T) { apart(t, false, realLossIsCaught) }
+func TestRealLossIsCaught(t *testing.T) { apart(t, ordinary, realLossIsCaught) }
 
 func realLossIsCaught(t *testing.T) {
 	r := newRig(t, setup{})

@@ -19,7 +19,9 @@ import (
 )
 
 // A backlog's damaged copies lie behind their meter's counter, so a second pass delivers them some seconds after their verdicts.
-func TestARunIsNotGivenTheSecondPassOfEarlierReports(t *testing.T) { apart(t, false, runAfterABacklog) }
+func TestARunIsNotGivenTheSecondPassOfEarlierReports(t *testing.T) {
+	apart(t, ordinary, runAfterABacklog)
+}
 
 func runAfterABacklog(t *testing.T) {
 	ctx, cluster := t.Context(), clustertest.Start(t, localcluster.Config{Shards: 3})

@@ -123,7 +123,7 @@ func TestThreeSites(t *testing.T) {
 			if i != j && !*allSites {
 				continue
 			}
-			layout.sites, layout.prompt = true, true
+			layout.sites, layout.turn = true, prompt
 			t.Run(fmt.Sprintf("%d-nodes-%d-replicas-%d-%d-%d-ms", layout.nodes, cmp.Or(layout.replicas, 3), trips[0], trips[1], trips[2]), func(t *testing.T) {
 				run(t, layout, func(r *rig) {
 					between, undo := r.spreadOut(trips)
