@@ -5,7 +5,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"fernmoor.example/reweave/internal/cli"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -24,6 +26,11 @@ type command struct {
 }
 
 func (c *command) Run(ctx context.Context) error {
+	if !signal.Ignored(syscall.SIGHUP) { // a lost terminal must not leave the copies behind, since their keys are in the clear
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	authority, err := pki.LoadAuthority(c.Authority)
 	if err != nil {
 		return err

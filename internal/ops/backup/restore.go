@@ -10,8 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -161,34 +159,10 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	if !b.stopped {
 		r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
 	}
-	err = fillAtOnce(dir, func(dir provision.Dir) error {
+	err = dir.FillAtOnce(func(dir provision.Dir, _ string) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})
 	return r.Restored, err
-}
-
-// fillAtOnce has fill work in a directory inside, whose entries move up only if it succeeds.
-func fillAtOnce(dir provision.Dir, fill func(provision.Dir) error) (err error) {
-	if err := dir.CheckUnused(); err != nil {
-		return err
-	}
-	target := string(dir)
-	if _, missing := os.Stat(target); missing != nil {
-		defer os.Remove(target) // only if it is still empty
-	}
-	partial := filepath.Join(target, "restoring"+vfs.PartialSuffix)
-	defer os.RemoveAll(partial)
-	if err := vfs.MakeDir(vfs.System, partial); err != nil {
-		return err
-	}
-	if err := fill(provision.Dir(partial)); err != nil {
-		return err
-	}
-	names, err := vfs.System.List(partial)
-	for _, name := range names {
-		err = errors.Join(err, os.Rename(filepath.Join(partial, name), filepath.Join(target, name)))
-	}
-	return errors.Join(err, vfs.Sync(vfs.System, target))
 }
 
 type restorer struct {

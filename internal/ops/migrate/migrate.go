@@ -7,6 +7,7 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -16,7 +17,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/backup"
@@ -28,9 +28,6 @@ import (
 // ErrNoHistory says that a build's source could not be had.
 var ErrNoHistory = errors.New("this needs a clone of the repository with its whole history")
 
-// workPrefix begins the name of the directory that has the copies.
-const workPrefix = "migrating-"
-
 // Stopped is a cluster whose nodes have all stopped, in order or not.
 type Stopped struct {
 	Build     Build
@@ -40,32 +37,31 @@ type Stopped struct {
 }
 
 // Migrate fills a new or empty directory as a restore does, for nodes at these places, or else at the old ones'. After an error
-// the directory is as it was. The copies of the disks lie beside it meanwhile, since they have keys, and may be large.
-func (c Clone) Migrate(ctx context.Context, from Stopped, to provision.Dir, places []*api.Node) (backup.Restored, error) {
-	if err := to.CheckUnused(); err != nil {
-		return backup.Restored{}, err
-	}
-	target, err := filepath.Abs(string(to))
+// the directory is as it was. The copies of the disks lie in it meanwhile, since they have keys, and may be large.
+func (c Clone) Migrate(ctx context.Context, from Stopped, to provision.Dir, places []*api.Node) (made backup.Restored, err error) {
+	err = to.FillAtOnce(func(to provision.Dir, scratch string) error {
+		export, err := c.prepareExport(ctx, from, scratch)
+		if err == nil {
+			made, err = restoreOutput(ctx, export, from.Authority, to, places)
+		}
+		return cmp.Or(context.Cause(ctx), err)
+	})
+	return made, err
+}
+
+func (c Clone) prepareExport(ctx context.Context, from Stopped, scratch string) (*exec.Cmd, error) {
+	program, err := c.compileExporter(ctx, from.Build, filepath.Join(scratch, "source"))
 	if err != nil {
-		return backup.Restored{}, err
-	}
-	work, err := os.MkdirTemp(filepath.Dir(target), workPrefix)
-	if err != nil {
-		return backup.Restored{}, err
-	}
-	defer os.RemoveAll(work)
-	program, err := c.compileExporter(ctx, from.Build, filepath.Join(work, "source"))
-	if err != nil {
-		return backup.Restored{}, err
+		return nil, err
 	}
 	args := []string{hex.EncodeToString(from.Authority.ClusterID())}
 	for i, disk := range from.Disks {
-		args = append(args, filepath.Join(work, strconv.Itoa(i+1)))
+		args = append(args, filepath.Join(scratch, strconv.Itoa(i+1)))
 		if err := copyDisk(disk, args[i+1]); err != nil {
-			return backup.Restored{}, err
+			return nil, err
 		}
 	}
-	return restoreOutput(ctx, exec.CommandContext(ctx, program, args...), from.Authority, to, places)
+	return exec.CommandContext(ctx, program, args...), nil
 }
 
 // copyDisk holds the lock that a running node would.
@@ -102,7 +98,7 @@ func copyTree(from, to string) error {
 		err = os.Mkdir(to, 0o700)
 	}
 	for _, name := range names {
-		if err == nil && name != "lost+found" && !strings.HasPrefix(name, workPrefix) {
+		if err == nil && name != "lost+found" && name != provision.ScratchName {
 			err = copyTree(filepath.Join(from, name), filepath.Join(to, name))
 		}
 	}
