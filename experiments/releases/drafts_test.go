@@ -59,17 +59,10 @@ func TestTwoDraftsMakeOtherReadingsOfOneLog(t *testing.T) {
 	s, f := newSite(t, "8d0579b"), profiles[1:3]
 	s.register(s.earlier, f)
 	s.followWithTail()
-	for _, fcnt := range []uint32{1, 60, 120, 180} {
-		s.send(f, fcnt)
-		s.wantEachOnce("at first")
-	}
-	const tooOld = 20
-	s.send(f, tooOld, 181)
-	s.forget(0, tooOld)
+	s.sendBelowWindow(f)
+	s.forget(0, belowWindow)
 	s.wantEachOnce("before the stop")
-	for _, n := range s.nodes {
-		must(0, n.Stop(t.Context()))
-	}
+	s.stopNodes()
 	for _, dir := range []string{"feeds", "replicas/checkpoints"} {
 		if files := must(filepath.Glob(s.path("prod/node*/data", dir, "*"))); len(files) > 0 {
 			t.Errorf("a replay could be checked against %v", files)
@@ -86,7 +79,7 @@ func TestTwoDraftsMakeOtherReadingsOfOneLog(t *testing.T) {
 	}
 
 	// The cursors now follow the second build's offsets, so a migration must take its view of the whole log.
-	s.send(f, tooOld, 182)
+	s.send(f, belowWindow, 182)
 	before := s.awaitFeed()
 	s.killNodes()
 	s.wantOtherBuildsRefused("abef19f")

@@ -10,14 +10,17 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -51,7 +54,6 @@ func TestDraftsMigrate(t *testing.T) {
 				send(pair...)
 				s.wantEachOnce("at first")
 			}
-			const belowWindow = 20
 			if send(belowWindow, 182); hasFirstRules(commit) {
 				s.forget(0, belowWindow)
 			} else {
@@ -116,14 +118,7 @@ func TestDraftsMigrateFromCheckpoints(t *testing.T) {
 			}
 			s.awaitFeed()
 			s.nodes[0].Kill()
-			list := []byte("dev_eui,dev_addr,nwk_s_key,app_s_key,last_fcnt,profile,fport,confirmed,adr\n")
-			for i := range others {
-				list = fmt.Appendf(list, "70b3d57ed1%06x,%08x,%x,%x,0,lean,1,false,false\n", i, firstAddr+0xa00000+i, fmt.Sprintf("TEST KEY n%06d", i), fmt.Sprintf("TEST KEY a%06d", i))
-			}
-			must(0, os.WriteFile(s.path("others.csv"), list, 0o600))
-			for range 25 {
-				s.repeat(s.earlier, "meters", "import", "others.csv")
-			}
+			s.importOthers(others, 25)
 			s.send(f, counters)
 			before := s.awaitFeed()
 			s.killNodes()
@@ -176,6 +171,46 @@ func TestDraftsMigrateAmongOtherReleasesFiles(t *testing.T) {
 			s.send(f, 1, 2, next)
 			s.wantEachOnce("once migrated")
 		})
+	}
+}
+
+// The copies of the disks have the meters' keys in the clear.
+func TestAnInterruptedMigrationLeavesNoCopies(t *testing.T) {
+	s, f := newSite(t, "abef19f"), profiles[1:3]
+	s.register(s.earlier, f)
+	s.followWithTail()
+	s.sendBelowWindow(f)
+	before := s.awaitFeed()
+	s.killNodes()
+	copies := func() []string {
+		return append(must(filepath.Glob(s.path("*/3/topology"))), must(filepath.Glob(s.path("*/*/3/topology")))...)
+	}
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP, syscall.SIGKILL} {
+		cmd := exec.CommandContext(t.Context(), "env", append([]string{"--default-signal", migrator()}, s.migration(s.earlier, 1, 2, 3)...)...)
+		cmd.Dir = s.dir
+		must(0, cmd.Start())
+		await.Until(t, "the copies", func() bool { return copies() != nil })
+		must(0, cmd.Process.Signal(signal))
+		if err := cmd.Wait(); err == nil || signal != syscall.SIGKILL && copies() != nil {
+			t.Fatalf("%v gave %v, and left %q", signal, err, copies())
+		}
+	}
+	if s.do(migrator(), s.migration(s.earlier, 1, 2, 3)...); copies() != nil {
+		t.Errorf("a further try left %q", copies())
+	}
+	s.startMigrated(before)
+	s.wantEachOnce("once migrated")
+}
+
+// importOthers registers meters that send nothing.
+func (s *site) importOthers(count, times int) {
+	list := []byte("dev_eui,dev_addr,nwk_s_key,app_s_key,last_fcnt,profile,fport,confirmed,adr\n")
+	for i := range count {
+		list = fmt.Appendf(list, "70b3d57ed1%06x,%08x,%x,%x,0,lean,1,false,false\n", i, firstAddr+0xa00000+i, fmt.Sprintf("TEST KEY n%06d", i), fmt.Sprintf("TEST KEY a%06d", i))
+	}
+	must(0, os.WriteFile(s.path("others.csv"), list, 0o600))
+	for range times {
+		s.repeat(s.earlier, "meters", "import", "others.csv")
 	}
 }
 

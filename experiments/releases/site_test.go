@@ -84,10 +84,14 @@ func (s *site) start(name string, argv ...string) *localcluster.Process {
 func (s *site) startNodes(program, dir string, firstID int) {
 	s.admin, s.nodes = s.path(dir, "admin.pem"), nil
 	for i, address := range s.addresses {
-		name := fmt.Sprint("node", firstID+i)
-		s.nodes = append(s.nodes, s.start(name, program, "serve", "--credential", s.path(dir, name, "credential.pem"), "--data", s.path(dir, name, "data"), "--listen", address))
+		s.startNode(program, dir, firstID+i, address)
 	}
 	s.repeat(program, "consumers", "list")
+}
+
+func (s *site) startNode(program, dir string, id int, address string) {
+	name := fmt.Sprint("node", id)
+	s.nodes = append(s.nodes, s.start(name, program, "serve", "--credential", s.path(dir, name, "credential.pem"), "--data", s.path(dir, name, "data"), "--listen", address))
 }
 
 // try runs a command, and gives its standard output.

@@ -28,7 +28,7 @@ type stoppedCluster struct {
 	id    []byte
 	nodes map[replica.NodeID]*Node
 	// These two show that the disks are this build's: see checkBuild.
-	namedAlike       int // the nodes whose logs are named in its way, less the others
+	votes            int // the nodes that it may have run last, less the others
 	loadedCheckpoint atomic.Bool
 }
 
@@ -85,7 +85,7 @@ func (c *stoppedCluster) open(dir string) error {
 	n.disk.Store(&diskState{})
 	n.shards, n.format = len(top.Shards), formatOf(top)
 	n.hosted = make([]atomic.Pointer[hosted], n.shards+1)
-	if err := c.countName(dir); err != nil {
+	if err := c.vote(dir); err != nil {
 		return err
 	}
 	c.nodes[id] = n
@@ -104,28 +104,36 @@ func (c *stoppedCluster) topology() (newest *api.Topology) {
 	return newest
 }
 
-func (c *stoppedCluster) countName(dir string) error {
-	path, err := replica.NewestFileWith(replicaDir(dir), shard.SecondLevelEntry)
-	if err != nil || path == "" {
+// vote counts whether this build can be the last that served from a disk. The later builds give their log's files
+// random names of 64 bits, not 32. But they also fill an earlier build's spare files, and may serve without storing anything.
+// So their other traces speak for them too. Those do not speak against the first builds, since a refused start can leave them.
+func (c *stoppedCluster) vote(dir string) error {
+	stored, led, err := replica.NewestFiles(replicaDir(dir), shard.SecondLevelEntry)
+	if err != nil || stored == "" {
 		return err
 	}
-	_, tooLong := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".log"), 10, 32)
-	if (tooLong != nil) == longLogNames {
-		c.namedAlike++
+	_, noModels := os.Stat(filepath.Join(dir, "models"))
+	if hasLongName(stored) == isLaterBuild || isLaterBuild && (hasLongName(led) || noModels == nil) {
+		c.votes++
 	} else {
-		c.namedAlike--
+		c.votes--
 	}
 	return nil
 }
 
+func hasLongName(logFile string) bool {
+	_, err := strconv.ParseUint(strings.TrimSuffix(filepath.Base(logFile), ".log"), 10, 32)
+	return err != nil
+}
+
 // checkBuild keeps the builds whose entries parse alike from replaying each other's logs. A checkpoint of the
-// second level that has a session loads only in its own build. Without one, the log's files tell, whose random names have 32 bits or 64.
-// A build may reuse another's file, so a node can be outvoted.
+// second level that has a session loads only in its own build. Without one, the nodes vote.
 func (c *stoppedCluster) checkBuild() error {
-	if c.loadedCheckpoint.Load() || c.namedAlike >= 0 {
+	if c.loadedCheckpoint.Load() || c.votes >= 0 {
 		return nil
 	}
-	return errors.New("the log's newest entries are in files that another program made: give the one that the nodes last ran")
+	return errors.New("the log's newest entries are in files that another program made: give the one that the nodes last ran. " +
+		"If this is that one, give no other: let it deliver readings for two more minutes, and try again")
 }
 
 func (s *shardService) exportWhole(w io.Writer) error {

@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/replica"
 )
 
-const longLogNames = false
+const isLaterBuild = false
 
 func bareNode(dir string, id uint32) *Node {
 	return &Node{Config: Config{Dir: dir}, id: id, start: time.Now(), layout: newLayout(dir, id)}

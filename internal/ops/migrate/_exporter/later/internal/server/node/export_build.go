@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-const longLogNames = true
+const isLaterBuild = true
 
 func bareNode(dir string, id uint32) *Node {
 	n := &Node{Config: Config{Settings: Settings{Dir: dir}, ID: id, FS: vfs.System, Process: loop.System}, layout: newLayout(vfs.System, dir, id)}
