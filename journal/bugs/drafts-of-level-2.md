@@ -60,10 +60,22 @@ Of the 12 commits within two of the four, 11 were refused. The other changes no 
 A checkpoint of level 2 that has a session loads in only one of them. Without one, each node's vote is the name of the log file with its newest entry of level 2, which has 32 random bits or 64.
 The newest file would not do, since this release leaves one at each refused start. `models` would not either, since it is written only once a minute.
 
-Two narrow cases remain, both only before the first such checkpoint, and neither was produced in a run:
+That vote alone was wrong in two cases, both only before the first such checkpoint. They were thought narrow, but each showed at the first try:
 
-- A busy node of 0.2 leaves spare files, which abef19f or 6699bf9 fills under their old names. While most nodes' newest entries are there, the right program is refused. One of the first two would pass that check, and then be stopped only by an entry that it cannot parse. Every log of abef19f in the tests had one.
-- If abef19f was started on the disks of 8d0579b and stored nothing, they still count as 8d0579b's.
+| case | what the vote did |
+|---|---|
+| 0.2 imports 100,000 meters, which leaves two spare files. abef19f or 6699bf9 fills one under its old name. | It refused the right program, and asked for another. On abef19f's disks it took 8d0579b, and 720 readings became 600 in silence. With no `plain` meters or strangers, every entry parses in both. |
+| abef19f is started on the disks of 8d0579b. It serves 720 readings for 600, and stores nothing. | It refused abef19f, whose offsets the cursors had, and took 8d0579b. |
+
+| option | result |
+|---|---|
+| Vote by the file with the newest election | Not built. By reading, this release can elect while it replays a long log, before it exits. So 8d0579b's true program could be refused. |
+| Refuse the first two builds where `models` exists | Not built. It would send a cluster that went back from abef19f to the wrong program. |
+| Migrate as both, and compare | Not built. Where they differ, it still cannot say which is right. |
+| **Let either trace speak for a later build, and against none** | Chosen. The operator's program decides wherever the disks allow both. |
+
+The price is that abef19f's program may now pass on 8d0579b's disks that have such a trace. The mistakes that pass are the known issue `migrated-as-another-build`.
+A later build that was killed on spare files before it wrote `models` is still refused, and the message now says to run it a little longer.
 
 | check, on each of the four commits | result |
 |---|---|
@@ -73,7 +85,16 @@ Two narrow cases remain, both only before the first such checkpoint, and neither
 | 2,325 snapshots from the shard tests of 8d0579b and abef19f, exported once by hand | All opened with the same totals and 618,802 sessions. The invariants held at levels 2 and 5. |
 
 `TestTwoDraftsMakeOtherReadingsOfOneLog` now goes on to migrate the log that both builds have written, as abef19f's. `TestTheDisksOfDraftsMigrate` in `test/formats` migrates frozen disks in every full run of the tests, in 14 s on two cores.
-The first version locked the wrong directory, and so would have copied a running node's disk. A unit test found that. No fleet larger than those above was migrated, and no cluster of more than three nodes.
+The first version locked the wrong directory, and so would have copied a running node's disk. A unit test found that. No fleet larger than those above was migrated.
+
+**An interruption.** SIGHUP or SIGKILL left the copies beside the new directory, with the keys in the clear. A second try was refused, and never deleted them. They now lie in the scratch directory that `restore` also uses.
+A hangup deletes it, and so does the next try of either command, which holds a lock. `TestAnInterruptedMigrationLeavesNoCopies` failed before that.
+
+| further check | result |
+|---|---|
+| `TestGrownDraftsMigrate`, on all four: under load, three nodes are added and one is removed, and all are killed as a drain begins | PostgreSQL and `tail` had each reading once. |
+| By hand, on 8d0579b, abef19f and 6699bf9: five nodes, killed under load after a drain or 0.4 s into it | The same. No new file had a meter's key in the clear. |
+| By hand, on those three: 120 damaged copies a second before the kill, and a second copy of each after the migration | All 120 readings came once, and every report had a verdict. Such second copies alone gave 44 or 45. |
 
 ## The refusal
 
