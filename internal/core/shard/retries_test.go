@@ -77,6 +77,7 @@ func TestRetriesAreToldFromLaggingCopies(t *testing.T) {
 		"a retry soon after a lagging copy":   {[]airing{{station: 1, lag: 3 * s}, {station: 1, sent: 4 * s}}, 1, 0},
 		"the same at another station":         {[]airing{{station: 1, lag: 3 * s}, {station: 2, sent: 4 * s, channel: 1}}, 1, 0},
 		"first copies behind their retry":     {[]airing{{station: 1, lag: 2 * s}, {2, 3 * s, 0, 1, false}, {station: 3, lag: 4 * s}, {station: 2, lag: 5 * s}}, 1, 0},
+		"a retry at a fifth station":          {[]airing{{station: 1}, {station: 2}, {station: 3}, {station: 4}, {5, 4 * s, 0, 1, false}}, 1, 0},
 		"a ghost that lags":                   {[]airing{{station: 1}, {2, 0, 2 * s, 1, false}, {2, 0, 2 * s, 0, false}, {station: 3, lag: 3 * s}}, 0, 0},
 		"a ghost that gives the reading":      {[]airing{{station: 1, channel: 1}, {station: 1}, {station: 2, lag: 2 * s}}, 0, 0},
 		"a ghost of a retry":                  {[]airing{{station: 1}, {1, 4 * s, 0, 1, false}, {1, 4 * s, 0, 0, false}}, 1, 0},

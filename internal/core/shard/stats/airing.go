@@ -9,8 +9,9 @@ import (
 // lagged, and so arrive soon after it. But no station receives one transmission at two moments, and a meter changes its channel.
 
 const (
-	// apartMs is less than a meter's pause before a retry, unless the earlier report lagged by as much again.
-	apartMs = 1500
+	shortestPauseMs = 3000
+	// apartMs is less than that pause before a retry, unless the earlier report lagged by as much.
+	apartMs = shortestPauseMs / 2
 	// togetherMs is as much as sound backhauls differ by.
 	togetherMs = 250
 	// earlierTicks is as long as a meter repeats one frame. A counter that has gone back further has been restarted.
@@ -79,9 +80,11 @@ func (w watch) hear(r record.Report) hearing {
 		}
 	}
 	switch laterMs := w.msUntil(r); {
-	case len(free) == 0: // this station's ghost would go unnoticed, and one of those four will hear a retry
 	case on == w.channel():
-		le.PutUint32(free, uint32(heard))
+		if len(free) > 0 {
+			le.PutUint32(free, uint32(heard))
+		}
+	case len(free) == 0 && laterMs < shortestPauseMs: // this station's ghost would go unnoticed, and the first of so many copies hardly lagged
 	case w[channelsAt]&haunted != 0:
 	case laterMs >= apartMs || laterMs >= togetherMs && on != w.formerChannel():
 		w.begin(r)
