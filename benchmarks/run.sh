@@ -145,7 +145,7 @@ bench_outage() {
 # bench_answers runs each of CASES. One whose name ends in -unmodified has today's meters, and no forwarder.
 bench_answers() {
 	go build -o bin/answers ./benchmarks/answers
-	local name fleet="--meters $METERS --rate $RATE --stations $((RATE * 3 / 50)) --shares ${SHARES:-4}"
+	local name fleet="--meters $METERS --rate $RATE --stations $((RATE * 3 / 50)) --shares ${SHARES:-1}"
 	local -A flags=(
 		[quiet]=''
 		[normal]='--rate 1000 --stations 60'

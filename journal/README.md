@@ -180,6 +180,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [external-ids](external-ids.md) | External ids lie in the cold archive. |
 | [no-app-s-key](no-app-s-key.md) | A stand-in serves for an AppSKey that is not held. |
 | [uncertain-times](uncertain-times.md) | A report says when its time is a guess. |
+| [a-window-that-follows-the-path](a-window-that-follows-the-path.md) | One forwarder was held back by a fixed window, which now follows the round trip and the server's rate. |
 | [link-to-a-network-server](link-to-a-network-server.md) | The link to a network server acts on answers, and not on silence. |
 | [partial-failures-in-sync](partial-failures-in-sync.md) | `sync` misses no device, and one part's failure stops no other. |
 | [tail-reads-back](tail-reads-back.md) | `tail` leaves out the lines that a killed run printed. |
@@ -265,7 +266,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [growth-on-twelve-machines](runs/growth-on-twelve-machines.md) | 270 million meters on separate machines. |
 | [manual-of-release-0.6](runs/manual-of-release-0.6.md) | The manual against the program, and the figures that were scored again or cut. |
 | [outages-traced](runs/outages-traced.md) | Outages with a node killed during the drain, and the readings that a rejoin and a drain used to lose. |
-| [answers-and-outages-at-27-million](runs/answers-and-outages-at-27-million.md) | Answers, backlogs and the disk on a quiet machine, and why one forwarder is too few. |
+| [answers-on-three-seeds](runs/answers-on-three-seeds.md) | The transmissions that are saved, and `report` against the truth. |
+| [answers-and-outages-at-27-million](runs/answers-and-outages-at-27-million.md) | Answers, backlogs and the disk on a quiet machine, and why one forwarder was too few. |
 | [figures-of-release-0.6](runs/figures-of-release-0.6.md) | Every run behind the manual's figures. |
 
 ## Bugs
