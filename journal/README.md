@@ -229,7 +229,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [jetstream-comparison](jetstream-comparison.md) | How the comparison with NATS JetStream was made fair. |
 | [load-generator](load-generator.md) | The load is open-loop, through the public client, with every answer checked. |
 | [reusing-a-registered-fleet](reusing-a-registered-fleet.md) | Many runs can use one registered fleet. |
-| [ci-time](ci-time.md) | Steps without a clock run side by side. |
+| [ci-time](ci-time.md) | Steps run side by side, planted bugs share one build, and the race detector skips long arithmetic. |
 | [final-review](final-review.md) | What a fresh reading of the first server found. |
 | [chance-failures](chance-failures.md) | Two fault tests did not provide the conditions that they stated. |
 
