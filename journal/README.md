@@ -230,6 +230,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [load-generator](load-generator.md) | The load is open-loop, through the public client, with every answer checked. |
 | [reusing-a-registered-fleet](reusing-a-registered-fleet.md) | Many runs can use one registered fleet. |
 | [ci-time](ci-time.md) | Steps run side by side, planted bugs share one build, and the race detector skips long arithmetic. |
+| [fault-tests-time](fault-tests-time.md) | Each fault test has a process of its own, and starts when there are cores for what it costs. |
 | [final-review](final-review.md) | What a fresh reading of the first server found. |
 | [chance-failures](chance-failures.md) | Two fault tests did not provide the conditions that they stated. |
 
