@@ -51,6 +51,10 @@ It did not find that the registry took the missing answer of a split's pending c
 The last came from reading. 1,000 random logs and their images from 0dcef1fb, a third of which began at level 4, had replayed to the same bytes even before the mend. Only a log that was written for the case differed.
 The release check excused the verdicts of 10 s after an erasure, and also every later one that showed an erased meter's address, so it could not have seen a verdict withheld wrongly. It now excuses only what was heard before the erasure returned.
 
+**A restore named no epoch.** The strict check passed `backlogs` and `single`, and failed `restore` on seed 2249068155: 194 acknowledged reports of returning meters had no verdict. A restore repeats erasures without the registry, so they followed the old rule, and stayed open while the backup's copies were held.
+Those are the seconds in which stations send everything again. So nearly all of such a meter's verdicts since its erasure were withheld, and a second pass recovered nothing from them either. Its other readings were delivered.
+An erasure's record now has its epoch. Each shard's own next epoch would not do, since a backup's shards may be in different ones, and are restored one by one. A record of an earlier build has none, and is repeated as before.
+
 **What is left.** Both are [known issues](../docs/known-issues.md).
 
 - Erasures from before level 5 share one epoch and leave no mark. A round's limit of 12 hours and a report's of two days still guard them, and a suspension of days during a search can outlast that. Dropping such frames by their wait would lose other meters' old backlogs.

@@ -127,7 +127,9 @@ type ErasureRecord struct {
 	UnixMs  int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	DevEuis []uint64               `protobuf:"fixed64,2,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
 	// The meters' addresses, of which a backup may lack the later ones.
-	Addresses     []*SessionRef `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []*SessionRef `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The record.Epoch that it ended.
+	Epoch         uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *ErasureRecord) GetAddresses() []*SessionRef {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ErasureRecord) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // KnownErasures comes before each shard of a scheduled backup. It names the records whose erasures that copy has had.
@@ -526,11 +535,12 @@ const file_backup_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v20.reweave.control.v1.WaitingErasures.RecordsEntryR\arecords\x1a:\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x97\x01\n" +
 	"\rErasureRecord\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\bdev_euis\x18\x02 \x03(\x06R\adevEuis\x12<\n" +
-	"\taddresses\x18\x03 \x03(\v2\x1e.reweave.control.v1.SessionRefR\taddresses\"%\n" +
+	"\taddresses\x18\x03 \x03(\v2\x1e.reweave.control.v1.SessionRefR\taddresses\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\"%\n" +
 	"\rKnownErasures\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"g\n" +
 	"\x11NoteBackupRequest\x12\x14\n" +

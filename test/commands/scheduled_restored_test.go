@@ -141,6 +141,9 @@ func TestARepeatedErasureSparesWhatTheMeterSentOnceItWasRegisteredAgain(t *testi
 	s.transmit(station, 0, m)
 	s.delivered(1)
 	s.run("backups setup --new-key backup.key " + shelf)
+	held := m.report(9) // which is still waiting for its verdict in the backup
+	clear(held.Frame[10:])
+	s.check(errors.Join(station.Offer(held, time.Now()), station.Flush(s.oneStep())))
 	s.schedule(backup.CredentialIn(s.Dir), shelf)
 	before := time.Now()
 	s.transmit(station, 1, m)
@@ -156,4 +159,8 @@ func TestARepeatedErasureSparesWhatTheMeterSentOnceItWasRegisteredAgain(t *testi
 	if got := counters(s.delivered(1)); got != "map[2:1]" {
 		t.Errorf("the feed has the counters %s", got)
 	}
+	await.Until(t, "its verdict", func() bool {
+		audit := s.lines("tail --audit --no-follow")
+		return len(audit) == 1 && audit[0].FCnt == 2
+	})
 }

@@ -50,7 +50,11 @@ func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*co
 	if err != nil {
 		return nil, err
 	}
-	return g.eraseInEach(ctx, euis, nil, checked, atMs)
+	epoch, err := latestEpoch(checked)
+	if err != nil {
+		return nil, err
+	}
+	return g.eraseInEach(ctx, euis, nil, epoch, atMs)
 }
 
 // allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
@@ -87,19 +91,18 @@ func (g Registry) withhold(ctx context.Context, euis []uint64, reserved []*contr
 			}
 		}
 	}
-	results, err := g.eraseInEach(ctx, euis, byShard, reserved, atMs)
+	epoch, err := latestEpoch(reserved)
+	if err != nil {
+		return err
+	}
+	results, err := g.eraseInEach(ctx, euis, byShard, epoch, atMs)
 	if err == nil && g.OnErased != nil {
-		g.OnErased(allRefs(results))
+		g.OnErased(allRefs(results), epoch)
 	}
 	return err
 }
 
-// eraseInEach takes the results of the call's step before.
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, before []*control.Result, atMs int64) ([]*control.Result, error) {
-	epoch, err := latestEpoch(before)
-	if err != nil {
-		return nil, err
-	}
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
 	return g.Shards.InEach(ctx, func(number int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs, Epoch: epoch}}}
 	})

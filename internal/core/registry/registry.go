@@ -33,8 +33,8 @@ type Registry struct {
 	AddLengths func(context.Context, []uint32) error
 	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
 	OnAppKeyChange func(*control.AppKeyChange)
-	// OnErased, if set, is told of the addresses that an erasure has covered, some perhaps twice.
-	OnErased func([]*control.SessionRef)
+	// OnErased, if set, is told of the addresses that an erasure has covered, some perhaps twice, and of the record.Epoch that it ended.
+	OnErased func(addrs []*control.SessionRef, epoch uint32)
 }
 
 // requireLevel refuses a call, for the reason given, unless the cluster has taken up a level.

@@ -10,6 +10,7 @@ import (
 
 // RepeatErasures takes the steps of registry.EraseMeters for erasures that a backup lacks, oldest first. Each keeps its
 // time of day, so its marks cover the reports that stations send again, and none that was heard after it.
+// It keeps its epoch too, which shards that are restored one by one could not otherwise agree on.
 // There is no limit on their number, which a restore could do nothing about.
 func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 	if len(records) == 0 {
@@ -40,13 +41,13 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 				return err
 			}
 			search.RecallInto(s.cold, s.clock)
-			withhold(l, &control.Erase{DevEuis: record.DevEuis})
+			withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch})
 			s.directory.List(record.DevEuis, true)
 			l.end(&sessions)
 			chill{l}.destroyKeys(&control.Meters{DevEuis: record.DevEuis})
 			eraseIDs(&s.parts, ids)
 		}
-		withhold(l, &control.Erase{DevEuis: record.DevEuis, Sessions: append(sessions.Refs, record.Addresses...)})
+		withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch, Sessions: append(sessions.Refs, record.Addresses...)})
 	}
 	s.accounts.Overview.Settle()
 	return nil

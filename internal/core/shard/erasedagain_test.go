@@ -70,6 +70,30 @@ func TestARepeatedErasureCoversWhatTheBackupHasAndWhatIsSentAgain(t *testing.T) 
 	}
 }
 
+// Stations send everything again at once, while the copies that the backup had are still held.
+func TestARepeatedErasureSparesWhatIsSentAgainWhileOlderCopiesAreHeld(t *testing.T) {
+	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+	r := w.home
+	r.put(m)
+	w.arrive(w.hear(m), r, true)
+	r.must(Restoring{r.state}.RepeatErasures([]*control.ErasureRecord{{UnixMs: r.now.Milliseconds(), DevEuis: []uint64{m.DevEui}, Epoch: uint32(r.epoch()) + 1}}))
+	r.elect()
+	r.put(m)
+	w.arrive(w.hear(m), r, false)
+	w.arrive(w.hear(m), r, true)
+	r.run(time.Minute)
+	w.searching = w.searching[:1] // so that only a second pass repairs the last
+	w.readAgain(r)
+	for _, request := range w.searching {
+		r.try(request)
+	}
+	for i, f := range w.sent {
+		if reading, verdict := w.serves(f); reading != (i > 0) || verdict != (i > 0) {
+			t.Errorf("frame %d: its reading is served: %v, and its verdict: %v", i, reading, verdict)
+		}
+	}
+}
+
 func TestARepeatedErasureDestroysColdKeys(t *testing.T) {
 	r, m := newColdRig(t, frame.Lean)
 	r.state.Reopen()

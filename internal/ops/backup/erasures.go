@@ -62,7 +62,7 @@ func (e *erasureRecords) open(ctx context.Context, name string) (*control.Erasur
 func (r *restorer) repeatErasures(replica hosted.RestoredShard, number int, records []*control.ErasureRecord) error {
 	own := make([]*control.ErasureRecord, len(records))
 	for i, record := range records {
-		own[i] = &control.ErasureRecord{UnixMs: record.UnixMs, DevEuis: slices.Compact(slices.Sorted(slices.Values(record.DevEuis)))}
+		own[i] = &control.ErasureRecord{UnixMs: record.UnixMs, Epoch: record.Epoch, DevEuis: slices.Compact(slices.Sorted(slices.Values(record.DevEuis)))}
 		for _, ref := range record.Addresses {
 			if slices.Contains(r.shards.Lineage(int(r.shardOf(ref.DevAddr))), number) {
 				own[i].Addresses = append(own[i].Addresses, ref)

@@ -28,7 +28,7 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 	record := &control.ErasureRecord{DevEuis: r.DevEuis}
 	response, err := underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
 		record.UnixMs = cmp.Or(r.AtUnixMs, s.Process.Wall().UnixMilli())
-		g.Reached, g.OnErased = s.reached, func(addrs []*control.SessionRef) { record.Addresses = addrs }
+		g.Reached, g.OnErased = s.reached, func(addrs []*control.SessionRef, epoch uint32) { record.Addresses, record.Epoch = addrs, epoch }
 		return g.EraseMeters(ctx, r)
 	})
 	if err != nil {
