@@ -95,6 +95,7 @@ A hangup deletes it, and so does the next try of either command, which holds a l
 | `TestGrownDraftsMigrate`, on all four: under load, three nodes are added and one is removed, and all are killed as a drain begins | PostgreSQL and `tail` had each reading once. |
 | By hand, on 8d0579b, abef19f and 6699bf9: five nodes, killed under load after a drain or 0.4 s into it | The same. No new file had a meter's key in the clear. |
 | By hand, on those three: 120 damaged copies a second before the kill, and a second copy of each after the migration | All 120 readings came once, and every report had a verdict. Such second copies alone gave 44 or 45. |
+| By hand: all four stripped, and also with `-trimpath` and no cgo. abef19f also for arm64, with `-cover`, and linked externally | Each program was recognised. |
 
 ## The refusal
 

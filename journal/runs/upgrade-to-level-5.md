@@ -39,7 +39,18 @@ Each commit's own programs made a cluster, a table, cursors and a spool, and a t
 |---|---|---|
 | fec473c, 0.1, c56e3ee and 0.2 | All 1,080 readings once | They had none |
 | 0.3, 0.4 and 0.5 | The same, and in the topic | All 1,320 readings once |
-| 8d0579b, 79bbf05, abef19f and 6699bf9 | [They do not open](../bugs/drafts-of-level-2.md). The panic is now a refusal | Refused |
+| 8d0579b, 79bbf05, abef19f and 6699bf9 | They did not open, and now have [a migration](../bugs/drafts-of-level-2.md) | Refused then. Those of 6699bf9 now restore |
+
+## The whole run, repeated
+
+`experiments/releases/run.sh` ran once on 2ba4f548, in 531 s on two cores that were also compiling. All 15 tests passed, and none was skipped. One of them is the expected failure `migrated-as-another-build`.
+
+| what | result |
+|---|---|
+| Fresh data of the seven commits above that need no migration, and their backups | Every reading once |
+| The four other builds, migrated from logs, from checkpoints, among other releases' files, and from five nodes | Every reading once |
+| From 0.5 forward, back, forward, final and a split, under load | Five targets had each of 5,400 readings once |
+| From 0.5 forward, and back with every program | Five targets had each of 2,400 readings once |
 
 ## What was deleted
 
