@@ -345,3 +345,40 @@ func TestAFarFrameIsPaidForAgainIfItsKeyIsMendedWhileTheBudgetIsEmpty(t *testing
 	earn()
 	r.wantCounters(m, 300_000)
 }
+
+// The unpaid searches take turns, so the savings have finished with some wrong keys while all of those still run.
+func TestFarFramesArePaidForAgainIfTheirKeysAreMendedDuringUnpaidSearches(t *testing.T) {
+	t.Parallel()
+	for _, diskTakes := range []time.Duration{0, 2 * time.Minute} { // in which those searches find the frames, and are forgotten
+		r := newRig(t)
+		for r.leader.Budget.SetRate(r.now, 30_000.0/12); r.now < 20*time.Minute; {
+			r.wait(time.Second)
+		}
+		var fleet []meter
+		for i := range uint64(40) {
+			m, listed := newMeter(1+i, frame.Lean, 0), newMeter(1+i, frame.Lean, 0)
+			listed.NwkSKey = []byte("another mistake!")
+			r.offer(r.heard(m, 100_000, 0))
+			r.put(listed)
+			fleet = append(fleet, m)
+		}
+		r.run(50 * time.Second)
+
+		gather := r.gather
+		var slow *retry.Round
+		r.gather = func(round *retry.Round) { slow = round }
+		for r.put(newMeter(99, frame.Lean, 0)); slow == nil; {
+			r.run(20 * time.Millisecond)
+		}
+		for _, m := range fleet {
+			r.put(m)
+		}
+		r.run(diskTakes)
+		r.gather = gather
+		gather(slow)
+		r.run(time.Minute)
+		for _, m := range fleet {
+			r.wantCounters(m, 100_000)
+		}
+	}
+}

@@ -130,11 +130,15 @@ func (p *progress) restart(floor uint64) {
 	p.basis, p.restarts = 0, p.restarts+1
 }
 
-// restart is for a job whose sessions have changed.
+// restart is for a job whose sessions have changed. A settled address is queued too, since its unpaid search
+// may have lasted longer. That one takes the place of the search that a put brings, and does not queue it again.
 func (s *savings) restart(j *job) {
+	_, settled := s.settled[j.addr]
 	if delete(s.settled, j.addr); j.paid != nil {
 		j.paid.restart(0)
-		s.join(j, 0)
+	}
+	if settled || j.paid != nil {
+		s.queue(j.addr)
 	}
 }
 
