@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -276,5 +277,33 @@ func TestNeitherAFrameFromBeforeAHandoverNorARepeatIsAReset(t *testing.T) {
 		if v := r.verdictOf(late); v.GetReason() != want {
 			t.Errorf("the verdict is %v, and should have %v", v, want)
 		}
+	}
+}
+
+// Their copies are still held, and their time is up before the new leader has read the kept frames.
+func TestLateKeysGiveTheLowestCounterFirstAcrossAnElection(t *testing.T) {
+	for i, p := range slices.Concat(allProfiles, allProfiles) {
+		next := uint32(13 * (i / len(allProfiles))) // before the frames, or past them
+		t.Run(fmt.Sprint(p, "/", next), func(t *testing.T) {
+			r, m := newRig(t), newMeter(1, p, next)
+			for _, fcnt := range []uint32{12, 11, 10} {
+				r.offer(r.heard(m, fcnt, 0))
+			}
+			r.gather = func(*retry.Round) {}
+			r.put(m)
+			r.elect()
+
+			gather := r.gather
+			var slow *retry.Round
+			r.gather = func(round *retry.Round) { slow = round }
+			r.run(timing.HoldAtMost)
+			r.gather = gather
+			gather(slow)
+			r.run(time.Minute)
+			r.wantCounters(m, 10, 11, 12)
+			if waiting := r.state.kept.Counts().Waiting; waiting > 0 {
+				t.Errorf("%d frames stay kept", waiting)
+			}
+		})
 	}
 }

@@ -150,6 +150,7 @@ func (k *keeper) leaveToSecondPass(r record.Report) {
 
 // lastChance is for a held frame whose time is up. If its range's frames found no room, the first meter of that
 // range may have come since. A new leader cannot know which were kept, so it keeps or tries each of them.
+// It keeps one whose meter has come, since to deliver it here would overtake the kept frames with lower counters.
 func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 	layout, data := k.layoutOf(h.Report), h.Report.Frame()
 	addr, outcome := layout.Addr(data), keptBefore
@@ -157,7 +158,7 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 	case k.KeptRoom == 0:
 		outcome = notKept
 	case h.Reason != api.Reason_REASON_UNKNOWN_METER || h.Number >= max(k.ownHeld, k.unkeptBefore) || k.wasKept(h.Since-k.skew, data, 0):
-	case h.Number < k.ownHeld && k.hadRoomForAny():
+	case h.Number < k.ownHeld && k.hadRoomForAny() && !k.shard.Sessions.AnyAt(addr):
 		outcome = likelyKept
 	default:
 		outcome = k.keep(now, h.Report, entry.FollowsRetry)
