@@ -78,6 +78,7 @@ func runAgain(t *testing.T, binary string, own *ticket) cost {
 	case err != nil:
 		t.Error(err)
 	case strings.Contains(output.String(), "--- SKIP: "+t.Name()+" ("):
+		fmt.Println("skipped:", t.Name()) // Go says so only with -v
 		t.SkipNow()
 	case !strings.Contains(output.String(), "--- PASS: "+t.Name()+" ("):
 		t.Error("its process did not run it")
