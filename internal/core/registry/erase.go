@@ -44,13 +44,7 @@ func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*co
 		return nil, err
 	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
-	checked, err := g.Shards.InEach(ctx, func(int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, OnlyCheck: true}}}
-	})
-	if err != nil {
-		return nil, err
-	}
-	epoch, err := latestEpoch(checked)
+	epoch, err := checkErasure(ctx, g.Shards, euis)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +100,29 @@ func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[in
 	return g.Shards.InEach(ctx, func(number int) *control.Command {
 		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs, Epoch: epoch}}}
 	})
+}
+
+// dateHandovers ends the epoch in every shard, if any of some results tells of a handover of keys. Any shard may get the new
+// holder's damaged reports, and the former meter's erasure must spare them. It asks only now, so that no earlier report is of a later epoch.
+func dateHandovers(ctx context.Context, shards control.Shards, results []*control.Result) error {
+	if !slices.ContainsFunc(results, func(r *control.Result) bool { return r.GetEpoch() != 0 }) {
+		return nil
+	}
+	epoch, err := checkErasure(ctx, shards, nil)
+	if err != nil {
+		return err
+	}
+	_, err = shards.Everywhere(ctx, &control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: epoch + 1}})
+	return err
+}
+
+// checkErasure returns the latestEpoch, if every shard would list some meters' erasure.
+func checkErasure(ctx context.Context, shards control.Shards, euis []uint64) (epoch uint32, _ error) {
+	checked, err := shards.Everywhere(ctx, &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, OnlyCheck: true}}})
+	if err != nil {
+		return 0, err
+	}
+	return latestEpoch(checked)
 }
 
 // latestEpoch returns the record.Epoch that an erasure must end, to cover all that the shards had when they gave some results.

@@ -249,3 +249,35 @@ func TestAnErasureWhileShardsRiseToTheFifthLevelCoversTheCopiesInTheSearch(t *te
 		}
 	}
 }
+
+func TestOnlyACallThatHandsKeysOverEndsAnEpochThoughItFailsHalfway(t *testing.T) {
+	for i := range 2 * 16 {
+		byRemoval, commands := i%2 == 1, i/2 // before a first try fails
+		c, g := newCluster(2)
+		gone, heir := joined(1, 1), joined(1, 1)
+		heir.DevEui, heir.InUse = 2, true
+		first := func() error {
+			_, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
+			return err
+		}
+		second := func() error { _, err := put(t, g, heir); return err }
+		if byRemoval {
+			first, second = second, first
+		}
+		before := c.states[0].Erased().Epochs().Now()
+		mustPut(t, g, gone)
+		_ = first() // a twin is stored, and reported as a conflict
+		if c.states[0].Erased().Epochs().Now() != before {
+			t.Fatal("an epoch has ended with no handover")
+		}
+		c.left = commands
+		_ = second()
+		if c.left = -1; second() != nil {
+			t.Fatal("the repeat failed")
+		}
+		// A shard that missed the last step follows its node's other replicas by itself.
+		if home := c.states[g.shardOf(gone.DevAddr)].Erased(); home.Epochs().Now() <= before || len(home.Meters()) > 0 {
+			t.Errorf("by a removal: %v. After a try of %d commands, the shard is in epoch %d and lists %v", byRemoval, commands, home.Epochs().Now(), home.Meters())
+		}
+	}
+}

@@ -37,8 +37,9 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	if err == nil {
 		err = g.giveArrears(ctx, allRefs(homes))
 	}
+	var ended []*control.Result
 	if err == nil {
-		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
+		ended, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
 			refs.KeepSettings, refs.AtUnixMs = r.KeepSettings, r.AtUnixMs
 			for _, ref := range refs.Refs {
 				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
@@ -48,6 +49,9 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	}
 	if err == nil && !r.KeepSettings {
 		err = g.destroyKeys(ctx, euis, r.AtUnixMs)
+	}
+	if err == nil {
+		err = dateHandovers(ctx, g.Shards, ended)
 	}
 	return response, withProgress(cmp.Or(err, unlessComplete(homes)), response)
 }

@@ -159,6 +159,9 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		for _, result := range results {
 			s.note(result)
 		}
+		if err == nil {
+			err = dateHandovers(ctx, g.Shards, results)
+		}
 		if err != nil {
 			return s, err
 		}

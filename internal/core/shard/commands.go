@@ -44,7 +44,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Census:
 		return l.census(op.Census)
 	case *control.Command_Put:
-		return l.put(op.Put, sessions.FromArchive(command.Exhumed))
+		return askingForEpoch(l.parts, l.put(op.Put, sessions.FromArchive(command.Exhumed)))
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())
 	case *control.Command_SupersedeSuspended:
@@ -84,11 +84,12 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_BeginEpoch:
 		if l.level.Has(levels.ErasureEpochs) {
-			l.erased = l.erased.Epochs().Beginning(record.Epoch(op.BeginEpoch))
+			l.erased = l.erased.Epochs().Beginning(record.Epoch(op.BeginEpoch), l.ends(), l.clock)
+			l.resolveErasures()
 			return &control.Result{}
 		}
 	case *control.Command_End:
-		return l.end(op.End)
+		return askingForEpoch(l.parts, l.end(op.End))
 	case *control.Command_Bury:
 		return l.freeRows(op.Bury)
 	case *control.Command_Describe:

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -49,6 +51,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 // It returns their addresses, which the shards that it was split from need too.
 func withhold(l *lifecycle, e *control.Erase) *control.Result {
 	rest, addrs := withoutEarlier(l, e.GetDevEuis())
+	earlier := maps.Clone(addrs)
 	lateErasure{l.parts}.note(e, l.nowMs)
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
@@ -74,13 +77,55 @@ func withhold(l *lifecycle, e *control.Erase) *control.Result {
 			}
 		}
 	}
+	for _, ref := range result.Refs { // the later reports at an address that it has handed over are the heir's
+		eui, addr := ref.DevEui, frame.DevAddr(ref.DevAddr)
+		until := claimToAddress(l.parts, eui, addr)
+		if until == sessions.StillClaimed || slices.Contains(earlier[eui], addr) && l.erased.HasSince(eui, until+1) { // a repeat never covers less
+			continue
+		}
+		if rest.Epochs().CoverUntil(addr, until) {
+			addrs[eui] = slices.DeleteFunc(addrs[eui], func(a frame.DevAddr) bool { return a == addr })
+		}
+	}
 	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock, ifEpochs(l.parts, record.Epoch(e.GetEpoch())))
 	l.resolveErasures()
 	result.Epoch = uint32(epochNow(l.parts))
 	return result
 }
 
+// claimToAddress returns when the last of a meter's sessions at an address passed to another meter, or StillClaimed unless all are known to have.
+func claimToAddress(p *parts, eui uint64, addr frame.DevAddr) time.Duration {
+	var claims []time.Duration
+	for r := range p.sessions.Find(addr) {
+		if m := p.sessions.At(r); m.EUI() == eui {
+			until, has := sessions.ClaimOf(m)
+			if !has || m.Live() {
+				return sessions.StillClaimed
+			}
+			claims = append(claims, until)
+		}
+	}
+	for _, keys := range p.cold.Keys(addr) {
+		if keys.Meter.DevEui == eui {
+			return sessions.StillClaimed
+		}
+	}
+	if claims == nil {
+		return sessions.StillClaimed
+	}
+	return slices.Max(claims)
+}
+
 func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }
+
+// askingForEpoch has the result of a command that can hand keys over name the shard's epoch, if that must be ended.
+// It goes by the state, so that the repeat of a call which failed halfway is asked too.
+func askingForEpoch(p *parts, result *control.Result) *control.Result {
+	if result.Code == 0 && p.erased.Epochs().SpansHandover(p.clock) { // failures are shared
+		result.Epoch = uint32(epochNow(p))
+	}
+	return result
+}
 
 // ifEpochs returns an epoch, unless the shard's level has none.
 func ifEpochs(p *parts, epoch record.Epoch) record.Epoch {

@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -16,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestAnothersErasureSparesTheSecondPassOfAMeterThatWasErasedEarlier(t *testing.T) {
@@ -79,17 +83,28 @@ func TestASecondPassUndoesNoErasureHoweverLongItIsSuspended(t *testing.T) {
 	}
 }
 
+// The other shard is as one that has begun again after an accepted loss.
 func TestAShardThatHasMissedAnErasureJoinsTheOthersEpoch(t *testing.T) {
-	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
-	w.home.eraseAt(0, m)
-	w.home.put(m)
-	w.away.leader.LatestEpoch = w.home.epoch
-	w.wait(timing.Execute)
-	w.wait(timing.Execute)
-	w.arrive(w.hear(m), w.away, true)
-	w.home.try(w.searching[0])
-	w.home.wantOnly(m, 0)
-	w.away.checkFollower()
+	repairAfter := func(looks int) error {
+		w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+		w.home.eraseAt(0, m)
+		w.home.put(m)
+		w.away.leader.LatestEpoch = w.home.epoch
+		for range looks {
+			w.wait(timing.Execute)
+		}
+		w.arrive(w.hear(m), w.away, true)
+		w.home.try(w.searching[0])
+		w.away.checkFollower()
+		if got := len(w.home.readings); got != 1 {
+			return fmt.Errorf("after %d looks at the others' epoch, there are %d readings", looks, got)
+		}
+		return nil
+	}
+	if err := repairAfter(2); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "emptied-shard-lags-in-epoch", func() error { return repairAfter(1) })
 }
 
 // twoShards are the meters' home, and one that gets the copies whose addresses are damaged. Each has a clock of its own.
@@ -110,6 +125,11 @@ type sentFrame struct {
 	// erased says that its meter has been, and known that its shard then had both the report and the meter's address.
 	erased, known bool
 	mayExpire     bool
+	suspended     bool
+	// heirs have had its keys since. Each may be given its reading, and so may take that along when it is erased.
+	heirs []uint64
+	// eithers says that it was heard before a handover and came after it, so that it may count as either meter's.
+	eithers bool
 }
 
 func newTwoShards(t rapid.TB) *twoShards {
@@ -183,8 +203,19 @@ func (w *twoShards) erase(m meter) {
 	}
 	inEach(listed)
 	for _, f := range w.sent {
-		if f.meter.DevEui == m.DevEui {
+		if f.meter.DevEui == m.DevEui && !slices.ContainsFunc(w.home.delivered(), func(r *api.Reading) bool { return r.Fcnt == f.fcnt && r.DevEui != m.DevEui }) {
 			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
+		}
+		f.mayExpire = f.mayExpire || slices.Contains(f.heirs, m.DevEui)
+	}
+}
+
+// dateHandover takes the registry's steps after a put or a removal.
+func (w *twoShards) dateHandover() {
+	if w.home.state.Erased().Epochs().SpansHandover(w.home.state.Clock()) {
+		next := uint32(max(w.home.epoch(), w.away.epoch())) + 1
+		for _, r := range w.both() {
+			r.execute(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: next}})
 		}
 	}
 }
@@ -206,19 +237,22 @@ func (w *twoShards) serves(f *sentFrame) (reading, verdict bool) {
 }
 
 // A frame comes live or as backlog, whole or damaged, before or after its keys. Its repair comes at any time, or only in a second pass.
+// Its keys may pass to another meter, and either may be erased.
 func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
-	meters := rapid.SampledFrom([]meter{newMeter(1, frame.Lean, 0), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)})
 	delays := rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 3 * time.Second, 20 * time.Second, 10 * time.Minute})
 	rapid.Check(t, func(t *rapid.T) {
 		w, spooled := newTwoShards(t), []*sentFrame(nil)
+		holders := []meter{newMeter(1, frame.Lean, 0), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)}
+		ever := slices.Clone(holders)
+		holder := func(t *rapid.T) *meter { return &holders[rapid.IntRange(0, len(holders)-1).Draw(t, "meter")] }
 		either := func(t *rapid.T) *rig { return w.both()[rapid.IntRange(0, 1).Draw(t, "shard")] }
 		arrive := func(t *rapid.T, f *sentFrame) {
 			in := either(t)
 			w.arrive(f, in, in == w.away || rapid.Bool().Draw(t, "damaged"))
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"live":    func(t *rapid.T) { arrive(t, w.hear(meters.Draw(t, "meter"))) },
-			"spool":   func(t *rapid.T) { spooled = append(spooled, w.hear(meters.Draw(t, "meter"))) },
+			"live":    func(t *rapid.T) { arrive(t, w.hear(*holder(t))) },
+			"spool":   func(t *rapid.T) { spooled = append(spooled, w.hear(*holder(t))) },
 			"backlog": func(t *rapid.T) { arrive(t, takeAny(t, &spooled)) },
 			"repair": func(t *rapid.T) {
 				w.home.leader.Try(w.home.now, leader.Nobody, takeAny(t, &w.searching))
@@ -226,9 +260,25 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 			},
 			"shed":        func(t *rapid.T) { takeAny(t, &w.searching) },
 			"second pass": func(t *rapid.T) { w.readAgain(either(t)) },
-			"erase":       func(t *rapid.T) { w.erase(meters.Draw(t, "meter")) },
-			"register":    func(t *rapid.T) { w.home.put(meters.Draw(t, "meter")) },
+			"erase":       func(t *rapid.T) { w.erase(ever[rapid.IntRange(0, len(ever)-1).Draw(t, "meter")]) },
+			"register":    func(t *rapid.T) { w.home.put(*holder(t)) },
 			"wait":        func(t *rapid.T) { w.wait(delays.Draw(t, "for")) },
+			"hand over": func(t *rapid.T) {
+				m := holder(t)
+				w.home.put(*m)
+				w.home.removeForGood(*m)
+				m.Meter = proto.CloneOf(m.Meter)
+				m.DevEui = uint64(len(ever) + 1)
+				ever = append(ever, *m)
+				w.home.put(*m)
+				w.dateHandover()
+				for _, f := range w.sent {
+					if f.meter.DevAddr == m.DevAddr {
+						f.heirs = append(f.heirs, m.DevEui)
+						f.eithers = f.eithers || f.in == nil && !f.erased
+					}
+				}
+			},
 			"restart": func(t *rapid.T) {
 				r := either(t)
 				r.appliedAt = r.now // so its clock loses the time since its last entry
@@ -236,7 +286,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 			},
 			"suspend": func(*rapid.T) {
 				for _, f := range w.sent {
-					f.mayExpire = true
+					f.mayExpire, f.suspended = true, true
 				}
 				w.wait(4 * day)
 				w.forget()
@@ -245,8 +295,8 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 		for _, f := range spooled {
 			arrive(t, f)
 		}
-		for _, f := range w.sent {
-			w.home.put(f.meter)
+		for _, m := range holders {
+			w.home.put(m)
 		}
 		for range 3 {
 			w.wait(timing.HoldAtMost)
@@ -258,6 +308,9 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 		}
 		w.home.run(time.Second)
 		for _, f := range w.sent {
+			if f.erased && (f.eithers || f.suspended && len(f.heirs) > 0) { // the latter is suspended-pass-outlasts-a-claim
+				continue
+			}
 			if reading, verdict := w.serves(f); f.erased && (reading || verdict && f.known) || !f.erased && !f.mayExpire && (!reading || !verdict) {
 				t.Fatalf("frame %d was heard before an erasure: %v. Its reading is served: %v, and its verdict: %v", f.fcnt, f.erased, reading, verdict)
 			}

@@ -89,3 +89,30 @@ func TestASuspendedSecondPassUndoesNoErasureOfTheFourthLevel(t *testing.T) {
 	}
 	knownbug.Expect(t, "suspended-pass-outlasts-old-erasure", func() error { return suspend(4 * day) })
 }
+
+func TestASuspendedSecondPassGivesAnErasedFrameToNoHeir(t *testing.T) {
+	suspend := func(pause time.Duration) error {
+		w := newTwoShards(t)
+		gone, heir := newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
+		heir.DevEui = 2
+		w.home.put(gone)
+		w.arrive(w.hear(gone), w.away, true)
+		w.wait(time.Minute)
+		w.erase(gone)
+		w.wait(time.Minute)
+		w.home.put(heir)
+		w.dateHandover()
+		w.readAgain(w.away)
+		w.wait(pause)
+		w.home.run(time.Minute)
+		if w.home.try(w.searching[1]); len(w.home.readings) > 0 {
+			_, hasRow := w.home.state.sessions.LookUp(gone.refs().Refs[0])
+			return fmt.Errorf("after %v, the erased reading is delivered. Its session has a row: %v", pause, hasRow)
+		}
+		return nil
+	}
+	if err := suspend(2 * day); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "suspended-pass-outlasts-a-claim", func() error { return suspend(4 * day) })
+}

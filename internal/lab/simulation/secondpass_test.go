@@ -282,6 +282,32 @@ func TestAnothersErasureCostsAReturningMeterNoSecondPass(t *testing.T) {
 	})
 }
 
+// Each meter's first frame comes just before its keys are handed over, and its second just after.
+func TestAFormerMetersErasureCostsTheHeirOfItsKeysNoSecondPass(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		k, removal := c.newSecondChance(sim.AddrPrefix), &api.RemoveMetersRequest{}
+		k.importKeys()
+		k.hearHalves(0, 45*time.Second)
+		c.wait(time.Second)
+		former := slices.Clone(k.meters)
+		for i, m := range former {
+			heir := &meter{eui: m.eui + 1<<20, session: m.session, fcnt: m.fcnt}
+			k.meters[i], k.sent[i] = heir, c.encode(heir.eui, &heir.session, m.fcnt+1, c.randomReading(), true)
+			removal.DevEuis = append(removal.DevEuis, m.eui)
+		}
+		c.do("the removal", func() { c.removeMeters(removal) })
+		k.importKeys()
+		k.hearHalves(0, 45*time.Second)
+		k.awaitVerdicts()
+		k.eraseSome(former...)
+		if c.chance(0.5) {
+			c.splits = c.shards
+			c.splitAll()
+		}
+		k.awaitReadings(len(k.sent))
+	})
+}
+
 func TestARebuiltFrameThatFindsNoRoomStillWaitsForItsKeys(t *testing.T) {
 	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.keptBytes = 1000 }, func(c *cluster) {
 		k := c.newSecondChance(sim.AddrPrefix)

@@ -87,11 +87,11 @@ func blankErased(ctx context.Context, set *Set) {
 
 // ErasedMeters returns the EUIs that have lately been erased. Every shard hears of all, so one replica's list will do.
 func (set *Set) ErasedMeters() []uint64 {
-	longest := new(erased.List)
+	var longest []uint64
 	for _, s := range set.Shards() {
-		if list := s.Erased(); list.Len() > longest.Len() {
-			longest = list
+		if euis := s.Erased().Meters(); len(euis) > len(longest) {
+			longest = euis
 		}
 	}
-	return longest.Meters()
+	return longest
 }

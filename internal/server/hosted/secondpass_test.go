@@ -7,11 +7,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // datedAfterHandover fails if a second pass, an hour after a report came, dates it before a handover that
-// preceded it by some time. The shard then takes it for the former meter's, and erases it with that.
+// preceded it by some time. If no epoch ended between them, the shard then takes it for the former meter's.
 func datedAfterHandover(by time.Duration, uncertain bool) error {
 	const came, now = 10*time.Hour + 4*time.Minute, 11*time.Hour + 4*time.Minute
 	known := &past{ageStep: ageStep(24 * time.Hour), now: now, unixMs: now.Milliseconds()}
@@ -33,8 +32,4 @@ func TestASecondPassDatesAReportWithAnUncertainTimeByItsComing(t *testing.T) {
 			t.Errorf("uncertain: %v: %v", uncertain, err)
 		}
 	}
-}
-
-func TestASecondPassDatesAReportFromJustAfterAHandoverAfterIt(t *testing.T) {
-	knownbug.Expect(t, "second-pass-misdates-a-handover", func() error { return datedAfterHandover(5*time.Minute, false) })
 }

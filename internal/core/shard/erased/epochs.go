@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -22,14 +23,44 @@ type epochs struct{ ended, forgotten record.Epoch }
 // Now returns that of a report which comes now.
 func (es Epochs) Now() record.Epoch { return max(es.l.epochs.ended, record.FirstEpoch) + 1 }
 
-// Beginning returns the list of a shard that has heard of an epoch from others, and has missed the erasure before it.
-func (es Epochs) Beginning(epoch record.Epoch) *List {
+// nobody is no meter's EUI. Its erasure notes where in the shard's feeds and on its clock an epoch ended.
+const nobody = 0
+
+// Beginning returns the list of a shard that enters an epoch by no meter's erasure: after a handover, or because it has missed one. Resolved must follow.
+func (es Epochs) Beginning(epoch record.Epoch, now Ends, clock time.Duration) *List {
 	if epoch <= es.Now() {
 		return es.l
 	}
-	next := es.l.sharing()
-	next.epochs.ended = epoch - 1
-	return next
+	return es.l.With([]uint64{nobody}, nil, now, clock, epoch-1)
+}
+
+// SpansHandover reports whether a recent handover has yet to end an epoch. A meter's erasure does not stand in for that, since a repeat moves it.
+func (es Epochs) SpansHandover(clock time.Duration) bool {
+	if len(es.l.handovers) == 0 {
+		return false
+	}
+	last := es.l.handovers[len(es.l.handovers)-1].at
+	return clock < last+RememberFor && es.endedFor(last) == nil
+}
+
+// endedFor returns the first erasure of nobody since a handover, or nil.
+func (es Epochs) endedFor(handover time.Duration) *erasure {
+	for i := es.l.first(func(e *erasure) bool { return e.at >= handover }); i < len(es.l.erasures); i++ {
+		if e := &es.l.erasures[i]; e.onlyEndsEpoch() {
+			return e
+		}
+	}
+	return nil
+}
+
+// CoverUntil withholds the unexplained reports at an address up to the end of a handover's epoch, and
+// reports false if none has ended. It changes the list, which Without must have just returned.
+func (es Epochs) CoverUntil(addr frame.DevAddr, handover time.Duration) bool {
+	e := es.endedFor(handover)
+	if e != nil && !slices.Contains(e.addrs, addr) {
+		e.addrs = append(slices.Clip(e.addrs), addr)
+	}
+	return e != nil
 }
 
 // At returns that of a copy which has been held since some time.

@@ -54,8 +54,13 @@ type erasure struct {
 // are Withheld in themselves, and those of later reports, which lie among them, are served.
 func (e *erasure) numbered() bool { return e.epoch > record.FirstEpoch }
 
+func (e *erasure) onlyEndsEpoch() bool { return e.eui == nobody && e.numbered() }
+
 // withheld returns its ends for HasVerdict and HasHeld, just one of which answers for a held copy.
 func (e *erasure) withheld() Ends {
+	if e.onlyEndsEpoch() { // it may be given addresses after its held copies have had their verdicts
+		return Ends{Verdicts: e.Verdicts}
+	}
 	ends := e.Ends
 	if e.numbered() {
 		ends.Verdicts = e.judged
@@ -106,8 +111,9 @@ func (l *List) indexed() *index {
 		x.byEUI, x.byAddr, x.lastAt = make(map[uint64]Ends, len(l.erasures)), map[frame.NwkAddr]Ends{}, map[uint64]time.Duration{}
 		for _, e := range l.erasures {
 			ends := e.withheld()
-			x.lastAt[e.eui] = e.at
-			x.byEUI[e.eui], x.all = furthest(x.byEUI[e.eui], ends), furthest(x.all, ends)
+			if x.all = furthest(x.all, ends); !e.onlyEndsEpoch() {
+				x.lastAt[e.eui], x.byEUI[e.eui] = e.at, furthest(x.byEUI[e.eui], ends)
+			}
 			for _, addr := range e.addrs {
 				x.byAddr[addr.NwkAddr()] = furthest(x.byAddr[addr.NwkAddr()], ends)
 			}
@@ -138,7 +144,7 @@ func (l *List) Meters() []uint64 {
 	for i, e := range l.erasures {
 		euis[i] = e.eui
 	}
-	return euis
+	return slices.DeleteFunc(euis, func(eui uint64) bool { return eui == nobody })
 }
 
 // With returns the list after some meters are erased, which ends an epoch. Resolved must follow.
@@ -221,9 +227,12 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 	if n == 0 {
 		return l
 	}
-	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges + 1, epochs: l.epochs, index: new(index)}
+	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), handovers: l.handovers, Floors: l.Floors, Purges: l.Purges, epochs: l.epochs, index: new(index)}
 	for _, e := range l.erasures[:n] {
 		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
+		if !e.onlyEndsEpoch() {
+			next.Purges = l.Purges + 1
+		}
 		if e.numbered() {
 			next.epochs.forgotten = max(next.epochs.forgotten, e.epoch)
 		}

@@ -4,6 +4,7 @@ package record
 // meter's in another, and days later. The two have no clock in common, so the report's epoch says which erasures it precedes.
 //
 // An erasure ends the latest epoch that any shard is in, and covers the reports of that one and of all before it.
+// A handover of keys ends one too, since the former meter's erasure must spare the reports after it.
 type Epoch uint32
 
 const (
