@@ -55,7 +55,24 @@ The release check excused the verdicts of 10 s after an erasure, and also every 
 Those are the seconds in which stations send everything again. So nearly all of such a meter's verdicts since its erasure were withheld, and a second pass recovered nothing from them either. Its other readings were delivered.
 An erasure's record now has its epoch. Each shard's own next epoch would not do, since a backup's shards may be in different ones, and are restored one by one. A record of an earlier build has none, and is repeated as before.
 
-**What is left.** Both are [known issues](../docs/known-issues.md).
+**Handovers end epochs.** A second pass dated a report against a handover only to a step of the feed's ages, 7 minutes by default, so the former meter's erasure took the heir's first reports.
+
+| option | finding |
+|---|---|
+| Go by the time of day | It leaves 15 s and the round's length, and a wrong clock lets an erased frame through. |
+| End the epoch in the handover's own entry | Another shard may already be in the next one, with reports from before the handover. |
+| Ask every shard before each import | Only the shard knows whether an import hands keys over, so all would pay. |
+| **End it afterwards** | Chosen. The result of a put or a removal asks for it, and the registry finds the latest epoch and has every shard begin the next. |
+
+A shard lists that as an erasure of nobody, which brings the places in the feeds, the held copies, splits and images with it, and needs no new format. Each takes one of the list's 100,000 places. Logs without such an entry replay as before.
+A shard that catches up now lists one too. It used to give all its stored reports the new epoch, which would have dated the former meter's after the handover. Reports that come during the call still count as the former meter's.
+
+I took that for the whole fix, but the simulated cluster then recovered only 8 of the heirs' 24 readings. An erasure withheld every unexplained report that showed the meter's address, up to the erasure and not the handover. Such an address now goes to the handover's entry in the list.
+The property test now passes keys on. It showed that a meter's erasure cannot stand in for the handover's entry, since a repeat moves it. It excuses a backlog that crosses a handover, and the second and third cases below.
+
+**What is left.** These are [known issues](../docs/known-issues.md).
 
 - Erasures from before level 5 share one epoch and leave no mark. A round's limit of 12 hours and a report's of two days still guard them, and a suspension of days during a search can outlast that. Dropping such frames by their wait would lose other meters' old backlogs.
-- A second pass dates a report against a handover only to a step of the feed's ages, and errs towards erasing. Going by the time of day would narrow that to 15 s and the round's length, but a wrong clock would then let an erased frame through. An exact answer needs a handover to end an epoch, so that every shard must answer before an import that passes keys on. That was not built.
+- Only the former meter's ended row ties its erasure to an heir's session. That row goes after three days, and the marks take over only once the erasure is forgotten. A search that is suspended into that gap delivers the erased frame. The property test found this, and it shows without the handover's epoch too.
+- An erasure still withholds the heir's unexplained reports in a sealed shard, which has no sessions to tell of the handover, and once the handover's entry is forgotten. Its mark is also dated back to the handover by the shard's clock, so after an outage it covers some of the heir's backlog. The expected failure shows that last case.
+- A shard that begins again is in the first epoch until its second look at the others, and a test confirms that a returning meter loses a repair from that time. A second pass no longer makes up for it, now that stored reports keep their epoch. Joining at once would not help a node with no other replica. The accepted loss would have to bring the epoch along, which was not built.

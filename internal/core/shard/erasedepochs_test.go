@@ -109,9 +109,10 @@ func TestAShardThatHasMissedAnErasureJoinsTheOthersEpoch(t *testing.T) {
 
 // twoShards are the meters' home, and one that gets the copies whose addresses are damaged. Each has a clock of its own.
 type twoShards struct {
-	t          rapid.TB
-	home, away *rig
-	sent       []*sentFrame
+	t                          rapid.TB
+	home, away                 *rig
+	sent                       []*sentFrame
+	hasForgotten, hasRestarted bool
 	// searching are the candidates that the search may bring at any time.
 	searching []*control.Candidates
 }
@@ -206,7 +207,8 @@ func (w *twoShards) erase(m meter) {
 		if f.meter.DevEui == m.DevEui && !slices.ContainsFunc(w.home.delivered(), func(r *api.Reading) bool { return r.Fcnt == f.fcnt && r.DevEui != m.DevEui }) {
 			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
 		}
-		f.mayExpire = f.mayExpire || slices.Contains(f.heirs, m.DevEui)
+		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui) ||
+			(w.hasForgotten && f.in == w.home || w.hasRestarted && f.in == nil) && f.meter.DevAddr == m.DevAddr // erasure-withholds-heirs-reports
 	}
 }
 
@@ -222,6 +224,7 @@ func (w *twoShards) dateHandover() {
 
 // forget has the home let go of its old erasures, while the other shard still has the reports before them.
 func (w *twoShards) forget() {
+	w.hasForgotten = true
 	w.home.execute(&control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{Readings: math.MaxUint64, Verdicts: math.MaxUint64}}})
 }
 
@@ -283,6 +286,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 				r := either(t)
 				r.appliedAt = r.now // so its clock loses the time since its last entry
 				r.elect()
+				w.hasRestarted = w.hasRestarted || r == w.home
 			},
 			"suspend": func(*rapid.T) {
 				for _, f := range w.sent {

@@ -116,3 +116,29 @@ func TestASuspendedSecondPassGivesAnErasedFrameToNoHeir(t *testing.T) {
 	}
 	knownbug.Expect(t, "suspended-pass-outlasts-a-claim", func() error { return suspend(4 * day) })
 }
+
+func TestAnErasureSparesTheHeirsBacklog(t *testing.T) {
+	erase := func(afterOutage bool) error {
+		w, gone, heir := newTwoShards(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
+		heir.DevEui = 2
+		w.home.put(gone)
+		w.home.removeForGood(gone)
+		w.home.put(heir)
+		w.dateHandover()
+		f := w.hear(heir)
+		if afterOutage {
+			w.home.appliedAt = w.home.now // so its clock loses the time since its last entry
+			w.home.elect()
+		}
+		w.erase(gone)
+		w.arrive(f, w.away, true)
+		if w.home.try(w.searching[0]); len(w.home.readings) != 1 {
+			return fmt.Errorf("the heir's backlog gives %d readings", len(w.home.readings))
+		}
+		return nil
+	}
+	if err := erase(false); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "erasure-withholds-heirs-reports", func() error { return erase(true) })
+}
