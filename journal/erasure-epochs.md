@@ -65,7 +65,7 @@ An erasure's record now has its epoch. Each shard's own next epoch would not do,
 | **End it afterwards** | Chosen. The result of a put or a removal asks for it, and the registry finds the latest epoch and has every shard begin the next. |
 
 A shard lists that as an erasure of nobody, which brings the places in the feeds, the held copies, splits and images with it, and needs no new format. Each takes one of the list's 100,000 places. Logs without such an entry replay as before.
-A shard that catches up now lists one too. It used to give all its stored reports the new epoch, which would have dated the former meter's after the handover. Reports that come during the call still count as the former meter's.
+A shard that catches up now lists one too. It used to give all its stored reports the new epoch, which would have dated the former meter's after the handover. Reports that come during the call still count as the former meter's. If a handover shares its entry with the end of another call's epoch, a report from the moment between the two can count as the heir's.
 
 I took that for the whole fix, but the simulated cluster then recovered only 8 of the heirs' 24 readings. An erasure withheld every unexplained report that showed the meter's address, up to the erasure and not the handover. Such an address now goes to the handover's entry in the list.
 The property test now passes keys on. It showed that a meter's erasure cannot stand in for the handover's entry, since a repeat moves it. It excuses a backlog that crosses a handover, and the second and third cases below.

@@ -268,6 +268,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 			"wait":        func(t *rapid.T) { w.wait(delays.Draw(t, "for")) },
 			"hand over": func(t *rapid.T) {
 				m := holder(t)
+				w.wait(time.Millisecond) // calls that do not overlap never share an entry's time
 				w.home.put(*m)
 				w.home.removeForGood(*m)
 				m.Meter = proto.CloneOf(m.Meter)
