@@ -281,3 +281,63 @@ func TestOnlyACallThatHandsKeysOverEndsAnEpochThoughItFailsHalfway(t *testing.T)
 		}
 	}
 }
+
+func TestAFullListOfErasuresStopsNoImportAndNoRepeat(t *testing.T) {
+	c, g := newCluster(1)
+	full := &api.RemoveMetersRequest{}
+	for i := range uint64(erased.Most) {
+		full.DevEuis = append(full.DevEuis, 100+i)
+	}
+	for half := range slices.Chunk(full.DevEuis, erased.Most/2) {
+		if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: half}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for eui := uint64(1); eui <= 4; eui++ {
+		c.now += time.Second
+		holder := joined(1, 1)
+		holder.DevEui, holder.InUse = eui, true
+		if _, err := put(t, g, holder); err != nil {
+			t.Errorf("giving the keys to meter %d: %v", eui, err)
+		}
+		if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{eui}}); err != nil {
+			t.Errorf("removing meter %d: %v", eui, err)
+		}
+	}
+	if _, err := put(t, g, joined(9, 1)); err != nil {
+		t.Errorf("an import with no handover: %v", err)
+	}
+	if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: full.DevEuis[:1]}); err != nil {
+		t.Errorf("repeating an erasure: %v", err)
+	}
+	if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{9}}); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("one erasure too many gave %v", err)
+	}
+}
+
+func TestAHandoverThatWaitsForAShardHoldsUpNoOtherImport(t *testing.T) {
+	c, g := newCluster(2)
+	gone, heir := joined(1, 1), joined(1, 1)
+	heir.DevEui, heir.InUse = 2, true
+	mustPut(t, g, gone)
+	if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+		t.Fatal(err)
+	}
+	home := g.shardOf(gone.DevAddr)
+	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		if number != home && command.GetErase() != nil {
+			return nil, c.failure
+		}
+		return c.execute(ctx, number, command)
+	}
+	other := joined(3, 1)
+	for other.DevAddr == gone.DevAddr || g.shardOf(other.DevAddr) != home {
+		other.DevAddr++
+	}
+	for range 2 {
+		if _, err := put(t, g, heir); err == nil {
+			t.Error("the handover did not wait")
+		}
+		mustPut(t, g, other)
+	}
+}

@@ -44,7 +44,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Census:
 		return l.census(op.Census)
 	case *control.Command_Put:
-		return askingForEpoch(l.parts, l.put(op.Put, sessions.FromArchive(command.Exhumed)))
+		return askingForEpoch(l.parts, op.Put.GetMeters(), l.put(op.Put, sessions.FromArchive(command.Exhumed)))
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())
 	case *control.Command_SupersedeSuspended:
@@ -89,7 +89,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 			return &control.Result{}
 		}
 	case *control.Command_End:
-		return askingForEpoch(l.parts, l.end(op.End))
+		return askingForEpoch(l.parts, op.End.GetRefs(), l.end(op.End))
 	case *control.Command_Bury:
 		return l.freeRows(op.Bury)
 	case *control.Command_Describe:

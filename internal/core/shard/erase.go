@@ -21,6 +21,9 @@ import (
 var errTooManyErasures = control.Failure(codes.ResourceExhausted,
 	"100,000 meters have been erased whose records may still be stored: try again when the oldest have gone, which takes at least three days")
 
+var errTooManyHandovers = control.Failure(codes.ResourceExhausted,
+	"100,000 calls have lately passed keys to other meters: repeat this one when the oldest are forgotten, which takes at least three days")
+
 // Erased returns the records that must not be served. The result never changes.
 func (s *State) Erased() *erased.List { return s.erased }
 
@@ -38,8 +41,12 @@ func withoutEarlier(l *lifecycle, euis []uint64) (rest *erased.List, addrs map[u
 
 // erase is withhold, if there is room.
 func (l *lifecycle) erase(e *control.Erase) *control.Result {
-	if rest, _ := withoutEarlier(l, e.GetDevEuis()); rest.Len()+len(e.GetDevEuis()) > erased.Most {
+	rest, _ := withoutEarlier(l, e.GetDevEuis())
+	switch ofNobody := rest.Epochs().EndedByNobody(); {
+	case rest.Len()-ofNobody+len(e.GetDevEuis()) > erased.Most:
 		return errTooManyErasures
+	case len(e.GetDevEuis()) == 0 && ofNobody >= erased.Most: // a handover's check
+		return errTooManyHandovers
 	}
 	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
 		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded()), Epoch: uint32(epochNow(l.parts))}
@@ -119,10 +126,20 @@ func claimToAddress(p *parts, eui uint64, addr frame.DevAddr) time.Duration {
 func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }
 
 // askingForEpoch has the result of a command that can hand keys over name the shard's epoch, if that must be ended.
-// It goes by the state, so that the repeat of a call which failed halfway is asked too.
-func askingForEpoch(p *parts, result *control.Result) *control.Result {
-	if result.Code == 0 && p.erased.Epochs().SpansHandover(p.clock) { // failures are shared
-		result.Epoch = uint32(epochNow(p))
+// It goes by the rows at the addresses that the command names, so that the repeat of a call which failed halfway is asked too, and no other call waits for it.
+func askingForEpoch[S interface{ GetDevAddr() uint32 }](p *parts, named []S, result *control.Result) *control.Result {
+	epochs := p.erased.Epochs()
+	if result.Code != 0 || !epochs.SpansHandover(p.clock) { // failures are shared
+		return result
+	}
+	for _, session := range named {
+		for r := range p.sessions.Find(frame.DevAddr(session.GetDevAddr())) {
+			m := p.sessions.At(r)
+			if until, has := sessions.ClaimOf(m); has && !m.Live() && until != sessions.StillClaimed && epochs.Spans(until, p.clock) {
+				result.Epoch = uint32(epochNow(p))
+				return result
+			}
+		}
 	}
 	return result
 }

@@ -215,10 +215,14 @@ func (w *twoShards) erase(m meter) {
 // dateHandover takes the registry's steps after a put or a removal.
 func (w *twoShards) dateHandover() {
 	if w.home.state.Erased().Epochs().SpansHandover(w.home.state.Clock()) {
-		next := uint32(max(w.home.epoch(), w.away.epoch())) + 1
-		for _, r := range w.both() {
-			r.execute(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: next}})
-		}
+		w.endEpoch()
+	}
+}
+
+func (w *twoShards) endEpoch() {
+	next := uint32(max(w.home.epoch(), w.away.epoch())) + 1
+	for _, r := range w.both() {
+		r.execute(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: next}})
 	}
 }
 
@@ -268,7 +272,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 			"wait":        func(t *rapid.T) { w.wait(delays.Draw(t, "for")) },
 			"hand over": func(t *rapid.T) {
 				m := holder(t)
-				w.wait(time.Millisecond) // calls that do not overlap never share an entry's time
+				w.wait(time.Millisecond) // calls that share an entry's time overlap, which is handover-overtakes-an-epoch
 				w.home.put(*m)
 				w.home.removeForGood(*m)
 				m.Meter = proto.CloneOf(m.Meter)

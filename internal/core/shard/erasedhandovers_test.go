@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
@@ -141,4 +142,40 @@ func TestAnErasureSparesTheHeirsBacklog(t *testing.T) {
 		t.Error(err)
 	}
 	knownbug.Expect(t, "erasure-withholds-heirs-reports", func() error { return erase(true) })
+}
+
+// Another call ends an epoch in the shard that has the report, and reaches the keys' shard later.
+func TestAnErasureCoversAReportFromBeforeAHandoverThatOverlapsAnotherCall(t *testing.T) {
+	overlap := func(byErasure, overtaken bool) error {
+		w, gone, heir := newTwoShards(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
+		heir.DevEui = 2
+		w.home.put(gone)
+		other := &control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: uint32(w.home.epoch()) + 1}}
+		if byErasure {
+			other.Op = &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{3}, Epoch: uint32(w.home.epoch())}}
+		}
+		w.away.execute(other)
+		w.arrive(w.hear(gone), w.away, true)
+		if !overtaken {
+			w.home.execute(other)
+		}
+		w.wait(time.Millisecond)
+		w.home.removeForGood(gone)
+		w.home.put(heir)
+		if w.wait(time.Millisecond); overtaken {
+			w.home.execute(other)
+		}
+		w.endEpoch()
+		w.erase(gone)
+		if w.home.try(w.searching[0]); len(w.home.readings) > 0 {
+			return fmt.Errorf("the erased reading is delivered. The other call was an erasure: %v", byErasure)
+		}
+		return nil
+	}
+	for _, byErasure := range []bool{false, true} {
+		if err := overlap(byErasure, false); err != nil {
+			t.Error(err)
+		}
+		knownbug.Expect(t, "handover-overtakes-an-epoch", func() error { return overlap(byErasure, true) })
+	}
 }

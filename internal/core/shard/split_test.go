@@ -151,13 +151,7 @@ func wantSame(t *testing.T, split, whole *family) {
 			t.Fatalf("report %d has the verdict %+v, and without a split %+v", id, got, want)
 		}
 	}
-	if !slices.EqualFunc(split.results, whole.results, func(a, b *control.Result) bool {
-		if a.GetEpoch() == 0 && b != nil { // a child asks for no epoch on account of its sibling's handovers
-			b = proto.CloneOf(b)
-			b.Epoch = 0
-		}
-		return proto.Equal(a, b)
-	}) {
+	if !slices.EqualFunc(split.results, whole.results, func(a, b *control.Result) bool { return proto.Equal(a, b) }) {
 		t.Errorf("the commands' results are\n%v, and without a split\n%v", split.results, whole.results)
 	}
 	if !proto.Equal(split.totals(), whole.totals()) {

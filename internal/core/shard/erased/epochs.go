@@ -36,11 +36,23 @@ func (es Epochs) Beginning(epoch record.Epoch, now Ends, clock time.Duration) *L
 
 // SpansHandover reports whether a recent handover has yet to end an epoch. A meter's erasure does not stand in for that, since a repeat moves it.
 func (es Epochs) SpansHandover(clock time.Duration) bool {
-	if len(es.l.handovers) == 0 {
-		return false
+	n := len(es.l.handovers)
+	return n > 0 && es.Spans(es.l.handovers[n-1].at, clock)
+}
+
+// Spans is SpansHandover, for the one at some time.
+func (es Epochs) Spans(handover, clock time.Duration) bool {
+	return clock < handover+RememberFor && es.endedFor(handover) == nil
+}
+
+// EndedByNobody returns how many of the list's erasures only end an epoch.
+func (es Epochs) EndedByNobody() (n int) {
+	for i := range es.l.erasures {
+		if es.l.erasures[i].onlyEndsEpoch() {
+			n++
+		}
 	}
-	last := es.l.handovers[len(es.l.handovers)-1].at
-	return clock < last+RememberFor && es.endedFor(last) == nil
+	return n
 }
 
 // endedFor returns the first erasure of nobody since a handover, or nil.

@@ -30,7 +30,7 @@ import (
 // RememberFor is the least time for which an erasure is listed, so that a node which was down hears of it.
 const RememberFor = 72 * time.Hour
 
-// Most is how many erasures a shard may list. It bounds the head of an image, at about 6 MB.
+// Most is how many meters' erasures a shard may list, and how many that only end an epoch. It bounds the head of an image, at about 6 MB for each kind.
 const Most = 100_000
 
 // Ends are the positions of the next reading, verdict and kept frame, and the number of the next held copy.
