@@ -64,15 +64,26 @@ An erasure's record now has its epoch. Each shard's own next epoch would not do,
 | Ask every shard before each import | Only the shard knows whether an import hands keys over, so all would pay. |
 | **End it afterwards** | Chosen. The result of a put or a removal asks for it, and the registry finds the latest epoch and has every shard begin the next. |
 
-A shard lists that as an erasure of nobody, which brings the places in the feeds, the held copies, splits and images with it, and needs no new format. Each takes one of the list's 100,000 places. Logs without such an entry replay as before.
-A shard that catches up now lists one too. It used to give all its stored reports the new epoch, which would have dated the former meter's after the handover. Reports that come during the call still count as the former meter's. If a handover shares its entry with the end of another call's epoch, a report from the moment between the two can count as the heir's.
+A shard lists that as an erasure of nobody, which brings the places in the feeds, the held copies, splits and images with it, and needs no new format. Logs without such an entry replay as before.
+A shard that catches up now lists one too. It used to give all its stored reports the new epoch, which would have dated the former meter's after the handover. Reports that come during the call still count as the former meter's.
 
 I took that for the whole fix, but the simulated cluster then recovered only 8 of the heirs' 24 readings. An erasure withheld every unexplained report that showed the meter's address, up to the erasure and not the handover. Such an address now goes to the handover's entry in the list.
 The property test now passes keys on. It showed that a meter's erasure cannot stand in for the handover's entry, since a repeat moves it. It excuses a backlog that crosses a handover, and the second and third cases below.
+
+**A second look at handovers.**
+
+| find | mend |
+|---|---|
+| A handover that waited for a shard held up every put in its own. On six processes with one shard of six down, 44 of 60 ordinary imports succeeded before six handovers were tried, and 21 after. | Only a command that names the handover's address asks for the epoch, and 44 succeed. A split shard then answers just as an unsplit one, so that test needs no excuse. |
+| The erasures of nobody shared the 100,000 places with meters'. In a full list, the second handover failed for three days, and so did a repeated erasure. | Each kind has 100,000 places. With no bound, each call would copy an ever longer list. |
+
+On three processes, 200 imports of one meter each took 2.3 s with handovers and 1.3 to 1.5 s without, in three alternating rounds. One call for 3,000 meters took 70 ms and 34 ms.
+The property test as it was before handovers passed 3,000 runs on the new code.
 
 **What is left.** These are [known issues](../docs/known-issues.md).
 
 - Erasures from before level 5 share one epoch and leave no mark. A round's limit of 12 hours and a report's of two days still guard them, and a suspension of days during a search can outlast that. Dropping such frames by their wait would lose other meters' old backlogs.
 - Only the former meter's ended row ties its erasure to an heir's session. That row goes after three days, and the marks take over only once the erasure is forgotten. A search that is suspended into that gap delivers the erased frame. The property test found this, and it shows without the handover's epoch too.
 - An erasure still withholds the heir's unexplained reports in a sealed shard, which has no sessions to tell of the handover, and once the handover's entry is forgotten. Its mark is also dated back to the handover by the shard's clock, so after an outage it covers some of the heir's backlog. The expected failure shows that last case.
+- Another call can end an epoch in the report's shard before a handover, and in the keys' shard after it or in the same entry. `Date` then puts the former meter's report after the handover. An erasure could always be that other call, and now a handover or a shard's catching up can too. This was shown on the shard's rig only. The keys' shard would have to store which end of an epoch is the handover's own, which needs a new format.
 - A shard that begins again is in the first epoch until its second look at the others, and a test confirms that a returning meter loses a repair from that time. A second pass no longer makes up for it, now that stored reports keep their epoch. Joining at once would not help a node with no other replica. The accepted loss would have to bring the epoch along, which was not built.
