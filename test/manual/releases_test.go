@@ -27,10 +27,10 @@ func TestTheNewestReleaseIsThisProgramsAndLeadsTheChangelog(t *testing.T) {
 
 func TestNoOtherPageNamesAReleaseByItsCommit(t *testing.T) {
 	pages := read(t, ".md")
-	for _, row := range releaseRow.FindAllStringSubmatch(pages[releasesPage], -1)[1:] {
+	for _, commit := range regexp.MustCompile(`\b[0-9a-f]{7,}\b`).FindAllString(pages[releasesPage], -1) {
 		for name, page := range pages {
-			if name != releasesPage && !strings.HasPrefix(name, "journal/") && strings.Contains(page, row[2][:7]) {
-				t.Errorf("%s says %s for release %s", name, row[2], row[1])
+			if name != releasesPage && !strings.HasPrefix(name, "journal/") && strings.Contains(page, commit[:7]) {
+				t.Errorf("%s names a release by its commit, %s", name, commit)
 			}
 		}
 	}
