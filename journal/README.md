@@ -266,6 +266,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [disaster-at-27-million](runs/disaster-at-27-million.md) | Every disk is lost, and no reading. |
 | [growth-on-twelve-machines](runs/growth-on-twelve-machines.md) | 270 million meters on separate machines. |
 | [manual-of-release-0.6](runs/manual-of-release-0.6.md) | The manual against the program, and the figures that were scored again or cut. |
+| [check-of-ci-and-the-manual](runs/check-of-ci-and-the-manual.md) | Deliberate failures in the faster CI. A step in the background could be lost. |
 | [outages-traced](runs/outages-traced.md) | Outages with a node killed during the drain, and the readings that a rejoin and a drain used to lose. |
 | [answers-on-three-seeds](runs/answers-on-three-seeds.md) | The transmissions that are saved, and `report` against the truth. |
 | [answers-and-outages-at-27-million](runs/answers-and-outages-at-27-million.md) | Answers, backlogs and the disk on a quiet machine, and why one forwarder was too few. |
