@@ -421,7 +421,7 @@ func (p *Pusher) resendOverdue(now time.Time) {
 	}
 	slices.SortFunc(overdue, func(a, b *flight) int { return a.sentAt.Compare(b.sentAt) })
 	unwanted := func(f queued) bool { return !f.Wanted(now) }
-	room := leastWindow
+	room := p.window.resends(now)
 	for _, d := range overdue {
 		if room == 0 {
 			break

@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	// leastWindow is few enough datagrams to fit a default socket buffer at the server, which holds 92.
+	// leastWindow is few enough datagrams to fit a default socket buffer at the server. That holds 92, but
+	// only 69 while it is being read, since Linux frees its room a quarter at a time.
 	leastWindow = 64
+	// waryQueue may wait there instead after an overflow. The rest of the buffer is for a rate that was measured too high.
+	waryQueue = leastWindow / 3
 	// queueFor is how much work a server may have waiting, if that is more. With less, each
 	// wait for a core at either end leaves a fast server idle.
 	queueFor = 3 * time.Millisecond
@@ -34,20 +37,27 @@ type window struct {
 
 	began           time.Time // the epoch
 	current, former measures
+	overflowedAt    time.Time
 
 	answers                int // since the one that came at countedAt
 	countedAt, countedSent time.Time
+	countedPassed          uint64
 }
 
 type measures struct {
-	bestRate  float64 // answers a second
-	leastTrip time.Duration
+	bestRate   float64 // answers a second
+	leastTrip  time.Duration
+	overflowed bool
 }
+
+func (w *window) rate() float64 { return max(w.current.bestRate, w.former.bestRate) }
 
 // parts returns how many datagrams fill the path, and how many more may wait at the server.
 func (w *window) parts() (inPath, queued float64) {
-	rate := max(w.current.bestRate, w.former.bestRate)
-	return rate * w.path.Seconds(), max(leastWindow, rate*queueFor.Seconds())
+	if queued = leastWindow; w.current.overflowed || w.former.overflowed {
+		queued = waryQueue
+	}
+	return w.rate() * w.path.Seconds(), max(queued, w.rate()*queueFor.Seconds())
 }
 
 // timeFor returns how long some datagrams take at the pace.
@@ -60,6 +70,16 @@ func (w *window) hasRoom(now time.Time) bool {
 	inFlight := float64(w.sent - w.passed)
 	inPath, queued := w.parts()
 	return !w.draining && (inFlight < leastWindow || inFlight < inPath+queued && w.pacedTo.Sub(now) <= w.timeFor(paceLead*queued))
+}
+
+// resends returns how many overdue datagrams may go again in one review. They and their probes
+// pass the window by, so after an overflow they must be few, or they would keep the buffer full.
+func (w *window) resends(now time.Time) int {
+	const share = 0.125 // of the server's rate
+	if now.Sub(w.overflowedAt) >= epoch {
+		return leastWindow
+	}
+	return min(leastWindow, 1+int(share*w.rate()*reviewEvery.Seconds()))
 }
 
 // enter returns a new datagram's number.
@@ -76,14 +96,26 @@ func (w *window) pass(number uint64) {
 	}
 }
 
+// overflows reports whether datagrams have been lost since countedAt, behind a queue that takes longer
+// than the best rate allows. The server has then slowed, and would lose more for as long as that rate lasted.
+func (w *window) overflows(trip time.Duration) bool {
+	const disorderIn = 16 // since a few answers may just be out of order
+	inPath, queued := w.parts()
+	return w.passed-w.countedPassed > uint64(w.answers+w.answers/disorderIn) && inPath*float64(trip-w.path) > queued*float64(w.path)
+}
+
 // measure takes the answer to a datagram that was sent only once. It comes before pass.
 func (w *window) measure(sentAt, now time.Time) {
 	trip := now.Sub(sentAt)
 	w.path, w.current.leastTrip = min(cmp.Or(w.path, trip), trip), min(cmp.Or(w.current.leastTrip, trip), trip)
 	if w.answers++; now.Sub(w.countedAt) >= max(w.path, rateSpan) {
 		took := max(now.Sub(w.countedAt), sentAt.Sub(w.countedSent)) // since answers that were held up come in a rush
+		if w.overflows(trip) {
+			w.current.bestRate, w.former.bestRate = 0, 0
+			w.current.overflowed, w.overflowedAt = true, now
+		}
 		w.current.bestRate = max(w.current.bestRate, float64(w.answers)/took.Seconds())
-		w.answers, w.countedAt, w.countedSent = 0, now, sentAt
+		w.answers, w.countedAt, w.countedSent, w.countedPassed = 0, now, sentAt, w.passed
 	}
 	if now.Sub(w.began) >= epoch {
 		w.draining = w.sent-w.passed >= leastWindow && w.current.leastTrip > w.path+queueFor/2

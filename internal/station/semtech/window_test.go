@@ -1,11 +1,16 @@
 package semtech
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
+
+const defaultBuffer = 92 // datagrams
 
 // modelPath leads to a server that takes one datagram at a time.
 type modelPath struct {
@@ -21,8 +26,8 @@ type modelFlight struct {
 	sentAt, answerAt time.Time
 }
 
-// saturate sends all that the window allows. It returns the share of the time for which the server was busy, and its longest queue.
-func (p *modelPath) saturate(length time.Duration) (busy float64, longest int) {
+// saturate sends all that the window allows. It returns the share of the time for which the server was busy, and what its buffer lost.
+func (p *modelPath) saturate(length time.Duration) (busy float64, lost int) {
 	before := p.sent
 	for end := p.now.Add(length); p.now.Before(end); p.now = p.now.Add(250 * time.Microsecond) {
 		for ; len(p.unanswered) > 0 && !p.unanswered[0].answerAt.After(p.now); p.unanswered = p.unanswered[1:] {
@@ -33,20 +38,23 @@ func (p *modelPath) saturate(length time.Duration) (busy float64, longest int) {
 			p.queue = p.queue[1:]
 		}
 		for p.hasRoom(p.now) {
+			if len(p.queue) == defaultBuffer {
+				p.enter(p.now)
+				lost++
+				continue
+			}
 			takenAt := p.now.Add(p.each)
 			if len(p.queue) > 0 {
 				takenAt = p.queue[len(p.queue)-1].Add(p.each)
 			}
 			p.queue, p.unanswered = append(p.queue, takenAt), append(p.unanswered, modelFlight{p.enter(p.now), p.now, takenAt.Add(p.roundTrip)})
-			longest = max(longest, len(p.queue))
 		}
 	}
-	return float64(p.sent-before) * float64(p.each) / float64(length), longest
+	return float64(int(p.sent-before)-lost) * float64(p.each) / float64(length), lost
 }
 
 func TestTheWindowKeepsAServerBusyAtAnyDistanceAndFitsItsBuffer(t *testing.T) {
 	t.Parallel()
-	const defaultBuffer = 92
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		p := &modelPath{now: time.Unix(1e9, 0), each: time.Second / time.Duration(500+r.IntN(25_000))}
@@ -57,11 +65,46 @@ func TestTheWindowKeepsAServerBusyAtAnyDistanceAndFitsItsBuffer(t *testing.T) {
 		for _, p.roundTrip = range trips {
 			_, settling := p.saturate(2*epoch + 3*time.Second)
 			busy, settled := p.saturate(time.Second)
-			if longest := max(settling, settled); busy < 0.9 || longest > defaultBuffer {
-				t.Errorf("seed %d: a server that is %v away and takes %v was busy for %.2f of the time, with up to %d waiting", seed, p.roundTrip, p.each, busy, longest)
+			if lost := settling + settled; busy < 0.9 || lost > 0 {
+				t.Errorf("seed %d: a server that is %v away and takes %v was busy for %.2f of the time, and lost %d", seed, p.roundTrip, p.each, busy, lost)
 			}
 			p.pass(p.sent)
 			p.now, p.unanswered = p.now.Add(time.Second), nil // the next begins with a burst, and with what has been learned
 		}
 	}
+}
+
+// slowedServer is far away, and has just lost four fifths of its speed.
+func slowedServer() *modelPath {
+	p := &modelPath{now: time.Unix(1e9, 0), roundTrip: 40 * time.Millisecond, each: time.Second / 5000}
+	p.saturate(3 * time.Second)
+	p.each *= 5
+	return p
+}
+
+func TestTheWindowSoonFitsAServerThatHasSlowed(t *testing.T) {
+	t.Parallel()
+	p := slowedServer()
+	p.saturate(time.Second)
+	if takes := time.Duration(2*p.resends(p.now)) * p.each; takes > reviewEvery/2 {
+		t.Errorf("one review's resends and their probes take the server %v", takes)
+	}
+	if busy, lost := p.saturate(2 * epoch); busy < 0.9 || lost > 0 {
+		t.Errorf("after its first second, the server was busy for %.2f of the time, and lost %d", busy, lost)
+	}
+	p.each /= 5
+	p.saturate(time.Second)
+	if busy, lost := p.saturate(time.Second); busy < 0.9 || lost > 0 {
+		t.Errorf("once it had recovered, it was busy for %.2f of the time, and lost %d", busy, lost)
+	}
+}
+
+func TestAServerThatSlowsLosesNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "slowed-server-overflows", func() error {
+		if _, lost := slowedServer().saturate(time.Second); lost > 0 {
+			return fmt.Errorf("its buffer lost %d datagrams", lost)
+		}
+		return nil
+	})
 }
