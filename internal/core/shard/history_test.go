@@ -220,17 +220,41 @@ func TestALiveCopyGetsASecondPassOnlyAsAnOutageEnds(t *testing.T) {
 	}
 }
 
+func TestALiveCopyThatIsGivenUpAsAPassBeginsIsInTheNext(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.passAgain()
+	for leap := range uint32(17) {
+		r.offer(r.heard(m, 100*leap, 0))
+	}
+	r.offer(damaged(r.heard(m, 1601, 0)))
+	r.wait(timing.Hold - timing.ShardTick)
+	position := uint64(len(r.verdicts))
+	r.leader.SecondPass().Ready(r.now)
+	if r.wait(timing.ShardTick); uint64(len(r.verdicts)) != position+1 {
+		t.Fatal("the copy was not given up in that tick")
+	}
+	r.leader.SecondPass().Ready(r.now)
+	r.wait(time.Second)
+	ready, _ := r.leader.SecondPass().Ready(r.now)
+	if !slices.ContainsFunc(ready, func(p passes.Pass) bool { return p.ForAll && p.From <= position && position < p.To }) {
+		t.Errorf("verdict %d is in none of %+v", position, ready)
+	}
+}
+
 func TestThePassForLiveCopiesWaitsForTheBacklogButNotForGood(t *testing.T) {
 	for name, c := range map[string]struct {
 		liveEach            uint32 // damaged copies for each of the backlog's
 		drains, then, reach time.Duration
 		wantOwed, wantReady bool
+		busyFor             time.Duration // so that the node does not ask for its passes
 	}{
-		"a small backlog":     {4, time.Minute, 0, passes.Reach, false, false},
-		"while it drains":     {1, time.Minute, 0, passes.Reach, true, false},
-		"once it has":         {1, time.Minute, 6 * time.Second, passes.Reach, true, true},
-		"with little history": {1, 2 * time.Minute, 0, time.Minute, true, true},
-		"if it never ends":    {1, 32 * time.Minute, 0, passes.Reach, true, true},
+		"a small backlog":     {4, time.Minute, 0, passes.Reach, false, false, 0},
+		"while it drains":     {1, time.Minute, 0, passes.Reach, true, false, 0},
+		"once it has":         {1, time.Minute, 6 * time.Second, passes.Reach, true, true, 0},
+		"with little history": {1, 2 * time.Minute, 0, time.Minute, true, true, 0},
+		"on a busy node":      {1, 80 * time.Second, 0, time.Minute, true, true, 76 * time.Second},
+		"if it never ends":    {1, 32 * time.Minute, 0, passes.Reach, true, true, 0},
 	} {
 		const every, first = 2 * time.Second, 1000
 		r, m, stranger := newRig(t), newMeter(1, frame.Plain, 0), newMeter(2, frame.Plain, 0)
@@ -253,9 +277,11 @@ func TestThePassForLiveCopiesWaitsForTheBacklogButNotForGood(t *testing.T) {
 				r.admit(damaged(r.heard(stranger, i, byte(1+j))))
 			}
 			r.commit()
-			for _, p := range ready() {
-				if !p.ForAll {
-					r.leader.SecondPass().Finish(p.ID)
+			if time.Duration(i)*every >= c.busyFor {
+				for _, p := range ready() {
+					if !p.ForAll {
+						r.leader.SecondPass().Finish(p.ID)
+					}
 				}
 			}
 			r.wait(every)

@@ -122,3 +122,34 @@ func TestHistoryRepairsAFrameThatCameBeforeARejoinsKeys(t *testing.T) {
 		k.importKeys()
 	})
 }
+
+// In a quiet shard, the first such pass begins while all of its copies are still held.
+func TestAPassForLiveCopiesLeavesEarlierReportsAlone(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.shards, s.rate = 3, 1, 0.1 }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		searched := func() (reports uint64) {
+			k.awaitVerdicts()
+			k.awaitReadings(0)
+			for _, m := range c.active() {
+				reports += c.statusOf(m).GetSecondPass().GetReports()
+			}
+			return reports
+		}
+		hearHalf := func(tx *transmission) {
+			half, _ := k.halves(tx, lacksNoAddress)
+			k.hear(0, tx, half, 0)
+		}
+		k.importKeys()
+		before := searched()
+		for _, tx := range k.sent[1:] {
+			hearHalf(tx)
+		}
+		k.awaitVerdicts()
+		k.hearClean(2)
+		k.hearClean(100)
+		hearHalf(k.sent[0])
+		if again := searched() - before; again != 1 {
+			k.fail("%d reports were searched again, and one came after the leap", again)
+		}
+	})
+}

@@ -96,6 +96,10 @@ func (r *round) read(ctx context.Context) error {
 
 // readPage moves a pass on by a page, in memory.
 func (r *round) readPage(ctx context.Context, o *owed) error {
+	if o.Cause == passes.LateCopies && o.To <= o.From { // a query within no verdicts would be for all
+		o.moved, o.done = true, true
+		return nil
+	}
 	shards, source := r.Router.Map(), o.shard.Number()
 	if !shards.Has(source) {
 		return fmt.Errorf("this node has yet to hear of shard %d", source)

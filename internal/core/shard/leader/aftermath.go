@@ -24,6 +24,7 @@ type aftermath struct {
 	spoiltUntil  time.Duration // by then, each copy whose search was spoilt has its verdict
 	waitingSince time.Duration // of the passes, or 0
 	written      uint64        // stepsWritten, as of the last note
+	begun        uint64        // and as of the last step that begins passes, which ends a note's force
 }
 
 const (
@@ -45,7 +46,7 @@ func (a *aftermath) noteHeld(late bool) {
 // noteReading takes how far above the next counter a reading's was.
 func (a *aftermath) noteReading(lead int32, clock time.Duration) {
 	if lead < 0 && bits.OnesCount64(a.late) >= leastLate {
-		a.drainsUntil = clock + drainPauses
+		a.drainsUntil, a.waitingSince = clock+drainPauses, cmp.Or(a.waitingSince, clock) // though its node may be too busy to ask for the passes
 	}
 }
 
@@ -55,11 +56,19 @@ func (a *aftermath) tick(t *term, clock time.Duration, pace Pace) {
 	if lastsUnder(learningTakes, leaping, &a.leapingSince, clock) || clock < a.drainsUntil || t.drift.lagging > 0 && pace.Choosy {
 		a.spoiltUntil = clock + timing.HoldAtMost
 	}
-	noted := t.shard.Passes.GathersAll() || t.stepsWritten-t.stepBytes < a.written
+	noted := t.shard.Passes.GathersAll()
+	if applied := t.stepsWritten - t.stepBytes; applied < max(a.written, a.begun) {
+		noted = a.written > a.begun
+	}
 	if clock < a.spoiltUntil && !noted && t.shard.Held.First() < t.shard.Held.End() && t.level().Has(levels.SecondPass) {
 		t.step(entry.Step{Code: entry.NoteSpoilt})
 		a.written = t.stepsWritten
 	}
+}
+
+func (a *aftermath) beginPasses(t *term) {
+	t.step(entry.Step{Code: entry.BeginPasses})
+	a.begun = t.stepsWritten
 }
 
 // awaitsBacklog reports whether one drains for which the passes have not yet run out of patience.

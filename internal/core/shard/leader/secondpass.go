@@ -30,7 +30,7 @@ func (s SecondPass) Ready(now time.Duration) (ready []passes.Pass, dropped []byt
 	shard := &s.l.shard
 	s.l.searches.passes.bound(s.l.term)
 	if shard.Passes.MayBegin() {
-		s.l.step(entry.Step{Code: entry.BeginPasses})
+		s.l.aftermath.beginPasses(s.l.term)
 	}
 	return s.l.searches.passes.ready(shard.Passes, shard.Held.First(), now), shard.Passes.DroppedPrefixes(shard.Clock())
 }
@@ -191,7 +191,7 @@ func (s *passUpkeep) endStale(t *term, led time.Duration) {
 		}
 	}
 	if s.lookedAt, s.begun = led, t.shard.Passes.LastID(); t.shard.Passes.MayBegin() {
-		t.step(entry.Step{Code: entry.BeginPasses})
+		t.aftermath.beginPasses(t)
 	}
 	if t.shard.Passes.MaySweep() {
 		t.step(entry.Step{Code: entry.BeginSweep})
