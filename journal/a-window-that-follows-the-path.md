@@ -50,4 +50,4 @@ So the 48,700 above was the old code's worst run: it carried 57,300 to 60,000 in
 **What is left.** The window grows by about 48 datagrams in a round trip. At 40 ms and 30,000 readings a second, the first seconds after a start lagged by up to 0.9 s, and the median was 11 ms.
 The next limit is the sending goroutine, near 90,000 readings a second. No real network server was run at these rates.
 
-[A later check](runs/check-of-window-and-passes.md) found that this window overflows a default buffer, and narrowed it after an overflow.
+[A later check](runs/check-of-window-and-passes.md) found that this window overflows a default buffer, so it now needs `--large-buffer`.

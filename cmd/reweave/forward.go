@@ -89,11 +89,12 @@ type subscriptionFlags struct {
 
 type forwardNetworkServerCmd struct {
 	subscriptionFlags
-	Address string `arg:"" help:"HOST:PORT, as the stations' agents have it."`
+	Address     string `arg:"" help:"HOST:PORT, as the stations' agents have it."`
+	LargeBuffer bool   `help:"The server's socket has a buffer of 4 MB, so more than 64 datagrams may be on their way. With a smaller one, this loses readings."`
 }
 
 func (c *forwardNetworkServerCmd) Run(ctx context.Context) error {
-	server, err := netserver.New(c.Address, slog.Default())
+	server, err := netserver.New(c.Address, c.LargeBuffer, slog.Default())
 	if err != nil {
 		return err
 	}
@@ -104,7 +105,7 @@ func (c *forwardNetworkServerCmd) Run(ctx context.Context) error {
 		}
 		server.Close()
 		return forward.TakeTurns(ctx, from, func() (forward.Job, error) {
-			server, err := netserver.New(c.Address, from.Log)
+			server, err := netserver.New(c.Address, c.LargeBuffer, from.Log)
 			return forward.Job{Run: server.Run, Reach: func(ctx context.Context) error { return server.Reach(ctx, from) }, Close: server.Close}, err
 		})
 	})

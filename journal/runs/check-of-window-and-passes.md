@@ -20,7 +20,8 @@ I expected only the second column, since the best rate lasted for up to 20 s. Tw
 Linux frees a socket's room a quarter at a time, so a queue of 64 left almost none for a rate that was measured too high. And resends with their probes pass the window by, so they kept the buffer full.
 
 A queue of 21 at all times halved `BenchmarkFleet` at 40 ms and 30,000 offered, from 24,800 readings a second to 12,600, in one run each. So the chosen form changes nothing until datagrams are lost behind a queue.
-What is left is the known issue `slowed-server-overflows`. The fixed window avoids it, but cannot carry the fleet. Before its buffer overflows, nothing tells a server with a small one from any other.
+That still loses readings, since what is on its way cannot be recalled, and nothing shows a small buffer before it overflows.
+**So the default is the fixed window again.** The wide one needs `--large-buffer`, by which the operator says that the server has 4 MB. Its narrowing stays, to limit the harm of a wrong claim.
 
 ## The passes for live copies
 

@@ -51,7 +51,7 @@ func TestAFirstStartNeedsAnAnswerForSomeGateway(t *testing.T) {
 func TestConnectFailsWhereNothingListens(t *testing.T) {
 	closed := semtechtest.Listen(t)
 	closed.Close()
-	s, err := New(closed.LocalAddr().String(), slog.New(slog.DiscardHandler))
+	s, err := New(closed.LocalAddr().String(), false, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

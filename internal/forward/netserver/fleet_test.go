@@ -34,7 +34,7 @@ func BenchmarkFleet(b *testing.B) {
 func forwardFleet(b *testing.B, rate int, roundTrip time.Duration) {
 	const length = 8 * time.Second
 	conn, began := semtechtest.Listen(b), time.Now()
-	s, err := New(conn.LocalAddr().String(), slog.New(slog.DiscardHandler))
+	s, err := New(conn.LocalAddr().String(), true, slog.New(slog.DiscardHandler))
 	if err != nil {
 		b.Fatal(err)
 	}

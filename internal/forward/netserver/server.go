@@ -58,12 +58,13 @@ type Server struct {
 }
 
 // New returns a target at host:port. Close it after use.
-func New(address string, log *slog.Logger) (*Server, error) {
+// For largeBuffer, see semtech.PusherConfig.
+func New(address string, largeBuffer bool, log *slog.Logger) (*Server, error) {
 	if err := semtech.CheckAddress(address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
 	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, withheld: map[uint32][]*delivery{},
-		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
+		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, LargeBuffer: largeBuffer, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
 	s.rereadNote.Interval, s.rereaders = time.Minute, make(chan struct{}, maxRereaders)

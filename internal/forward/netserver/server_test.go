@@ -23,7 +23,7 @@ import (
 
 func start(t *testing.T) (*Server, *semtechtest.NetworkServer) {
 	mock := semtechtest.NewNetworkServer(t)
-	s, err := New(mock.Address(), slog.New(slog.DiscardHandler))
+	s, err := New(mock.Address(), false, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,7 +160,7 @@ func TestAFrameWhoseAnswerIsLostArrivesOnce(t *testing.T) {
 			}
 		}
 	}()
-	s, err := New(conn.LocalAddr().String(), slog.New(slog.DiscardHandler))
+	s, err := New(conn.LocalAddr().String(), false, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -70,7 +70,10 @@ type PusherConfig struct {
 	ResendAfter time.Duration
 	// ProbeAs is a gateway whose empty PUSH_DATA may show that the server is there.
 	ProbeAs uint64
-	Log     *slog.Logger
+	// LargeBuffer says that the server's socket holds megabytes, so that the window may follow the path. That triples the rate at 5 ms. It is off
+	// because a default buffer then overflows, and the server drops the overtaken frames. See journal/runs/check-of-window-and-passes.md.
+	LargeBuffer bool
+	Log         *slog.Logger
 }
 
 // Pusher sends frames to a network server in gateways' names, until each is
@@ -164,6 +167,7 @@ func NewPusher(config PusherConfig) *Pusher {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Pusher{PusherConfig: config, welcome: config.ProbeAs, stop: stop, done: make(chan struct{}), acks: make(chan uint16, acksWaiting), wake: make(chan struct{}, 1),
 		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}, oddNote: rate.Sometimes{Interval: time.Minute}}
+	p.window.mayWiden = config.LargeBuffer
 	p.lastAck.Store(new(time.Time))
 	p.link = Dial(ctx, ByName(config.Address), config.Log, Listener{Receive: func(d Datagram) {
 		if d.Kind == PushAck {

@@ -25,6 +25,8 @@ const (
 // shown, and those that may wait in its buffer. It never looks for the limit by causing loss, since
 // a lost frame is overtaken by its meter's next, and the server then drops it. It has no clock of its own.
 type window struct {
+	mayWiden bool // or else it measures nothing, and stays at leastWindow
+
 	// Datagrams are numbered as they are first sent. Those up to passed have left
 	// the server's buffer, since they or later ones are answered or overdue.
 	sent, passed uint64
@@ -106,6 +108,9 @@ func (w *window) overflows(trip time.Duration) bool {
 
 // measure takes the answer to a datagram that was sent only once. It comes before pass.
 func (w *window) measure(sentAt, now time.Time) {
+	if !w.mayWiden {
+		return
+	}
 	trip := now.Sub(sentAt)
 	w.path, w.current.leastTrip = min(cmp.Or(w.path, trip), trip), min(cmp.Or(w.current.leastTrip, trip), trip)
 	if w.answers++; now.Sub(w.countedAt) >= max(w.path, rateSpan) {

@@ -1,13 +1,10 @@
 package semtech
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 const defaultBuffer = 92 // datagrams
@@ -57,7 +54,7 @@ func TestTheWindowKeepsAServerBusyAtAnyDistanceAndFitsItsBuffer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		p := &modelPath{now: time.Unix(1e9, 0), each: time.Second / time.Duration(500+r.IntN(25_000))}
+		p := &modelPath{window: window{mayWiden: true}, now: time.Unix(1e9, 0), each: time.Second / time.Duration(500+r.IntN(25_000))}
 		trips := []time.Duration{time.Duration(r.IntN(2000)) * time.Microsecond, time.Duration(5+r.IntN(45)) * time.Millisecond}
 		if seed%2 == 0 {
 			slices.Reverse(trips)
@@ -75,8 +72,8 @@ func TestTheWindowKeepsAServerBusyAtAnyDistanceAndFitsItsBuffer(t *testing.T) {
 }
 
 // slowedServer is far away, and has just lost four fifths of its speed.
-func slowedServer() *modelPath {
-	p := &modelPath{now: time.Unix(1e9, 0), roundTrip: 40 * time.Millisecond, each: time.Second / 5000}
+func slowedServer(w window) *modelPath {
+	p := &modelPath{window: w, now: time.Unix(1e9, 0), roundTrip: 40 * time.Millisecond, each: time.Second / 5000}
 	p.saturate(3 * time.Second)
 	p.each *= 5
 	return p
@@ -84,7 +81,7 @@ func slowedServer() *modelPath {
 
 func TestTheWindowSoonFitsAServerThatHasSlowed(t *testing.T) {
 	t.Parallel()
-	p := slowedServer()
+	p := slowedServer(window{mayWiden: true})
 	p.saturate(time.Second)
 	if takes := time.Duration(2*p.resends(p.now)) * p.each; takes > reviewEvery/2 {
 		t.Errorf("one review's resends and their probes take the server %v", takes)
@@ -99,12 +96,9 @@ func TestTheWindowSoonFitsAServerThatHasSlowed(t *testing.T) {
 	}
 }
 
-func TestAServerThatSlowsLosesNothing(t *testing.T) {
+func TestByDefaultAServerThatSlowsLosesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "slowed-server-overflows", func() error {
-		if _, lost := slowedServer().saturate(time.Second); lost > 0 {
-			return fmt.Errorf("its buffer lost %d datagrams", lost)
-		}
-		return nil
-	})
+	if busy, lost := slowedServer(window{}).saturate(time.Second); busy < 0.9 || lost > 0 {
+		t.Errorf("it was busy for %.2f of the time, and lost %d", busy, lost)
+	}
 }
