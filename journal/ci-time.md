@@ -116,3 +116,8 @@ The same two cores ran both. With two cores, Go runs two packages at once, and t
 | The replicas' planted bugs are left to the full suite | 9 s, against 14 |
 | Four medleys of a shard, and not nine | No gain showed, beside new tests |
 | `GOGC=400` for `core/shard` | Not taken: 39 s of CPU, against 43 |
+
+## The whole run
+
+On a593625b, with an empty build cache and the packages installed, a run passed in 1,161 s. The first phase took 697 s, and [the fault tests](fault-tests-time.md) 464 s.
+The machine was mostly idle for the last two minutes of the first phase, since the agent's three emulated runs had started late. They now start with the integration tests.

@@ -17,4 +17,8 @@ The corrected list then fails nowhere, and is believed from what is left. A fram
 **What remains.** A sound meter's first frame that comes among the failures may sit out too, since nothing but the MIC tells them apart. It comes with the meter's second frame, or at a look that the meter's silence sets off within 80 hours of its import.
 Enough forged or foreign frames can empty any bucket, and the cap leaves no fix for that. Promise 2 allows both waits.
 
+**The find's own script still fails by chance.** It had passed whenever it was run once. On a busy machine it failed in 5 of 21 runs of 0dcef1fb, and in 5 of 21 of 3fdde3f7.
+In those, 4 to 35 of the 1,000 sound meters' first frames had no reading after 40 s, nor had 110 to 338 of the corrected list's. In every run, the sound meters' all came with their second frames.
+One station's part of one shard is about 104 of the list and 10 of the sound meters. So the wrong keys probably leave a station shut out of a shard now and then, as a forger would be. That was not traced.
+
 **Test.** `TestAListWithWrongKeysLeavesEnoughForItsCorrectionAndForLaterLists`, `TestTheSurplusRefillsPlainsBucketsForAllLeaders`.

@@ -52,6 +52,26 @@ The load's lateness is part of every wait: the agents and their player take 12 t
 
 **`fleet-unmodified` gave nothing to use.** With 900,000 meters and seed 71002, the host withheld four cores, and about 290,000 datagrams were dropped at full sockets. It had 90.8% in RX1, a p99 of 27 s, and 1.23 transmissions for a confirmed reading. It was not repeated.
 
+## One forwarder
+
+    SHARES=1 CASES="fleet fleet-kill fleet-unmodified" benchmarks/run.sh answers
+
+These ran in turn, with 27M meters. 0dcef1fb has the fixed window of 64 datagrams, and 7933a723 [one that follows the path](../a-window-that-follows-the-path.md).
+That window [later proved to lose readings](check-of-window-and-passes.md) at a small socket buffer, so it now needs `--large-buffer`, and narrows after an overflow. These runs were not repeated after that.
+
+| case, seed | commit | clean p50, p99 | repaired p50, p99 | RX1 of prompt frames, % | longest pause | sent for a confirmed reading | load late, p99 |
+|---|---|---|---|---|---|---|---|
+| `fleet`, 92001 | 0dcef1fb | 670, 2,452 | 638, 2,493 | 38.0 | 7,947 | 1.866 | 70 |
+| | 7933a723 | 100, 228 | 89, 246 | 99.8 | 126 | 1.007 | 19 |
+| `fleet-kill`, 92002 | 0dcef1fb* | 5,137, 26,884 | 5,047, 32,661 | 3.6 | 16,819 | 6.595 | 3,195 |
+| | 7933a723* | 139, 1,098 | 131, 1,015 | 92.9 | 1,159 | 1.024 | 65 |
+| `fleet-unmodified`, 92001 | 0dcef1fb | 64, 2,463 | | 98.9 | 35 | 1.125 | 35 |
+| | 7933a723 | 16, 92 | | 99.8 | 32 | 1.099 | 12 |
+
+**A forwarder that falls behind costs more battery than having none:** 1.87 transmissions against 1.10. Killing the only forwarder pauses every shard for a second of the 30, where killing one of four paused a quarter of them.
+
+[The manual](../../docs/performance.md#answers) has `report`'s counts. With no fault, two are exact, and the retries heard are 0.6% short. With the kills they are 3.7% short, and with unmodified meters 2.7%. Those remainders were not traced.
+
 ## Outages
 
     CASES="fleet live hour day gap rejoin hour-kill day-kill" benchmarks/run.sh outage

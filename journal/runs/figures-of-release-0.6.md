@@ -33,7 +33,7 @@ It took 70.6 µs and 8,892 MB, refused 2,554 reports, and had a failover of 595 
 
 ## The main job again
 
-These are the manual's figures for water readings. Every audit was clean.
+Every audit was clean.
 
 | seed | commit | recovered, % | refused | receipt p99 | delivery p50, p99 | failover | µs a report | peak MB | load late, p99 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -48,7 +48,23 @@ A report costs 0.69, 0.58 and 0.54* of ca0658d6's, against a goal of 0.5. The go
 One commit's cost varied by 11 µs, and d41f45e4 ran on another machine, so these runs do not say how much the last changes gained.
 
 The host was also short of CPU in 42a52cca's second run, where the import was slow but the storm's load was on time. Its first run still owed 8 second passes after a minute, which was not traced.
-The fixes after 42a52cca were not timed.
+
+## The main job after the fixes
+
+Every audit was clean.
+
+| seed | commit | recovered, % | refused | receipt p99 | delivery p50, p99 | failover | µs a report | peak MB | load late, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 91101 | ca0658d6 | 98.9 | 1,467 | 470 | 80, 576 | 473 | 62.0 | 9,764 | 7 |
+| 91101 | 0dcef1fb | 99.1 | 0 | 162 | 74, 192 | 386 | 48.0 | 5,871 | 6 |
+| 91102 | ca0658d6 | 99.0 | 0 | 138 | 76, 218 | 515 | 59.1 | 9,831 | 6 |
+| 91102 | 0dcef1fb | 99.1 | 0 | 164 | 73, 200 | 483 | 45.3 | 5,882 | 6 |
+| 91103 | ca0658d6 | 99.0 | 0 | 221 | 79, 442 | 631 | 64.4 | 9,800 | 7 |
+| 91103 | 0dcef1fb | 99.1 | 0 | 163 | 73, 198 | 509 | 45.3 | 5,874 | 6 |
+
+**A report costs 0.77, 0.77 and 0.70 of ca0658d6's, which is worse than 42a52cca's 0.54 to 0.69.** The two were never run in turn, so this does not say whether the fixes cost that, or whether the earlier runs were lucky.
+
+With `METERS=1000000 RATE=1111 CORES=2` and seeds 91001 to 91003, a report took 233, 249 and 244 µs on 0dcef1fb, against 277, 274 and 258. A node peaked at 1.5 GB against 1.6, and both recovered 99.0 to 99.2%.
 
 ## A normal day, a surge, and the limit
 

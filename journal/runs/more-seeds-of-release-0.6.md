@@ -54,3 +54,7 @@ It was later [traced and mended](../bugs/tables-outgrow-the-spare.md).
 A lone damaged copy came at 5 s, and a second pass read it from history at about 12.6 s. Its meter was erased from 14.0 to 17.4 s, the clocks leapt by a week at 17.8 s, and the meter was imported again at 22.3 s. The reading was then delivered. No pass read the copy after the erasure.
 
 The round offered the copy again after the leap. [That is mended](../bugs/suspended-pass-undoes-erasure.md).
+
+## After the epochs of erasures
+
+On a593625b, 10,490 whole-node runs passed, and none failed. They were 3,950 of single faults from seed 93000000, 4,050 of overlapping faults from 93100000, and three kinds of run with five replicas for each of 830 seeds from 93200000.
