@@ -111,6 +111,21 @@ I tried turns up to 95% of the cores, in place of 85% (`coreUse` in `admit/contr
 That would make an hour about 16 minutes, and [I had wrongly expected](../pacing-backlogs.md) it to cost the 0.4 s. It was not kept, because above 88% a node stops packing its feeds and stops its second passes, which is probably where much of the gain comes from.
 By arithmetic, a long drain would then store 190 bytes a report in place of 73, and push out the history that second passes read. That cost has to be measured first.
 
+### A node is killed in the drain
+
+`fleet-kill` ran once at 27M meters, on a593625b with seed 93001. The audit was clean, and 98.0% of the backlog and 98.1% of the live readings were recovered, with 20 passes still owed after two minutes.
+**But it took 191 s, which makes an hour 38 minutes, and live delivery's p99 was 1,120 ms,** or 2,278 in the worst 5 s. The cores waited 225 s for the host, and the load was 342 ms late.
+
+It was slow before the kill too, so I suspected the changes since 0dcef1fb. The smaller fleet above then ran on both, in turn, on an Intel Xeon whose other cores were busy. That shows no loss of speed.
+
+| seeds 94001, 94002 | cleared, s | live p99 | load late, p99 | µs a report |
+|---|---|---|---|---|
+| 0dcef1fb | 27.0, 25.3 | 302, 544 | 82, 440 | 22.3, 21.2 |
+| c1d44357 | 22.0, 16.3 | 426, 283 | 299, 158 | 18.7, 13.3 |
+
+With only 90 s for the passes, `rejoin` recovered 96.3 and 97.5% on a593625b, and 98.0 and 98.2% on 0dcef1fb, whose passes had ended by then. Those were seeds 93002 and 93003.
+On c1d44357 the second seed gave 98.3%, once its passes had ended after 100 s. So they now come a little later.
+
 ## Disk
 
     PAYLOADS=random METERS=2000000 DURATION=150s INTERVAL=30s benchmarks/run.sh disk

@@ -58,3 +58,4 @@ The round offered the copy again after the leap. [That is mended](../bugs/suspen
 ## After the epochs of erasures
 
 On a593625b, 10,490 whole-node runs passed, and none failed. They were 3,950 of single faults from seed 93000000, 4,050 of overlapping faults from 93100000, and three kinds of run with five replicas for each of 830 seeds from 93200000.
+The replicas' `TestRandomFaults` passed 10,000 seeds from 94000000 on the same commit.

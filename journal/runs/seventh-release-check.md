@@ -61,6 +61,7 @@ Three scenarios at a time shared six cores, unless the table says otherwise.
 | With find 1 mended | 2272979582 | All | `standbys` **failed** by find 3, and by Kafka's 2.9 s. |
 | With the trial patch for find 2 | 147670569 | All | Passed. |
 | 7016853d | 1079226088 | All, on eight cores | Passed. |
+| c1d44357, whose checker excuses no verdict after an erasure | 87142572 | All, on eight cores | Passed. |
 
 ### Faults of the checker
 
