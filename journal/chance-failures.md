@@ -60,3 +60,10 @@ Node 2's disk was slowed to 1.2 s for a sync, and node 1 lost power 5 s later. T
 Their verdicts came 7.6 s after the crash at the latest, about when node 1 was ready again, and the worst took 12.0 s. So the first thing to look at is how many syncs on the slow disk an election and its first commits need. The test is unchanged.
 
 The number of syncs was not the cause. [The node's own chores made each one long](slow-disks.md#the-nodes-own-chores-in-the-way-of-a-vote).
+
+## Two faults of tests, in a run on c66e61d8
+
+| test | cause | mend |
+|---|---|---|
+| `TestExternalIDsOnDiskOutlastASplitAndARestore` | It looks for an early id in the archives. But its import goes as six calls at once, and a shard archives after five of them, so the last to arrive stays in memory. It failed in 1 of 40 runs, and in both that put the early ids last. | It puts the first hundred by themselves, before the rest. That also makes sure that the erased id was archived. |
+| `TestDeliveriesFollowWhatBecomesOfDevices` | Its mock wrote the time into a command that a handover now gives to all shards at once, which is a race. The product copies the command first. | The mock copies it too. |

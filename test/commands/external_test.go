@@ -62,7 +62,10 @@ func TestExternalIDsOnDiskOutlastASplitAndARestore(t *testing.T) {
 		ids = append(ids, fmt.Sprintf("serial-%06d", i))
 		m.ExternalId, meters = &ids[i], append(meters, m)
 	}
-	must(s.admin.PutMeters(s.oneStep(), meters...))
+	// A large put goes as several calls at once, and the one that ends last may stay in memory.
+	const first = 100
+	must(s.admin.PutMeters(s.oneStep(), meters[:first]...))
+	must(s.admin.PutMeters(s.oneStep(), meters[first:]...))
 	const erased = 7
 	findsAll := func(admin *client.Client) {
 		t.Helper()
@@ -87,8 +90,11 @@ func TestExternalIDsOnDiskOutlastASplitAndARestore(t *testing.T) {
 	for _, name := range must(filepath.Glob(s.work + "/new/*/data/cold/*/*")) {
 		archived = append(archived, must(os.ReadFile(name))...)
 	}
-	if !bytes.Contains(archived, []byte(ids[erased+1])) || bytes.Contains(archived, []byte(ids[erased])) {
-		t.Error("the archives lack the first ids, or the backup had the erased one")
+	if !bytes.Contains(archived, []byte(ids[erased+1])) {
+		t.Errorf("the archives' %d bytes lack the first ids", len(archived))
+	}
+	if bytes.Contains(archived, []byte(ids[erased])) {
+		t.Error("the backup had the erased id")
 	}
 	await.Until(s, "the restored cluster", func() bool {
 		out, _ := s.command("meters show serial-000001 --credential new/admin.pem").Output()

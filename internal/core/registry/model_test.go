@@ -310,6 +310,7 @@ func TestDeliveriesFollowWhatBecomesOfDevices(t *testing.T) {
 		w := &world{t: t}
 		w.cluster, w.g = newCluster(2)
 		w.g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+			command = proto.CloneOf(command) // which other shards may be given at the same time
 			command.UnixMs = w.unixMs()
 			return w.execute(ctx, number, command)
 		}
