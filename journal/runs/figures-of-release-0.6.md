@@ -64,6 +64,17 @@ Every audit was clean.
 
 **A report costs 0.77, 0.77 and 0.70 of ca0658d6's, which is worse than 42a52cca's 0.54 to 0.69.** The two were never run in turn, so this does not say whether the fixes cost that, or whether the earlier runs were lucky.
 
+The manual's figures are from three more pairs, on a calm host. They give 0.69, 0.68 and 0.74, and delivery missed its 200 ms once.
+
+| seed | commit | recovered, % | refused | receipt p99 | delivery p50, p99 | failover | µs a report | peak MB | load late, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 95101 | ca0658d6 | 98.9 | 2,431 | 650 | 81, 675 | 527 | 65.6 | 9,767 | 7 |
+| 95101 | c1d44357 | 99.1 | 0 | 169 | 74, 202 | 487 | 45.5 | 5,862 | 6 |
+| 95102 | ca0658d6 | 98.9 | 0 | 219 | 81, 448 | 564 | 66.6 | 9,784 | 7 |
+| 95102 | c1d44357 | 99.0 | 0 | 168 | 73, 191 | 519 | 45.2 | 5,877 | 6 |
+| 95103 | ca0658d6 | 99.1 | 0 | 154 | 76, 250 | 442 | 57.4 | 9,727 | 6 |
+| 95103 | c1d44357 | 99.1 | 0 | 157 | 71, 190 | 515 | 42.5 | 5,878 | 6 |
+
 With `METERS=1000000 RATE=1111 CORES=2` and seeds 91001 to 91003, a report took 233, 249 and 244 µs on 0dcef1fb, against 277, 274 and 258. A node peaked at 1.5 GB against 1.6, and both recovered 99.0 to 99.2%.
 
 ## A normal day, a surge, and the limit
