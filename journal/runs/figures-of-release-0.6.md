@@ -150,3 +150,12 @@ Service took 10.6 s, and catching up 28 s. On 42a52cca it had cores set aside, a
 | `day-kill` | 98.7 | 97.8 | 1,651 | 1,212 | 0 |
 
 The cases `fleet` and `fleet-kill`, with 27M meters, were not run. Nor were a frozen or cut-off node in a surge, growth under load, or 24 nodes.
+
+## The baseline again
+
+These ran in turn, with random payloads and seeds 95201 to 95203. Every audit was clean, and they agree with the manual's calm runs.
+
+| commit | recovered, % | delivery p99 | failover | µs a report | peak MB |
+|---|---|---|---|---|---|
+| 96ee495 | 27.6, 27.7, 27.4 | 205, 226, 198 | 766, 971, 615 | 59.7, 60.3, 64.0 | 3,356 |
+| c1d44357 | 70.0, 70.2, 69.9 | 499, 499, 496 | 385, 318, 315 | 39.6, 41.4, 36.3 | 4,488 |
