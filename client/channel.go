@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 
 	"fernmoor.example/reweave/api"
@@ -60,12 +61,14 @@ func openChannel(credential *Credential, server string) (*channel, error) {
 	return ch, err
 }
 
-// watch returns when ctx ends or the node falls silent or is barred. It counts its own
+func (ch *channel) usable() bool { return !ch.silent.Load() && ch.GetState() != connectivity.Shutdown }
+
+// watch returns when ctx or the channel ends, or the node falls silent or is barred. It counts its own
 // ticks and not time, so a pause of this process accuses nobody.
 func (ch *channel) watch(ctx context.Context) {
 	const tick, prodAfter = 100 * time.Millisecond, 300 * time.Millisecond
 	defer ch.Close()
-	for quiet := time.Duration(0); sleep(ctx, tick); {
+	for quiet := time.Duration(0); sleep(ctx, tick) && ch.usable(); {
 		quiet += tick
 		if ch.heard.Swap(false) || ch.calls.Load() == 0 {
 			quiet = 0

@@ -211,7 +211,7 @@ func (c *Client) on(ctx context.Context, server string, use func(context.Context
 	case ch.silent.Load():
 		answer = status.New(codes.Unavailable, errSilent.Error())
 	case code == codes.Unauthenticated && !c.credential.Certificate().Equal(ch.shown.Load()):
-		// The credential has been renewed, and the node is about to hang up on the old one.
+		_ = ch.Close() // the credential has been renewed, and only a new connection shows that
 		fallthrough
 	case code == codes.Canceled, code == codes.DeadlineExceeded:
 		answer = status.New(codes.Unavailable, answer.Message())
@@ -242,7 +242,7 @@ func (c *Client) channel(server string) (*channel, error) {
 	if c.ctx.Err() != nil {
 		return nil, errors.New("the client is closed")
 	}
-	if ch := c.channels[server]; ch != nil && !ch.silent.Load() {
+	if ch := c.channels[server]; ch != nil && ch.usable() {
 		return ch, nil
 	}
 	ch, err := openChannel(c.credential, server)

@@ -40,6 +40,8 @@ type pass struct {
 	leave  func(time.Time) // tells the roster
 	// revokedGateways counts those of a shared agent that were revoked already.
 	revokedGateways int
+	// barredBy is the topology under which it was made, if that barred it. While that lasts, it gets only refusals.
+	barredBy *api.Topology
 }
 
 func newGate(topology func() *api.Topology, seen *roster.Roster) *gate {
@@ -170,13 +172,18 @@ func (w watched) Close() error {
 func (g *gate) watch(w watched, cert *x509.Certificate) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	leave := func(time.Time) {}
+	top := g.topology()
+	p := pass{cert: cert, leave: func(time.Time) {}, revokedGateways: len(pki.RevokedGateways(top.Revoked, cert))}
+	if trusted(top, cert) != nil {
+		p.barredBy = top
+	}
 	// Nodes tell of their own credentials. One that is barred must not pass for the latest of its identity.
-	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node && admissible(g.topology(), cert) == nil {
-		leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
+	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node && admissible(top, cert) == nil {
+		p.leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
 	}
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
-	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() }), leave, len(pki.RevokedGateways(g.topology().Revoked, cert))}
+	p.expiry = time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() })
+	g.open[w.Socket] = p
 }
 
 // hangUp cuts off a consumer for whom too much waits.
@@ -196,7 +203,7 @@ func (s *server) hangUp(call context.Context) {
 }
 
 // sweep closes the connections that the topology now bars, or all of them.
-// Their holders learn why when they connect again.
+// Their holders learn why when they connect again, so it spares those that this topology has barred from their start.
 func (g *gate) sweep(all bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -207,7 +214,7 @@ func (g *gate) sweep(all bool) {
 			revoked = len(pki.RevokedGateways(top.Revoked, p.cert))
 			revokedGateways[string(p.cert.Signature)] = revoked
 		}
-		if all || trusted(top, p.cert) != nil || revoked > p.revokedGateways {
+		if all || p.barredBy != top && trusted(top, p.cert) != nil || revoked > p.revokedGateways {
 			_ = conn.Close()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -131,6 +132,26 @@ func TestRevocationEndsOpenStreamsAndRenewalNeedsNoRestart(t *testing.T) {
 		t.Errorf("the node still shows a certificate that ends on %v", end)
 	}
 	s.delivered(5)
+}
+
+// No node hangs up on these connections, since they were made after the revocation.
+func TestARefusedClientUsesItsNewCredential(t *testing.T) {
+	s := newSite(t)
+	path := filepath.Join(s.work, "billing.pem")
+	s.check(s.credential("consumer:billing").Save(path))
+	held := must(client.LoadCredential(path))
+	before := s.dial(held.ClientTLS())
+	must(api.NewFeedClient(before).GetTopology(s.oneStep(), &api.GetTopologyRequest{}))
+	s.revokeByAPI(held)
+	before.WaitForStateChange(s.oneStep(), connectivity.Ready)
+	consumer := s.client(held)
+	if _, err := consumer.Topology(s.oneStep()); status.Code(err) != codes.Unauthenticated {
+		t.Fatalf("the revoked consumer got %v", err)
+	}
+	s.check(s.credential("consumer:billing").Save(path))
+	if _, err := consumer.Topology(s.oneStep()); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAnOpenConnectionEndsWithItsCredential(t *testing.T) {

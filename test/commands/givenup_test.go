@@ -118,15 +118,8 @@ func TestOpeningAClusterRepeatsTheRecordedRevocations(t *testing.T) {
 	s.check(provision.Admit(s.ctx, s.admin, must(s.admin.Topology(s.ctx)), topology.AdmitAll)) // the command would repeat the record too
 	s.check(errors.Join(s.Node(2).StartEmpty(), s.Node(3).StartEmpty(), s.WaitReady(s.ctx)))
 	s.eventually("cluster recovered --yes")
-	var err error
-	await.Until(s, "an answer to the revoked station", func() bool { // a node hangs up on it as it learns of the revocation
-		var offers api.Station_OfferClient
-		if offers, err = api.NewStationClient(s.dial(stolen.ClientTLS())).Offer(s.ctx); err == nil {
-			_, err = offers.Recv()
-		}
-		return status.Code(err) != codes.Unavailable
-	})
-	if status.Code(err) != codes.Unauthenticated {
+	offers := must(api.NewStationClient(s.dial(stolen.ClientTLS())).Offer(s.ctx))
+	if _, err := offers.Recv(); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("the revoked station got %v", err)
 	}
 }
