@@ -1,11 +1,16 @@
 package shard
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -46,6 +51,121 @@ func TestAListWithWrongKeysLeavesEnoughForItsCorrectionAndForLaterLists(t *testi
 		r.put(sound)
 		r.offer(r.heard(sound, 0, 0))
 		r.wantCounters(sound, 0)
+	}
+}
+
+// putList imports a fleet in batches, each of which gets a look of its own. A mistake other than 0 spoils every key.
+func (r *rig) putList(fleet []meter, mistake byte) {
+	for batch := range slices.Chunk(fleet, 100) {
+		list := &control.Put{}
+		for _, m := range batch {
+			listed := proto.CloneOf(m.Meter)
+			listed.NwkSKey[9] ^= mistake
+			list.Meters = append(list.Meters, listed)
+		}
+		r.execute(&control.Command{Op: &control.Command_Put{Put: list}})
+		r.run(200 * time.Millisecond)
+	}
+}
+
+// The stations report one after another, so the first pays for all its failures, and the rest take the bucket below its debt.
+func TestACorrectedListLeavesNoStationShutOut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stations                    int
+		shared, framesFirst, elects bool
+		wrongLists                  byte
+	}{
+		"one station":                 {stations: 1, wrongLists: 1},
+		"three stations":              {stations: 3, wrongLists: 1},
+		"eight stations":              {stations: 8, wrongLists: 1},
+		"a shared agent":              {stations: 8, wrongLists: 1, shared: true},
+		"frames that waited for keys": {stations: 1, wrongLists: 1, framesFirst: true},
+		"the same at eight stations":  {stations: 8, wrongLists: 1, framesFirst: true},
+		"three wrong lists":           {stations: 1, wrongLists: 3},
+		"two wrong lists":             {stations: 3, wrongLists: 2},
+		"elections in between":        {stations: 3, wrongLists: 1, elects: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, fleet := newRig(t), make([]meter, 1200)
+			for i := range fleet {
+				fleet[i] = newMeter(uint64(1000+i), frame.Plain, 0)
+			}
+			hear := func(m meter, by int) {
+				station := uint64(by)
+				if c.shared {
+					station = admit.AtAgent(1, station)
+				}
+				r.offerFrom(station, r.heard(m, 0, 0))
+			}
+			pause := func() {
+				r.run(2 * timing.HoldAtMost)
+				if r.wait(time.Minute); c.elects {
+					r.elect()
+				}
+			}
+			if r.put(newMeter(999, frame.Plain, 0)); !c.framesFirst {
+				r.putList(fleet, 1)
+			}
+			for i, m := range fleet {
+				hear(m, i*c.stations/len(fleet))
+			}
+			for mistake := range c.wrongLists {
+				r.putList(fleet, 1+mistake)
+				pause()
+			}
+			slices.Reverse(fleet) // so the frames that were charged for come last
+			r.putList(fleet, 0)
+			if pause(); len(r.readings) != len(fleet) {
+				t.Errorf("%d of %d readings came once the keys were right", len(r.readings), len(fleet))
+			}
+			for station := range c.stations {
+				sound := newMeter(uint64(1+station), frame.Plain, 0)
+				r.put(sound)
+				hear(sound, station)
+				r.wantCounters(sound, 0)
+			}
+			r.checkFollower()
+		})
+	}
+}
+
+func TestACorrectedListIsDeliveredWhicheverStationsHeardIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		random, r := rand.New(rand.NewPCG(seed, 1)), newRig(t)
+		r.leader.Budget = verify.NewBudget(r.now, 0)
+		shards, stations, copies, frames := 12<<random.IntN(6), 1+random.IntN(10), 1+random.IntN(2), 1+random.Uint32N(2)
+		r.leader.Budget.Open(shards)
+		r.leader.Budget.AllowRefunds(0)
+		fleet := make([]meter, (4000+random.IntN(12_000))/shards)
+		for i := range fleet {
+			fleet[i] = newMeter(1000+seed<<12+uint64(i), frame.Plain, 0)
+		}
+		r.putList(fleet, 1)
+		for fcnt := range frames {
+			for burst := range slices.Chunk(fleet, 1+random.IntN(150)) {
+				for range copies {
+					station := random.Uint64N(uint64(stations))
+					for _, m := range burst {
+						r.offerFrom(station, r.heard(m, fcnt, 0))
+					}
+				}
+			}
+			r.run(2 * timing.HoldAtMost)
+		}
+		random.Shuffle(len(fleet), func(i, j int) { fleet[i], fleet[j] = fleet[j], fleet[i] })
+		r.putList(fleet, 0)
+		r.run(2 * time.Second)
+		for station := range uint64(stations) {
+			sound := newMeter(1+station, frame.Plain, 0)
+			r.put(sound)
+			r.offerFrom(station, r.heard(sound, 0, 0))
+		}
+		if want := len(fleet)*int(frames) + stations; len(r.readings) != want {
+			t.Errorf("seed %d, with %d shards, %d stations, %d copies and %d frames: %d of %d readings came", seed, shards, stations, copies, frames, len(r.readings), want)
+		}
 	}
 }
 

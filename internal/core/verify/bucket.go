@@ -2,6 +2,7 @@ package verify
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/admit"
@@ -110,12 +111,28 @@ func (p *bucket) available(now time.Duration, station Station, reserve float64) 
 	return room
 }
 
+// availableWithoutDebt returns what a station that owes nothing could spend.
+func (p *bucket) availableWithoutDebt(now time.Duration, reserve float64) float64 {
+	p.advance(now)
+	return admit.Quota[float64]{Limit: p.level, Used: reserve}.Room(0)
+}
+
 // leastAvailable is what even the gateway that owes most can spend, if its agent owes as much.
 func (p *bucket) leastAvailable() float64 { return ((p.level-p.mostOwed)/2 - p.mostOwed) / 2 }
 
 func (p *bucket) spend(station Station, risk float64) {
 	p.level, p.spare = p.level-risk, p.spare-risk
 	p.owe(station, risk)
+}
+
+// pardon takes some risk off a station's debt, and off its agent's. The level stays as it is.
+func (p *bucket) pardon(station Station, risk float64) {
+	risk = min(risk, p.debts[station])
+	for _, debtor := range slices.Compact([]Station{station, admit.HolderOf(station)}) {
+		if p.debts[debtor] -= risk; p.debts[debtor] <= 0 {
+			delete(p.debts, debtor)
+		}
+	}
 }
 
 // owe adds to a station's debt, and takes nothing from the others.

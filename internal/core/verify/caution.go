@@ -12,7 +12,7 @@ import (
 //
 // Only trials that are paid for change a caution. So nothing that a frame's own MIC did for free can get it believed later.
 
-// cautionBelow is the part of its opening below which the bucket is low. One station alone cannot take it there.
+// cautionBelow is the part of its opening below which the bucket is low. One station alone cannot take it there, except on appeal.
 // Only a frame's arrival and a put can spend from that part, and only if the station has heard no other unverified frame at the address.
 const cautionBelow = 0.4
 

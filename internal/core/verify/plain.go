@@ -67,6 +67,7 @@ type plainBuckets struct {
 	beginsRight func(data []byte, s *frame.Session, fcnt uint32) bool
 	refunds     refunds
 	repairs     repairs
+	appeals     appeals
 	guesses     []guess // scratch
 }
 
@@ -105,6 +106,7 @@ type guess struct {
 	grounds grounds
 	// arriving says that the frame has just come. Only then is every frame judged, whether it matches or not.
 	arriving bool
+	onAppeal bool // its station's debt does not count on the imported ground
 }
 
 // groundsFor returns what a meter's own counters say for one that is open.
@@ -171,7 +173,9 @@ func (p *plainBuckets) guessWindows(f Frame) (nearby bool) {
 	for i := range f.Meters {
 		m := &f.Meters[i]
 		if fcnt := counter.guess(m.Next); fcnt <= math.MaxUint32 {
-			p.guesses = append(p.guesses, guess{i, uint32(fcnt), p.matches(f.Layout, f.Data, m.Session, uint32(fcnt)), groundsFor(m, uint32(fcnt)), true})
+			p.guesses = append(p.guesses, guess{
+				meter: i, fcnt: uint32(fcnt), matched: p.matches(f.Layout, f.Data, m.Session, uint32(fcnt)), grounds: groundsFor(m, uint32(fcnt)), arriving: true,
+			})
 			nearby = nearby || m.Overdue || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
 		}
 	}
@@ -282,6 +286,7 @@ func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested g
 			}
 			if paid++; which == imported && trials > 0 {
 				*c = p.cautionDue()
+				p.allowAppeal(f, d, trials)
 			}
 		// A meter has one Unconfirmed counter. Beside another, a failure is found only at
 		// the next look, and a station must not gain by being shut out in between.

@@ -37,6 +37,8 @@ type Resolution struct {
 	Unknown     []int    // the frames that no guess matched
 	Starved     bool     // some guesses could not be paid for, and are worth making later
 	SatOut      bool     // some plain frame was not believed for other frames' failures, whether it matches or not
+	ShutOut     bool     // in an Unprompted look, some plain frame's station could not afford its stake, whether it matches or not
+	Readmitted  bool     // a station was pardoned, and can afford such a stake
 }
 
 // Resolver looks for the senders of the frames that wait at one address. It tries
@@ -343,6 +345,7 @@ func (s *Resolver) judgePlain() {
 			contested |= 1 << imported
 		}
 		s.result.SatOut = p.sitOut(&p.afterPut, guesses, contested) || s.result.SatOut
+		s.result.ShutOut = s.result.ShutOut || s.Unprompted && p.isShutOut(s.now, f.Station, s.staked[i])
 		if !s.hasMatch(i) {
 			if paid, _ := s.budget.charge(s.now, f, guesses, contested, &p.afterPut); paid > 0 && s.Unprompted {
 				p.putFailedAt = s.now
@@ -355,9 +358,11 @@ func (s *Resolver) judgePlain() {
 		if len(open) == 1 && !senderMayBeGone {
 			payers = p.payers(s.now, f, open[0], s.staked[i], contested)
 		}
-		if payers == 1<<imported { // keys are being put right
+		pardoned := payers != 0 && p.pardon(f)
+		if pardoned || payers == 1<<imported { // keys are being put right
 			p.onArrival = 0
 		}
+		s.result.Readmitted = s.result.Readmitted || pardoned && !p.isShutOut(s.now, f.Station, s.staked[i])
 		switch {
 		case len(open) == 0:
 			s.prove(i, first)
@@ -393,10 +398,11 @@ func (s *Resolver) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
 // A higher counter at any distance vouches for a frame, even if it must wait itself. Unless the look is
 // Unprompted, it must be among those that came later, which set off a look whether this one matched or not.
 func (s *Resolver) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
+	onAppeal := s.Unprompted && s.budget.plain.appeals.costOf(f) > 0
 	for i := range guesses {
 		g := &guesses[i]
 		m := &f.Meters[g.meter]
-		g.grounds = groundsFor(m, g.fcnt) &^ (1<<expected | 1<<overdue)
+		g.grounds, g.onAppeal = groundsFor(m, g.fcnt)&^(1<<expected|1<<overdue), onAppeal
 		if !m.open(g.fcnt) || s.isOnlyALead(f, m, g.fcnt) {
 			g.grounds = 0
 			continue

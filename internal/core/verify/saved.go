@@ -16,13 +16,15 @@ import (
 //
 //	| level | rate | income since debts were reduced | debtors | each: station, debt |
 //
-// Records of two words may follow the last bucket: the later charges, and what the refunds need. By their bytes:
+// Records of two words may follow the last bucket: the later charges, and what refunds and appeals need. By their bytes:
 //
 //	charge:           bucket (1) | 0, or 1 if it is only owed (1) | tests that set its price (1) | zeros (5) | station (8)
 //	mark:             zone (1)   | 2 (1) | key's fingerprint (3) | 1 if it is repair's (1) | station's short name (2) | address (4) | counter (4)
 //	tests have begun: a mark of no zone
 //	repair's bucket:  0 (1) | 3 (1) | zeros (2) | the price's logarithm, as a single (4) | level (8)
 //	a debt to it:     0 (1) | 4 (1) | zeros (2) | debt, as a single (4) | station (8)
+//	appeal:           0 (1) | 5 (1) | zeros (2) | its cost, as a single, or 0 if it has ended (4) | a hash of its frame and station (8)
+//	pardon:           0 (1) | 6 (1) | zeros (2) | risk, as a single (4) | station (8)
 //
 // Until AllowRefunds there are only charges, with no tests.
 
@@ -32,6 +34,8 @@ const (
 	recordMark
 	recordRepairs
 	recordRepairDebt
+	recordAppeal
+	recordPardon
 
 	recordBytes = 16
 )
@@ -75,13 +79,18 @@ func (k heldMark) append(dst []byte) []byte {
 	return le.AppendUint32(le.AppendUint32(dst, uint32(k.addr)), k.fcnt)
 }
 
+func appendRecord(dst []byte, kind byte, single float64, word uint64) []byte {
+	return le.AppendUint64(le.AppendUint32(append(dst, 0, kind, 0, 0), math.Float32bits(float32(single))), word)
+}
+
+func (a appeal) append(dst []byte) []byte {
+	return appendRecord(dst, recordAppeal, float64(a.cost), a.copy)
+}
+
 func (r *repairs) append(dst []byte) []byte {
-	record := func(kind byte, single float64, word uint64) {
-		dst = le.AppendUint64(le.AppendUint32(append(dst, 0, kind, 0, 0), math.Float32bits(float32(single))), word)
-	}
-	record(recordRepairs, r.price.doublings, math.Float64bits(r.level))
+	dst = appendRecord(dst, recordRepairs, r.price.doublings, math.Float64bits(r.level))
 	for _, station := range r.debtors() {
-		record(recordRepairDebt, r.debts[station], station)
+		dst = appendRecord(dst, recordRepairDebt, r.debts[station], station)
 	}
 	return dst
 }
@@ -112,6 +121,10 @@ func (p *plainBuckets) applyRecord(r []byte) {
 		p.repairs.opened, p.repairs.level, p.repairs.price.doublings = true, math.Float64frombits(word), single
 	case recordRepairDebt:
 		p.repairs.recall(word, single)
+	case recordAppeal:
+		p.appeals.set(appeal{word, float32(single)})
+	case recordPardon:
+		p.risk[imported].pardon(word, single)
 	default:
 		p.apply(debit{int(r[0] % (repairBucket + 1)), word, r[1] == recordOwed, r[2]})
 	}
@@ -152,6 +165,12 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 	for _, k := range b.plain.refunds.marks.queue {
 		dst = k.append(dst)
 	}
+	if p := &b.plain.risk[imported]; p.level >= p.opening { // which shuts no station out
+		b.plain.appeals = nil
+	}
+	for _, a := range b.plain.appeals {
+		dst = a.append(dst)
+	}
 	b.plain.unsaved, b.plain.refilled = nil, false
 	return dst
 }
@@ -181,7 +200,7 @@ func (b *Budget) restorePlain(saved []byte, now, ago time.Duration) (rates [grou
 		rates[i], p.rate, p.overflow = p.rate, b.plain.risk[i].rate, b.plain.risk[i].overflow
 		b.plain.risk[i] = p
 	}
-	b.plain.repairs.opened = false
+	b.plain.repairs.opened, b.plain.appeals = false, nil
 	clear(b.plain.repairs.debts)
 	for b.plain.refunds.marks = (marks{}); len(saved) >= recordBytes; saved = saved[recordBytes:] {
 		b.plain.applyRecord(saved)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"time"
 )
 
@@ -53,6 +54,7 @@ func (b *Budget) Half(now time.Duration, of int) *Budget {
 		r.opened, r.level, r.price.doublings = true, r.level+topUp, b.plain.repairs.price.doublings
 	}
 	half.plain.work.takeHalfOf(&b.plain.work, now)
+	half.plain.appeals = slices.Clone(b.plain.appeals) // whole, since half of a station's frames go with half of its debt
 	half.plain.refunds = b.plain.refunds
 	half.plain.refunds.marks = marks{}
 	for _, k := range b.plain.refunds.marks.queue {

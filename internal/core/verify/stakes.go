@@ -44,6 +44,11 @@ func stakesOf(guesses []guess) (all stakes) {
 
 func (p *plainBuckets) mostAllowed() float64 { return min(mostStaked*micRisk, p.opening/4) }
 
+// needed returns the allowance that a station must have to stake so many trials.
+func (p *plainBuckets) needed(trials int) float64 {
+	return min(float64(trials)*p.price(), p.mostAllowed())
+}
+
 func (p *plainBuckets) isCrowds(trials int) bool {
 	return float64(trials)*p.price() > 2*p.mostAllowed()
 }
@@ -143,7 +148,12 @@ func (p *plainBuckets) payers(now time.Duration, f Frame, g guess, staked stakes
 				return taken+stake <= p.forCrowds(now, contested&bit != 0)
 			}
 			b := &p.risk[which]
-			return b.available(now, f.Station, p.opening*(reserve(which, contested&bit != 0)+further)) >= min(stake, p.mostAllowed()) && b.level-stake >= p.floor(which)
+			left := p.opening * (reserve(which, contested&bit != 0) + further)
+			allowance := b.available(now, f.Station, left)
+			if which == imported && g.onAppeal {
+				allowance = b.availableWithoutDebt(now, left)
+			}
+			return allowance >= p.needed(staked[which]) && b.level-stake >= p.floor(which)
 		}
 		if stake == 0 || !allows(0) {
 			continue

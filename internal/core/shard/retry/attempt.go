@@ -111,6 +111,9 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	} else if plain {
 		r.believed++
 	}
+	if a.resolver.Unprompted {
+		k.shutOut.note(k.now, addr, result)
+	}
 	k.renew(a)
 	k.noteUnconfirmed(addr, result.Unconfirmed)
 	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {

@@ -89,6 +89,7 @@ type rounds struct {
 	written  uint64        // the bytes of steps, as of the end of the last one
 	dueFirst bool          // the last one was for the savings
 	unread   unread
+	shutOut  shutOut
 	noted    verify.Seen // the addresses at which it has found a plain frame that must wait
 }
 
@@ -143,6 +144,9 @@ func (k *rounds) step(work int) (used int) {
 }
 
 func (k *rounds) begin() {
+	for _, addr := range k.shutOut.take(k.now) {
+		k.markDue(addr, kept.Put|kept.Changed)
+	}
 	if k.now < k.nextAt {
 		return
 	}
