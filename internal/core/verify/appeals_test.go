@@ -61,6 +61,9 @@ func TestOnlyAChargedFrameHasAnAppealAndOnlyAfterAPut(t *testing.T) {
 	if len(prompted.Proven) > 0 || resolves(b, firstFrame(320), listed(0, 320)) {
 		t.Error("a station that is shut out was believed")
 	}
+	if !bytes.Equal(b.AppendPlain(nil, 0), owing(320).AppendPlain(nil, 0)) {
+		t.Error("a match that was not believed changed the buckets")
+	}
 }
 
 func TestAppealsAndPardonsOutlastAnElectionAndASplit(t *testing.T) {
