@@ -89,7 +89,7 @@ func TestASlowServerGetsEachReadingOnce(t *testing.T) {
 	for n := range uint32(300) {
 		items = append(items, item(time.Now().Add(-time.Hour), reception(uint64(n%3), n, 1, 0)))
 	}
-	send(t, s, items...)
+	send(t, s, ofSeparateMeters(items)...)
 	awaitFate(t, forward.Delivered, items...)
 	if got := len(mock.Record().Uplinks); got != len(items) {
 		t.Errorf("%d readings came as %d frames", len(items), got)

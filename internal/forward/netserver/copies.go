@@ -43,6 +43,7 @@ func bestCopies(of heard, copies []heard) (best []heard) {
 
 // transmission is a standard frame as it was sent once, whose copies go to the server as they come.
 type transmission struct {
+	uplink
 	phyPayload []byte
 	known      heard // any copy that is sure to be of it
 	began      time.Time

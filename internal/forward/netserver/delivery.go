@@ -22,6 +22,7 @@ type delivery struct {
 	firstSent time.Time // the pusher's goroutine owns it
 
 	// The server's fates guards the rest.
+	place
 	item      *forward.Item
 	expires   time.Time   // zero for a reading, which is tried until the server takes or refuses it
 	copies    []*outbound // one for each gateway in whose name it goes
@@ -53,6 +54,9 @@ func (s *Server) push(next dispatch, now time.Time) {
 	defer s.fates.Unlock()
 	if next.delivery == nil { // if a retransmission has no answer when it expires, the meter tries again
 		next.delivery = &delivery{server: s, item: new(forward.Item), expires: now.Add(copiesWithin)}
+		if next.item == nil && s.lines.haveBelow(next.uplink) {
+			next.delivery.expires = now
+		}
 	}
 	d := next.delivery
 	if next.item != nil {
@@ -74,11 +78,16 @@ func (d *delivery) adopt(item *forward.Item, gathered bool, now time.Time) {
 		d.searched = ownShard
 	}
 	d.server.undelivered[uplinkOf(item.Reading)] = d
+	d.server.lines.join(d)
 	d.setFate(fate)
 	switch _, waiting := d.server.withheld[item.Shard]; {
 	case fate == forward.Delivered:
 	case waiting:
 		d.withhold()
+	case d.ahead != nil:
+		if d.release(); d.ahead.item.Fate() == forward.SetAside {
+			d.setAsideInLine()
+		}
 	case lapsed:
 		d.release()
 	case len(d.copies) > 0:
@@ -100,7 +109,7 @@ func (s *Server) noteLate(verdicts []*api.Verdict) {
 	}
 }
 
-// push needs the server's fates, as do the next three.
+// push needs the server's fates, as do a delivery's methods below.
 func (d *delivery) push(phyPayload []byte, copies []heard) {
 	for _, c := range copies {
 		if !slices.ContainsFunc(d.copies, func(f *outbound) bool { return f.gateway == c.station }) {
@@ -111,9 +120,19 @@ func (d *delivery) push(phyPayload []byte, copies []heard) {
 
 func (d *delivery) pushCopy(gateway uint64, rxpk string) {
 	f := &outbound{delivery: d, gateway: gateway, rxpk: rxpk}
-	if d.copies = append(d.copies, f); !d.withheld {
+	if d.copies = append(d.copies, f); !d.waits() {
 		d.tried, d.hopeful = d.tried+1, d.hopeful+1
 		d.server.pusher.Push(gateway, f)
+	}
+}
+
+// waits reports whether its copies are kept from the pusher.
+func (d *delivery) waits() bool { return d.withheld || d.ahead != nil }
+
+// makeWay lets its meter's next reading go.
+func (d *delivery) makeWay() {
+	if next := d.server.lines.leave(d); next != nil && !next.withheld {
+		next.release()
 	}
 }
 
@@ -126,6 +145,7 @@ func (d *delivery) setFate(fate forward.Fate) {
 	}
 	if r := d.item.Reading; r != nil && (fate == forward.Delivered || fate == forward.Unsure) {
 		delete(d.server.undelivered, uplinkOf(r))
+		d.makeWay()
 	}
 	d.item.SetFate(fate)
 }
@@ -133,7 +153,7 @@ func (d *delivery) setFate(fate forward.Fate) {
 // review stops a reading from holding up others, if none of its copies is likely to be taken.
 func (d *delivery) review() {
 	s, fate := d.server, d.item.Fate()
-	if d.hopeful > 0 || d.withheld || !d.expires.IsZero() || fate == forward.Delivered || fate == forward.Unsure {
+	if d.hopeful > 0 || d.waits() || !d.expires.IsZero() || fate == forward.Delivered || fate == forward.Unsure {
 		return
 	}
 	d.push(d.item.Reading.PhyPayload, d.late)
@@ -148,6 +168,7 @@ func (d *delivery) review() {
 		return
 	}
 	d.setFate(forward.SetAside)
+	d.makeWay()
 }
 
 func (f *outbound) RXPK() string { return f.rxpk }

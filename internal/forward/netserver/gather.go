@@ -52,6 +52,10 @@ type gathering struct {
 	latest    *transmission
 }
 
+func (g *gathering) newTransmission(known heard, now time.Time) *transmission {
+	return &transmission{uplink: g.uplink, phyPayload: g.phyPayload, known: known, began: now}
+}
+
 // gatherer joins each reading with the other stations' copies, which only the audit
 // feed has, and finds retransmissions among those. It has no clock of its own, and is not
 // safe for concurrent use.
@@ -186,7 +190,7 @@ func (t *gatherer) dispatchReading(g *gathering, now time.Time) {
 		}
 	}
 	if g.latest == nil { // or else it was held up, and its copies have gone as a retransmission
-		g.latest = &transmission{phyPayload: g.phyPayload, known: heardBy(last.Station, last.Report, r.TimeUnixMs), began: now}
+		g.latest = g.newTransmission(heardBy(last.Station, last.Report, r.TimeUnixMs), now)
 	}
 	next.transmission, next.copies = g.latest, g.latest.take(g.copies, now)
 	for _, c := range next.copies {
@@ -210,7 +214,7 @@ func (t *gatherer) dispatchCopies(g *gathering, now time.Time) {
 	}
 	for _, c := range g.copies[g.sorted:] {
 		if mayRepeat && t.repeats.observe(g.uplink, c.sighting, now) {
-			copies, g.latest = append(copies[:0], c), &transmission{phyPayload: g.phyPayload, known: c, began: now}
+			copies, g.latest = append(copies[:0], c), g.newTransmission(c, now)
 		} else if g.latest != nil && (!mayRepeat || t.repeats.isOfForwarded(g.uplink, c.sighting)) {
 			copies = append(copies, c)
 		}

@@ -108,13 +108,20 @@ func (s *Server) takeWithheld(shard uint32, waiting []*delivery) []*delivery {
 	return nil
 }
 
-// withhold needs the server's fates, as do the next two.
+// withhold needs the server's fates, as do the next three.
 func (d *delivery) withhold() {
 	d.withheld, d.server.withheld[d.item.Shard] = true, append(d.server.withheld[d.item.Shard], d)
 	for _, f := range d.copies {
 		f.recalled.Store(true)
 	}
-	d.setFate(forward.SetAside)
+	d.setAsideInLine()
+}
+
+// setAsideInLine is also for those behind it. After a split they may be another shard's, which must not wait with them.
+func (d *delivery) setAsideInLine() {
+	for ; d != nil && d.item.Fate() != forward.SetAside; d = d.behind {
+		d.setFate(forward.SetAside)
+	}
 }
 
 func (d *delivery) trust() { d.readAt, d.rereading = time.Now(), false }

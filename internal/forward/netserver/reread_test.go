@@ -34,7 +34,7 @@ func TestAReadingThatIsErasedWhileItWaitsIsNotSent(t *testing.T) {
 	var items []*forward.Item
 	for n := range uint32(count + 1) {
 		p := item(time.Now().Add(-time.Hour), reception(uint64(ignored+n%2), n, 1, 0))
-		p.Shard, p.Reading.Offset = n/count, uint64(n)
+		p.Shard, p.Reading.Offset, p.Reading.DevEui = n/count, uint64(n), uint64(n%(count/2))
 		items = append(items, p)
 	}
 	mock.Ignore(ignored)
@@ -80,6 +80,7 @@ func withholdBefore(t *testing.T, gap time.Duration) {
 	hear := func(shard, offset uint32) *forward.Item {
 		p := item(time.Now().Add(-time.Hour), reception(1, offset, 1, 0))
 		p.Shard, p.Reading.Offset, p.Reading.PhyPayload[1] = shard, uint64(offset), byte(offset)
+		p.Reading.DevEui = uint64(shard)
 		send(t, s, p)
 		return p
 	}

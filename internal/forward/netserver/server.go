@@ -45,6 +45,7 @@ type Server struct {
 
 	fates       sync.Mutex
 	undelivered map[uplink]*delivery
+	lines       lines
 	setAside    int                  // readings
 	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
 	aged        *errands             // nil if there is no feed to read again
@@ -63,7 +64,7 @@ func New(address string, largeBuffer bool, log *slog.Logger) (*Server, error) {
 	if err := semtech.CheckAddress(address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
-	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, withheld: map[uint32][]*delivery{},
+	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, withheld: map[uint32][]*delivery{},
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, LargeBuffer: largeBuffer, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute

@@ -41,6 +41,14 @@ func item(at time.Time, receptions ...*api.Reception) *forward.Item {
 		Confirmed: true, Receptions: receptions, TimeUnixMs: at.UnixMilli()}}
 }
 
+// ofSeparateMeters is for readings that are not to wait for each other.
+func ofSeparateMeters(items []*forward.Item) []*forward.Item {
+	for i, p := range items {
+		p.Reading.DevEui = uint64(1 + i)
+	}
+	return items
+}
+
 func send(t *testing.T, s *Server, items ...*forward.Item) {
 	if err := s.Send(t.Context(), items); err != nil {
 		t.Fatal(err)
@@ -74,6 +82,7 @@ func TestFramesOutwaitAServerThatIsDown(t *testing.T) {
 	s, mock := start(t)
 	mock.SetDeaf(true)
 	first, second := item(time.Now(), reception(1, 10, 1, 0)), item(time.Now(), reception(1, 11, 1, 0))
+	second.Reading.DevEui++
 	send(t, s, first)
 	await.Until(t, "some tries", func() bool { return mock.Record().Unheard >= 4 })
 	send(t, s, second)
@@ -97,7 +106,7 @@ func TestOnlyIgnoredGatewaysWait(t *testing.T) {
 		others = append(others, item(time.Now(), reception(1000, 1000+n, 1, 0)))
 	}
 	mock.Ignore(gateways...)
-	send(t, s, append(slices.Clone(waiting), others...)...)
+	send(t, s, ofSeparateMeters(slices.Concat(waiting, others))...)
 	awaitFate(t, forward.Delivered, others...)
 	awaitFate(t, forward.SetAside, waiting...)
 
@@ -116,7 +125,7 @@ func TestOneGatewaysBacklogGoesInOrderAndPaced(t *testing.T) {
 		items = append(items, item(time.Now().Add(-time.Hour), reception(1, tmst, 868_100_000, 0)))
 	}
 	began := time.Now()
-	send(t, s, items...)
+	send(t, s, ofSeparateMeters(items)...)
 	awaitFate(t, forward.Delivered, items...)
 	if took := time.Since(began); took < 160*time.Millisecond { // a datagram holds under ten, and one goes in 2 ms
 		t.Errorf("it took only %v", took)

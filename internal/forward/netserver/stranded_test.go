@@ -41,6 +41,7 @@ func TestAReadingThatTheServerCannotParseIsLeftInDoubtAlone(t *testing.T) {
 	s, _ := start(t)
 	old := time.Now().Add(-time.Hour)
 	odd, sound := item(old, reception(1, semtechtest.OddTmst, 1, 0)), item(old, reception(1, 5, 1, 0))
+	sound.Reading.DevEui++
 	send(t, s, odd, sound)
 	awaitFate(t, forward.Delivered, sound)
 	awaitFate(t, forward.Unsure, odd)
@@ -53,7 +54,7 @@ func TestWhatWaitsBehindFramesThatTheServerCannotParseIsSetAside(t *testing.T) {
 	for range 2000 { // which would take ten minutes to give up
 		items = append(items, item(time.Now().Add(-time.Hour), reception(1, semtechtest.OddTmst, 1, 0)))
 	}
-	send(t, s, items...)
+	send(t, s, ofSeparateMeters(items)...)
 	awaitFate(t, forward.SetAside, items[1000:]...)
 }
 
