@@ -28,6 +28,7 @@ type delivery struct {
 	copies    []*outbound // one for each gateway in whose name it goes
 	tried     int         // copies that have not been refused
 	hopeful   int         // those of them that are neither ignored nor delayed
+	ignored   int         // those that are ignored
 	searched  reach       // where its copies have been looked for
 	searching bool
 	late      []heard   // copies that came after it was sent, and go only if the others are not likely to be taken
@@ -84,11 +85,12 @@ func (d *delivery) adopt(item *forward.Item, gathered bool, now time.Time) {
 	case fate == forward.Delivered:
 	case waiting:
 		d.withhold()
-	case d.ahead != nil:
-		if d.release(); d.ahead.item.Fate() == forward.SetAside {
-			d.setAsideInLine()
+	case d.ahead != nil && d.ahead.item.Fate() == forward.SetAside:
+		d.release()
+		if d.setAsideInLine(); d.server.setAside > maxSetAside {
+			d.setFate(forward.Unsure)
 		}
-	case lapsed:
+	case d.ahead != nil || lapsed:
 		d.release()
 	case len(d.copies) > 0:
 		d.review()
@@ -136,6 +138,13 @@ func (d *delivery) makeWay() {
 	}
 }
 
+// setAsideInLine is also for those behind it, which would otherwise hold up other meters' readings.
+func (d *delivery) setAsideInLine() {
+	for ; d != nil && d.item.Fate() != forward.SetAside; d = d.behind {
+		d.setFate(forward.SetAside)
+	}
+}
+
 func (d *delivery) setFate(fate forward.Fate) {
 	if d.item.Fate() == forward.SetAside {
 		d.server.setAside--
@@ -167,8 +176,10 @@ func (d *delivery) review() {
 	if d.searchFurther(); d.searching && d.item.Replay { // which waits for no reading that is set aside
 		return
 	}
-	d.setFate(forward.SetAside)
-	d.makeWay()
+	if d.ignored >= d.tried { // whereas a copy that is only passed over may just have been lost twice
+		d.makeWay()
+	}
+	d.setAsideInLine()
 }
 
 func (f *outbound) RXPK() string { return f.rxpk }
@@ -213,7 +224,7 @@ func (f *outbound) Ignored() {
 		s.log.Warn("the network server answers other gateways but not this one; readings that only it heard wait, and are listed as in doubt",
 			"gateway", frame.EUI64(f.gateway))
 	})
-	f.stopHoping()
+	f.stopHoping(true)
 }
 
 func (f *outbound) Delayed() {
@@ -228,17 +239,23 @@ func (f *outbound) Delayed() {
 		s.log.Warn("the network server passes over some of this gateway's frames; readings that only it heard may be listed as in doubt until they arrive",
 			"gateway", frame.EUI64(f.gateway))
 	})
-	f.stopHoping()
+	f.stopHoping(false)
 }
 
-func (f *outbound) stopHoping() {
+func (f *outbound) stopHoping(ignored bool) {
 	f.server.fates.Lock()
 	defer f.server.fates.Unlock()
-	if !f.unlikely && !f.recalled.Load() {
+	if f.recalled.Load() {
+		return
+	}
+	if !f.unlikely {
 		f.unlikely = true
 		f.hopeful--
-		f.review()
 	}
+	if ignored {
+		f.ignored++
+	}
+	f.review()
 }
 
 func (f *outbound) Refused() {

@@ -2,7 +2,7 @@ package netserver
 
 // A server drops a frame that its meter's next one has overtaken. The pusher cannot prevent that: one gateway's queue may
 // be far longer than another's, and a datagram may be lost. So a reading goes only once the server has answered its meter's last.
-// One that the server is not likely to take leaves the line, or an ignored gateway would stop its meters for good.
+// One whose gateways are all ignored leaves the line, or it would stop its meter for good.
 
 // lines has the last in each meter's line.
 type lines map[meter]*delivery

@@ -59,6 +59,26 @@ func TestNothingOvertakesALostReading(t *testing.T) {
 	wantArrivals(t, mock, 1, 2)
 }
 
+func TestAReadingThatIsPassedOverKeepsItsTurnUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s, _ := start(t)
+	odd, next := oldItem(1, semtechtest.OddTmst), oldItem(2, semtechtest.OddTmst+1)
+	send(t, s, odd, next)
+	awaitFate(t, forward.Delivered, next)
+	if odd.Fate() != forward.Unsure {
+		t.Errorf("it was overtaken with the fate %v", odd.Fate())
+	}
+}
+
+func TestAnIgnoredGatewayDoesNotStopItsMeters(t *testing.T) {
+	t.Parallel()
+	s, mock := start(t)
+	mock.Ignore(1)
+	next := oldItem(2, 3)
+	send(t, s, oldItem(1, 1), oldItem(1, 2), next)
+	awaitFate(t, forward.Delivered, next)
+}
+
 func TestAChildsReadingsWaitAsideWhileTheirParentIsWithheld(t *testing.T) {
 	t.Parallel()
 	const parent, child = 0, 13

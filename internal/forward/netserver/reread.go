@@ -108,7 +108,7 @@ func (s *Server) takeWithheld(shard uint32, waiting []*delivery) []*delivery {
 	return nil
 }
 
-// withhold needs the server's fates, as do the next three.
+// withhold needs the server's fates, as do the next two.
 func (d *delivery) withhold() {
 	d.withheld, d.server.withheld[d.item.Shard] = true, append(d.server.withheld[d.item.Shard], d)
 	for _, f := range d.copies {
@@ -117,18 +117,11 @@ func (d *delivery) withhold() {
 	d.setAsideInLine()
 }
 
-// setAsideInLine is also for those behind it. After a split they may be another shard's, which must not wait with them.
-func (d *delivery) setAsideInLine() {
-	for ; d != nil && d.item.Fate() != forward.SetAside; d = d.behind {
-		d.setFate(forward.SetAside)
-	}
-}
-
 func (d *delivery) trust() { d.readAt, d.rereading = time.Now(), false }
 
 func (d *delivery) release() {
 	recalled := d.copies
-	d.withheld, d.copies, d.tried, d.hopeful = false, nil, 0, 0
+	d.withheld, d.copies, d.tried, d.hopeful, d.ignored = false, nil, 0, 0, 0
 	for _, f := range recalled {
 		f.recalled.Store(true)
 		d.pushCopy(f.gateway, f.rxpk)
