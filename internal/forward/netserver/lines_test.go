@@ -1,6 +1,7 @@
 package netserver
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -74,9 +76,17 @@ func TestAnIgnoredGatewayDoesNotStopItsMeters(t *testing.T) {
 	t.Parallel()
 	s, mock := start(t)
 	mock.Ignore(1)
-	next := oldItem(2, 3)
-	send(t, s, oldItem(1, 1), oldItem(1, 2), next)
-	awaitFate(t, forward.Delivered, next)
+	items := []*forward.Item{oldItem(1, 1), oldItem(1, 2), oldItem(2, 3)}
+	send(t, s, items...)
+	awaitFate(t, forward.Delivered, items[2])
+	mock.Ignore()
+	await.Until(t, "the first reading's fate", func() bool { return items[0].Fate() != forward.SetAside })
+	knownbug.Expect(t, "ignored-reading-is-overtaken", func() error {
+		if items[0].Fate() == forward.Delivered {
+			return errors.New("it came after its meter's next, and is not in doubt")
+		}
+		return nil
+	})
 }
 
 func TestAChildsReadingsWaitAsideWhileTheirParentIsWithheld(t *testing.T) {
