@@ -188,12 +188,13 @@ func (f *Feed) sealOpen() {
 	f.startWriter()
 }
 
+// worthWriting holds for as long as a write fails, whatever its size, since only one that succeeds can clear Err.
 func (f *Feed) worthWriting() bool {
 	batch := f.writeBlocks()
 	if f.Gate.Slow() {
 		batch *= 2
 	}
-	return !f.closed && (f.sealed/batch > f.written/batch || f.written < min(f.wanted, f.sealed))
+	return !f.closed && (f.writeErr != nil || f.sealed/batch > f.written/batch || f.written < min(f.wanted, f.sealed))
 }
 
 func (f *Feed) startWriter() {
