@@ -11,13 +11,15 @@ import (
 // Overlapping dials an address, and starts another attempt at each interval
 // until one ends. TCP repeats a lost SYN only after 1, 3 and 7 seconds, for
 // which an outage that is over would go on. It also returns how long the
-// attempt that ended took.
+// attempt that ended took. The dialer's Control is not used.
 func Overlapping(ctx context.Context, dialer *net.Dialer, address string, interval time.Duration) (net.Conn, time.Duration, error) {
 	type attempt struct {
 		conn net.Conn
 		took time.Duration
 		err  error
 	}
+	sharing := *dialer
+	sharing.Control = sharePort
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ended, over := make(chan attempt), make(chan struct{})
@@ -25,7 +27,7 @@ func Overlapping(ctx context.Context, dialer *net.Dialer, address string, interv
 	for {
 		go func() {
 			began := time.Now()
-			conn, err := dialer.DialContext(ctx, "tcp", address)
+			conn, err := sharing.DialContext(ctx, "tcp", address)
 			select {
 			case ended <- attempt{conn, time.Since(began), err}:
 			case <-over:

@@ -54,7 +54,11 @@ func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", peer)
 	}
-	conn, _, err := dial.Overlapping(ctx, &p.dialer, node.Address, 200*time.Millisecond)
+	return dialNode(ctx, &p.dialer, node.Address)
+}
+
+func dialNode(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	conn, _, err := dial.Overlapping(ctx, dialer, address, 200*time.Millisecond)
 	return conn, err
 }
 
@@ -131,10 +135,13 @@ func (s *server) AskTopology(ctx context.Context) *api.Topology {
 	defer cancel()
 	servers := cred.Servers()
 	answers := make(chan *api.Topology, len(servers))
+	dialer := grpc.WithContextDialer(func(ctx context.Context, server string) (net.Conn, error) {
+		return dialNode(ctx, new(net.Dialer), server)
+	})
 	for _, server := range servers {
 		go func() {
 			var top *api.Topology
-			if conn, err := dialControl("passthrough:///"+server, cred.ClientTLS()); err == nil {
+			if conn, err := dialControl("passthrough:///"+server, cred.ClientTLS(), dialer); err == nil {
 				top, _ = control.NewPeerClient(conn).GetTopology(ctx, &api.GetTopologyRequest{}) // others may answer
 				_ = conn.Close()
 			}
