@@ -28,6 +28,8 @@ type network struct {
 	delay map[uint32]time.Duration
 	// loss is the share of the packets between nodes that TCP must send again.
 	loss float64
+	// uplinks has the nodes that can send only so much to their peers.
+	uplinks map[uint32]*uplink
 	// carried counts bytes, and more for each packet.
 	carried int
 }
@@ -108,13 +110,29 @@ func (e *end) send(p packet) {
 			e.c.carried = 0
 			e.c.fail("livelock: the network has carried %d MB, lately from node %d to %d", mostCarried>>20, e.id, e.far.id)
 		}
-		e.inFlight = append(e.inFlight, p)
-		e.far.After(e.c.trip(e.id, e.far.id), func() {
-			if !e.retrying {
-				e.deliver(1, firstRetry)
-			}
-		})
+		if u := e.uplink(); u != nil {
+			u.add(e, p)
+		} else {
+			e.launch(p)
+		}
 	}
+}
+
+// uplink returns nil if nothing limits what this end sends.
+func (e *end) uplink() *uplink {
+	if e.far.id == 0 {
+		return nil
+	}
+	return e.c.uplinks[e.id]
+}
+
+func (e *end) launch(p packet) {
+	e.inFlight = append(e.inFlight, p)
+	e.far.After(e.c.trip(e.id, e.far.id), func() {
+		if !e.retrying {
+			e.deliver(1, firstRetry)
+		}
+	})
 }
 
 // deliver runs in the far end's process.
@@ -191,7 +209,11 @@ func (e *end) Write(data []byte) (int, error) {
 	if e.closed {
 		return 0, net.ErrClosed
 	}
-	e.send(packet{data: slices.Clone(data)})
+	if u := e.uplink(); u != nil {
+		u.write(e, data)
+	} else {
+		e.send(packet{data: slices.Clone(data)})
+	}
 	return len(data), nil
 }
 
@@ -212,7 +234,7 @@ func (e *end) SetReadDeadline(t time.Time) error {
 }
 
 func (e *end) SetDeadline(t time.Time) error    { return e.SetReadDeadline(t) }
-func (e *end) SetWriteDeadline(time.Time) error { return nil } // no write waits
+func (e *end) SetWriteDeadline(time.Time) error { return nil } // a write waits only for an uplink, which never stops
 
 func (h *host) closeAll() {
 	for _, e := range h.ends {

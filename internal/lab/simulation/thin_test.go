@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
+)
+
+// returnOverThinLinks kills a node and has it start again, on links that two nodes' load nearly fills.
+func (c *cluster) returnOverThinLinks(start func(*machine)) error {
+	c.nodes, c.shards, c.damaged, c.fleetSize = 3, 6, 0.5, 20_000
+	c.diskBytes, c.logSizedFor, c.waitingBytes = 1<<30, 8<<20, 64<<20
+	c.usualSync, c.latency, c.compareEvery = 2*ms, ms, 1<<20
+	return c.run(func() {
+		for call := range uint64(10) {
+			c.registerSilent(call)
+		}
+		c.wait(15 * time.Second)
+		c.rate = 300
+		c.throttle(2)
+		c.wait(8 * time.Second)
+		c.machine(2).kill()
+		start(c.machine(2))
+		c.wait(time.Minute)
+		c.rate = 10
+		c.throttle(1000)
+	})
+}
+
+func TestVerdictsOutlastARestartOverThinLinks(t *testing.T) {
+	long.Skip(t)
+	forSeeds(t, *seeds/100, func(c *cluster) error { return c.returnOverThinLinks((*machine).start) })
+}
+
+// Nearly every run shows it.
+func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	knownbug.Expect(t, "full-link-delays-commits", func() error {
+		for seed := range uint64(10) {
+			c := newCluster(seed)
+			err := c.returnOverThinLinks((*machine).startEmpty)
+			if err == nil {
+				continue
+			}
+			result := c.history.Finish()
+			if cause, _, _ := strings.Cut(err.Error(), "\n"); !strings.Contains(cause, "_late") || result.Without(audit.ResolvedLate).Without(audit.DeliveredLate).Err() != nil {
+				t.Fatal(err)
+			}
+			return fmt.Errorf("seed %d: a verdict took %.0f ms", seed, result.ResolveMaxMs)
+		}
+		return nil
+	})
+}
