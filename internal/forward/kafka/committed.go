@@ -22,6 +22,12 @@ func whole(listed kadm.ListedOffsets, err error) (kadm.ListedOffsets, error) {
 	return listed, cmp.Or(err, listed.Error())
 }
 
+// dialReader returns a client for one reading of committed records. It has no fetch session and no
+// metrics, since Close waits up to a second for the broker to end each, and a takeover waits for Close.
+func (t *Topic) dialReader(options ...kgo.Opt) (*kgo.Client, error) {
+	return t.dial(append(options, kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.DisableFetchSessions(), kgo.DisableClientMetrics())...)
+}
+
 // readSince is readCommitted from a time on.
 func (t *Topic) readSince(ctx context.Context, topic string, since time.Time, visit func(*kgo.Record) error) error {
 	admin, err := t.dial()
@@ -45,7 +51,7 @@ func (t *Topic) readSince(ctx context.Context, topic string, since time.Time, vi
 // readCommitted visits a topic's records from some offsets up to its present end, each partition's in order.
 func (t *Topic) readCommitted(ctx context.Context, topic string, from map[int32]int64, visit func(*kgo.Record) error) error {
 	// A partition ends with a transaction's marker, which shows that all has been read.
-	consumer, err := t.dial(kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
+	consumer, err := t.dialReader(kgo.KeepControlRecords())
 	if err != nil {
 		return err
 	}

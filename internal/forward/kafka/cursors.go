@@ -150,7 +150,7 @@ func (c *connection) lastPosition(ctx context.Context, end *kgo.Record) ([]byte,
 }
 
 func (c *connection) lastPositionFrom(ctx context.Context, start kgo.Offset, end *kgo.Record) (last []byte, _ error) {
-	consumer, err := c.dial(kgo.ConsumeTopics(c.cursors), kgo.ConsumeStartOffset(start), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	consumer, err := c.dialReader(kgo.ConsumeTopics(c.cursors), kgo.ConsumeStartOffset(start), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
 	if err != nil {
 		return nil, err
 	}
