@@ -1,8 +1,17 @@
 package simulation
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 // Here each pause lasts exactly as long as it should, which no real machine ensures.
@@ -19,5 +28,135 @@ func TestANodeThatRunsInEverRarerBurstsKeepsItsGroups(t *testing.T) {
 		if now := c.terms(starved); now != terms {
 			c.fail("%d terms have begun", now-terms)
 		}
+	})
+}
+
+// The nodes are not so starved that a verdict is late, which the audit checks.
+func TestASecondPassEndsSoonOnStarvedNodes(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	importOn := func(seed uint64, stepCost time.Duration) (late error) {
+		c := newCluster(seed)
+		quietUndamagedFleet(&c.shape)
+		c.nodes, c.shards, c.fleetSize = 3, 1, 1500
+		if err := c.run(func() {
+			k := c.newSecondChance(sim.AddrPrefix)
+			k.awaitReadings(0)
+			k.hearUnsure(0)
+			k.awaitVerdicts()
+			k.importKeys()
+			c.rate, c.damaged = 100, 0.5
+			for _, m := range c.active() {
+				m.life.StepCost = stepCost
+			}
+			c.wait(time.Minute)
+			for _, m := range c.active() {
+				if owed := c.statusOf(m).GetSecondPass().GetOwed(); owed > 0 {
+					late = fmt.Errorf("seed %d: %d passes are owed a minute after the keys came", seed, owed)
+				}
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return late
+	}
+	if err := importOn(0, 0); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "no-deadline-for-second-passes", func() (late error) {
+		for seed := uint64(0); seed < 10 && late == nil; seed++ {
+			late = importOn(seed, 2*ms)
+		}
+		return late
+	})
+}
+
+func TestASecondPassStopsSearchingWhenItsTermEnds(t *testing.T) {
+	scenario(t, 200, func(s *shape) { quietUndamagedFleet(s); threeNodes(s); s.keptBytes = 1000 }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		for _, m := range k.meters {
+			for later := range uint32(100) {
+				k.sent = append(k.sent, c.encode(m.eui, &m.session, m.fcnt+1+later, c.randomReading(), true))
+			}
+		}
+		k.awaitReadings(0)
+		k.hearHalves(0, 0)
+		k.awaitVerdicts()
+		k.importKeys()
+		searched := func() (reports uint64) {
+			for _, m := range c.active() {
+				reports += c.statusOf(m).GetSecondPass().GetReports()
+			}
+			return reports
+		}
+		c.await("the search", patience, func() bool { return searched() > 0 })
+		c.leader().life.Pause(time.Second)
+		c.wait(1500 * ms)
+		before := searched()
+		c.wait(2 * time.Second) // a new leader waits longer before it begins
+		if more := searched() - before; more > 0 {
+			c.fail("the old leader has had %d more reports searched", more)
+		}
+	})
+}
+
+// An erasure goes to every shard several times under one ticket, and each new leader voids that.
+func TestAnErasureEndsThoughCommitsAreSlowAndLeadersKeepChanging(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	knownbug.Expect(t, "elections-restart-an-erasure", func() (late error) {
+		c := newCluster(1)
+		quietUndamagedFleet(&c.shape)
+		c.nodes, c.shards = 3, 3
+		if err := c.run(func() {
+			k, erased := c.newSecondChance(sim.AddrPrefix), false
+			k.importKeys()
+			for _, m := range c.active() {
+				m.syncTime = 400 * ms
+			}
+			request := &api.RemoveMetersRequest{DevEuis: []uint64{k.meters[0].eui}}
+			c.erasures.begun[k.meters[0].eui] = true
+			c.clients.Go(func() {
+				c.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+					request.Ticket = ticket
+					_, err := admin.EraseMeters(context.WithoutCancel(ctx), request) // a real client waits a minute
+					return err
+				})
+				erased = true
+			})
+			for turn := range 20 {
+				c.machines[turn%3].life.Pause(2 * time.Second)
+				c.wait(4 * time.Second)
+			}
+			if !erased {
+				late = errors.New("the erasure has not ended in 80 s")
+			}
+			c.await("the erasure, on the same disks", patience, func() bool { return erased })
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return late
+	})
+}
+
+func TestVerdictsComeInTimeThoughEveryNodeIsStarved(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	knownbug.Expect(t, "T7", func() error {
+		for seed := range uint64(10) {
+			c := newCluster(seed)
+			threeNodes(&c.shape)
+			if err := c.run(func() {
+				for _, m := range c.active() {
+					m.life.StepCost = 20 * ms
+				}
+				c.wait(20 * time.Second)
+			}); err != nil && strings.Contains(err.Error(), "resolved_late") {
+				return fmt.Errorf("seed %d: verdicts were late", seed)
+			} else if err != nil {
+				t.Fatal(err)
+			}
+		}
+		return nil
 	})
 }

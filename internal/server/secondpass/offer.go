@@ -122,6 +122,9 @@ func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) 
 		if r.Process.Now()-r.began > hosted.PageLasts {
 			return errStale
 		}
+		if err := r.checkLeads(ctx); err != nil {
+			return err
+		}
 		all, err := offer()
 		if err != nil {
 			return err
@@ -131,6 +134,16 @@ func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) 
 		}
 	}
 	return errRefused
+}
+
+// checkLeads fails once the terms of all the round's passes are over. It could then move none on, and the next leaders repeat its work.
+func (r *round) checkLeads(ctx context.Context) (err error) {
+	for _, o := range r.owed {
+		if _, err = o.shard.SecondPass.Lead(ctx, o.term, func(leader.SecondPass) {}); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // lastedS is the most seconds since the round read any of its reports.

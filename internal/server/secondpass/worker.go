@@ -64,18 +64,14 @@ type Worker struct {
 	searched atomic.Uint64
 }
 
-const (
-	lookEvery = time.Second
-	// A worker that has caught up, or failed, rests ten times as long as it worked. So where keys come all day, its rounds
-	// grow until they take a tenth of its time.
-	restFactor, longestRest = 10, 5 * time.Minute
-)
+const lookEvery = time.Second
 
 // New returns one, whose Run and MeasureReach its caller must start.
 func New(node Node) *Worker { return &Worker{Node: node, start: node.Process.Uint64()} }
 
 // Run works until ctx ends.
 func (w *Worker) Run(ctx context.Context) {
+	var rests rests
 	for rest := lookEvery; loop.Sleep(ctx, w.Process, rest); {
 		rest = lookEvery
 		r := &round{Worker: w, began: w.Process.Now()}
@@ -89,9 +85,7 @@ func (w *Worker) Run(ctx context.Context) {
 		if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.Sweep }) {
 			w.putOffSweeps(r.worked)
 		}
-		if err != nil || !slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done }) {
-			rest += min(restFactor*r.worked, longestRest)
-		}
+		rest += rests.after(r, err)
 	}
 }
 
