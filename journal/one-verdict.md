@@ -88,3 +88,24 @@ A silence of under 2 s counts towards a peer's pace, whatever caused it. In one 
 
 It is listed as `short-cut-slows-next-failover`, and `TestAFailoverIsAsQuickSoonAfterAShortCut` shows it. To forget silences would bring back elections in an overload.
 A peer could say for how long its process was held up, so that only such silences count. That was not built: it changes the messages between nodes, and a link that loses packets may need the same patience.
+
+### A check of that, and two mends that were tried
+
+The checker had written none of the above. [The trial](../experiments/patience/trial.patch) applies to 3f3d1d7e, and has the simulations, in which three nodes hold three shards.
+
+**The bound of 1.6 s is true, and no looser than needed.** The leader was cut off, deaf or mute for 0.15 to 1.6 s, and 2 s later again in each of those ways, with four seeds for each case.
+A new leader took 0.43 s with no cut before, or 0.77 s if the old one was deaf, and at most 1.98 s after one. Receipts waited up to 2.4 s. A cut of 0.3 s was enough for 1.63 s, since TCP's backoff lengthens the silence.
+
+I guessed that a deaf leader's patience and its followers' would add up to 3.7 s. They do not, since a group's own ticks end either wait after 2 s. `TestNoShortCutDelaysAnElectionBeyondAllPatience` now guards that.
+Only the words "any failover" were too wide, since a process that has ended is lost at once.
+
+| a silence teaches patience | a new leader after one cut of up to 1 s | after one of 1.6 s | needless terms in 96 minutes of 2 to 10% loss |
+|---|---|---|---|
+| Always, as now | Up to 1.98 s | 1.96 s | 38 |
+| Only if the peer's own clock shows that it was held up | Not run | Not run | 630 |
+| Then, or if it is the second in 10 s (`VARIANT=second`) | As with no cut | 1.96 s | 36 |
+
+Neither needs a new message, since the mesh now carries each node's clock, and a peer of release 0.5 would keep the old rule. But the first is unsafe: to TCP, a short cut is a run of lost packets, and a lossy link needs the patience.
+
+The second helps, and was still not taken. The two directions of one cut can heal apart, which makes two silences, and a link that flaps makes more. So the manual would need the same bound.
+It also takes some patience from a node whose messages wait in its queues, and it was not tried on real nodes in an overload.

@@ -68,6 +68,21 @@ One guess was wrong. Mosquitto's manual says that SIGHUP reloads `max_queued_mes
 
 The fix's first test passed without the fix. It waited until the socket stopped delaying, which the kernel's own timer brings about too. The test now looks at once.
 
+## Kafka's round trips
+
+[A release check](runs/seventh-release-check.md#takeovers) once saw a Kafka takeover of 2.9 s. Its logs were not kept.
+
+**Wrong guesses.** franz-go has timers that would add up to that: a second each for a fetch session and for metrics in `Close`, a second before it lists offsets again, and backoffs from 250 ms.
+But 2,282 openings of a topic, each with its first commit, took 14 ms at the median and 114 ms at most.
+
+**Cause.** The check's freeze, split and stop were then repeated with six topics, on two cores that another cluster shared. In 48 takeovers, opening the topic took 1.5 s on average and up to 4 s, by logs in whole seconds. In 16 of PostgreSQL, opening the table took under 0.1 s on average.
+The library's own log showed no gap of 0.7 to 2.5 s in any of those openings. One of 3.2 s was about 40 requests and 11 connections of four clients, nearly all in turn, and each answer took 8 to 380 ms.
+So Kafka's takeover multiplies any delay of its broker, which in that check runs on the shared cores.
+
+**What changed.** The two clients that only read now have no fetch session and push no metrics. On a simulated clock, with round trips of 60 ms, a takeover's part at the broker fell from 3.24 to 2.88 s, or from 54 round trips to 48. TLS and SASL would add more.
+
+**What stays** is listed as `kafka-takeover-awaits-broker`. The fence, the reading of the cursors and the check of the topic's ends must follow each other. One client for all of them would save about half of the round trips, by a count. That was not built, since it changes how the cursors are read, and no real broker was at hand to test it.
+
 ## What is left
 
 An MQTT takeover still has about 300 round trips, of which 250 are the probe's 5,000 messages in windows of 20. By that count it misses 2 s if the broker is over about 3 ms away. That was not measured, since the machine's kernel lacks `netem`. A probe that publishes on several connections could shorten it, and was not tried.

@@ -10,12 +10,13 @@ import (
 // cluster is the nodes, and the operator's commands to them.
 type cluster struct {
 	dir   string
+	serve string // its options
 	nodes []*machine
 	hosts []string
 }
 
-func startCluster(rec *record, replicas int) *cluster {
-	c := &cluster{}
+func startCluster(rec *record, replicas int, serve string) *cluster {
+	c := &cluster{serve: serve}
 	for range replicas {
 		m := newMachine(rec, "")
 		c.nodes, c.hosts = append(c.nodes, m), append(c.hosts, m.host)
@@ -29,7 +30,7 @@ func startCluster(rec *record, replicas int) *cluster {
 func (c *cluster) startFrom(dir string) {
 	c.dir = dir
 	for i, node := range strings.Fields(must(shell("ls -d %s/node*[0-9]", dir))) {
-		c.nodes[i].name, c.nodes[i].args = node, fmt.Sprintf("serve --credential %s/credential.pem --data %[1]s/data", node)
+		c.nodes[i].name, c.nodes[i].args = node, fmt.Sprintf("serve --credential %s/credential.pem --data %[1]s/data %s", node, c.serve)
 		c.nodes[i].start()
 	}
 }
@@ -58,13 +59,14 @@ var (
 		reboot,
 	}
 	badDiskFaults = []nodeFault{
-		killAnd("rm -r $NODE/data"),
+		emptyDisk,
 		killAnd("rm -r $NODE/data; cp -a $NODE/old $NODE/data; " + forgetMarks),
 		killAnd(`find $NODE/data -type f -size +1 | while read -r f; do
 			printf %064d 7 | dd of="$f" bs=1 seek=$(($(stat -c %s "$f") / 2)) conv=notrunc status=none; done`),
 	}
-	reboot   = killAnd(forgetMarks)
-	copyDisk = killAnd("cp -a $NODE/data $NODE/old")
+	emptyDisk = killAnd("rm -r $NODE/data")
+	reboot    = killAnd(forgetMarks)
+	copyDisk  = killAnd("cp -a $NODE/data $NODE/old")
 )
 
 const forgetMarks = "rm /dev/shm/reweave-*-${NODE##*node}.marks"

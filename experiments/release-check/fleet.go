@@ -73,7 +73,7 @@ type fleet struct {
 
 // newFleet registers meters of every profile and version. Many counters are about to pass 255 or 65,535,
 // and some usual meters share an address.
-func newFleet(rec *record, c *cluster, rng *rand.Rand, size int) *fleet {
+func newFleet(rec *record, c *cluster, rng *rand.Rand, size int, newRange bool) *fleet {
 	f := &fleet{rec: rec, cluster: c}
 	for i := range size {
 		m := &meter{story: usual, cohort: rng.IntN(cohorts), version: pick[uint8](rng, 1, 2), clock: 1_799_000_000,
@@ -81,7 +81,9 @@ func newFleet(rec *record, c *cluster, rng *rand.Rand, size int) *fleet {
 		m.join(rng)
 		m.eui, m.first = 0x70b3<<48+uint64(i), pick(rng, 0, 250, 65530, rng.Uint32N(1<<20))
 		m.next = m.first
-		if i%4 == 3 {
+		if newRange && i%2 == 1 {
+			m.story, m.addr = lateKeys, m.addr^1<<25
+		} else if i%4 == 3 {
 			m.story = pick(rng, lateKeys, wrongKey, rejoins, erased, erased)
 		} else if i%20 == 1 {
 			m.addr = f.meters[i-1].addr

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log"
@@ -16,6 +17,12 @@ type scenario struct {
 	replicas, meters, rate int
 	forward                bool
 	script                 func(*run, *rand.Rand)
+	// busiest is about how many meters send far more than the rest, if not 40.
+	busiest float64
+	// newRange gives half of the meters late keys, and a prefix that no other has.
+	newRange bool
+	// serve has the nodes' options.
+	serve string
 }
 
 // run is a scenario under way.
@@ -37,13 +44,13 @@ func (s scenario) record() *record {
 	rec := &record{mu: new(sync.Mutex), Refusals: map[string]int{}, Consumers: map[string]consumer{}, Erasures: map[uint64]period{}, Withheld: map[uint32]time.Duration{}}
 	playing, end := context.WithCancel(context.Background())
 	startNetwork()
-	r := &run{rec: rec, cluster: startCluster(rec, s.replicas), rng: rand.New(rand.NewPCG(*seed, uint64(s.replicas+s.meters))), playing: playing}
+	r := &run{rec: rec, cluster: startCluster(rec, s.replicas, s.serve), rng: rand.New(rand.NewPCG(*seed, uint64(s.replicas+s.meters))), playing: playing}
 	r.cluster.awaitHealth()
-	r.fleet = newFleet(rec, r.cluster, r.rng, s.meters)
+	r.fleet = newFleet(rec, r.cluster, r.rng, s.meters, s.newRange)
 	r.consumers = startConsumers(rec, r.cluster, s.forward)
 	r.stations = startStations(rec, r.cluster)
 	r.watch()
-	r.tasks.Go(func() { storm(playing, r.fleet, r.stations, s.rate) })
+	r.tasks.Go(func() { storm(playing, r.fleet, r.stations, s.rate, cmp.Or(s.busiest, 40)) })
 	s.script(r, r.rng)
 	end()
 	r.tasks.Wait()

@@ -13,6 +13,8 @@ var scenarios = map[string]scenario{
 	"standbys":     {replicas: 3, meters: 2000, rate: 150, script: standbys, forward: true},
 	"restore":      {replicas: 3, meters: 2000, rate: 150, script: disaster, forward: true},
 	"restore-five": {replicas: 5, meters: 2000, rate: 150, script: disaster, forward: true},
+	"deep":         {replicas: 3, meters: 200, rate: 1000, script: singleFaults, busiest: 4},
+	"ranges":       {replicas: 3, meters: 8000, rate: 1000, script: lateRange, newRange: true, serve: "--kept-bytes 8MB"},
 }
 
 // everyday keeps changing meters, cutting off and restarting agents, and killing both of `tail`.
@@ -99,6 +101,20 @@ func backlogs(r *run, rng *rand.Rand) {
 		r.cluster.suffer(rng, rng.Perm(3), pick(rng, soundDiskFaults...))
 		r.pause(5 * time.Second)
 	}
+}
+
+// lateRange imports a new range's meters only after their frames have filled their room, and a few faults.
+func lateRange(r *run, rng *rand.Rand) {
+	r.pause(30 * time.Second)
+	r.cluster.suffer(rng, rng.Perm(3), pick(rng, soundDiskFaults...))
+	r.cluster.do("cluster split 0 1")
+	for cohort := range cohorts {
+		r.fleet.each(cohort, func(m *meter) { m.list(m.app) })
+	}
+	r.fleet.importAll()
+	r.cluster.suffer(rng, rng.Perm(3), emptyDisk)
+	r.cluster.do("cluster split 2 3")
+	r.cluster.suffer(rng, rng.Perm(3), pick(rng, soundDiskFaults...))
 }
 
 // standbys fails the active forwarders in each way that the manual gives a time for, and then together with a node.

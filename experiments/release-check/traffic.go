@@ -22,9 +22,9 @@ type reception struct {
 }
 
 // storm sends so many transmissions a second until ctx ends, whatever the cluster answers. A few meters are far the busiest.
-func storm(ctx context.Context, f *fleet, s *stations, rate int) {
+func storm(ctx context.Context, f *fleet, s *stations, rate int, busiest float64) {
 	rng := rand.New(rand.NewPCG(*seed, 1))
-	senders := rand.NewZipf(rng, 1.1, 40, uint64(len(f.meters)-1))
+	senders := rand.NewZipf(rng, 1.1, busiest, uint64(len(f.meters)-1))
 	var waiting sync.WaitGroup
 	for next := now(); ctx.Err() == nil; next += time.Second / time.Duration(rate) {
 		time.Sleep(next - now())

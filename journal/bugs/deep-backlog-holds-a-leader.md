@@ -1,6 +1,6 @@
 # One meter's deep backlog took most of its leader's time
 
-**Found** with `BenchmarkOneMetersBacklog`, which was written to look for the cause of [late verdicts on starved cores](../runs/sixth-release-check.md). Whether it was their cause is not shown, since that run was not repeated.
+**Found** with `BenchmarkOneMetersBacklog`, which was written to look for the cause of [late verdicts on starved cores](../runs/sixth-release-check.md). It was not their only cause, since [they still occur](../runs/starved-cores.md) if the nodes get little enough.
 
 **Cause.** A resolver keeps two counters for every 32 that a meter's frames have reached. For each frame it listed and sorted a guess from each of those, in every way of reading it, and counted that as a few trials.
 So the work was quadratic in the frames that are looked at together, and the leader's limit on it did not hold. It also checked the sessions once for each of those frames at every tick.
@@ -18,6 +18,6 @@ These are the ranges of three alternating runs on two cores of a shared machine,
 
 **A wrong guess.** Counting each listed guess as a whole trial made the second row's backlog take 35 simulated seconds, and not 20. Eight now count as one.
 
-**What remains.** A tagged frame still has a guess for each wrap that its part of the backlog spans, and fails six or seven trials at this depth. The second passes of 18 minutes were not traced.
+**What remains.** A tagged frame still has a guess for each wrap that its part of the backlog spans, and fails six or seven trials at this depth. The second passes of 18 minutes have [other causes](failed-round-rests-for-minutes.md).
 
 **Test.** `verify.TestTheNearestCountersStandForAll` compares the shortcut with the whole list.

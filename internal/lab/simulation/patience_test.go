@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 )
@@ -38,4 +39,25 @@ func TestAFailoverIsAsQuickSoonAfterAShortCut(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "short-cut-slows-next-failover", func() error { return cutTwice(2 * time.Second) })
+}
+
+// A deaf leader's patience and its followers' must not add up, since docs/layouts.md bounds what a short cut costs.
+func TestNoShortCutDelaysAnElectionBeyondAllPatience(t *testing.T) {
+	scenario(t, 200, func(s *shape) { threeNodes(s); s.usualSync = ms }, func(c *cluster) {
+		const election = 300 * ms
+		for _, cut := range []struct{ in, out bool }{{true, true}, {true, false}, {false, true}} {
+			c.isolate(c.leader(), true, true)
+			c.wait(time.Second)
+			clear(c.cut)
+			c.wait(2 * time.Second)
+			leader := c.leader()
+			c.isolate(leader, cut.in, cut.out)
+			c.wait(timing.Patience + election)
+			if id := c.replicaOn(c.other(leader), 0).GetLeader(); id == 0 || id == leader.id {
+				c.fail("the shard has no new leader after a cut of %+v", cut)
+			}
+			clear(c.cut)
+			c.settle()
+		}
+	})
 }
