@@ -160,3 +160,42 @@ func TestVerdictsComeInTimeThoughEveryNodeIsStarved(t *testing.T) {
 		return nil
 	})
 }
+
+// Each frame that matches gives new guesses for all at its address that never will, and the risk budget pays for those slowly.
+func TestADeepBacklogOfKeptFramesIsDeliveredSoonAfterItsKeys(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	knownbug.Expect(t, "deep-kept-backlog-awaits-budget", func() error {
+		const frames, apart, slow = 1000, 50, "a minute after their keys"
+		c := newCluster(1)
+		quietUndamagedFleet(&c.shape)
+		c.nodes, c.shards = 3, 12
+		err := c.run(func() {
+			k := c.newSecondChance(sim.AddrPrefix)
+			m, stranger := k.meters[0], k.meters[1]
+			k.meters, stranger.session.Addr = k.meters[:1], m.session.Addr
+			for _, later := range c.Perm(frames) {
+				for _, sender := range []*meter{m, stranger} {
+					tx := c.encode(sender.eui, &sender.session, sender.fcnt+apart*uint32(later), c.randomReading(), true)
+					pick(c, c.stations...).hear(newReport(tx.frame), tx)
+				}
+			}
+			k.awaitVerdicts()
+			c.rate = 0
+			before := c.history.Progress().Delivered
+			k.importKeys()
+			c.wait(time.Minute)
+			if got := c.history.Progress().Delivered - before; got < frames {
+				c.fail("%d of %d frames are delivered %s", got, frames, slow)
+			}
+		})
+		if err == nil {
+			return nil
+		}
+		what, _, _ := strings.Cut(err.Error(), "\n")
+		if !strings.Contains(what, slow) {
+			t.Fatal(err)
+		}
+		return errors.New(what)
+	})
+}
