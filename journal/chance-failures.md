@@ -65,8 +65,13 @@ The number of syncs was not the cause. [The node's own chores made each one long
 
 | test | cause | mend |
 |---|---|---|
-| `TestExternalIDsOnDiskOutlastASplitAndARestore` | It looks for an early id in the archives. But its import goes as six calls at once, and a shard archives after five of them, so the last to arrive stays in memory. It failed in 1 of 40 runs, and in both that put the early ids last. | It puts the first hundred by themselves, before the rest. That also makes sure that the erased id was archived. |
+| `TestExternalIDsOnDiskOutlastASplitAndARestore` | It looks for an early id in the archives. But its import goes as six calls at once, and a shard archives after five of them, so the last to arrive stays in memory. It failed in 1 of 40 runs, and in both that put the early ids last. | It puts the first hundred by themselves, before the rest. |
 | `TestDeliveriesFollowWhatBecomesOfDevices` | Its mock wrote the time into a command that a handover now gives to all shards at once, which is a race. The product copies the command first. | The mock copies it too. |
 
 A whole run then passed on 1baf10bf, in 1,084 s. The next, on 92f5af62, failed `TestOpeningAClusterRepeatsTheRecordedRevocations` under the race detector. The revoked station's connection was closed, where the test expects a refusal.
-It had probably connected just before its node learned of the revocation. That was not reproduced. The test now connects again after a hang-up, and still fails on any answer but the refusal.
+That was [the product's fault](bugs/revoked-holder-not-told.md). The test connected again after a hang-up for a while, and is now as strict as it was.
+
+## A hunt on 3f3d1d7e
+
+The timed packages, without the pilot and the integration tests, ran on 4 saturated cores. `test/commands` ran seven times, of which four were under the race detector, and the other packages that use sockets ran up to six times.
+For the second half of the hunt, tests and nodes were also paused at random for 50 to 300 ms. None of 4,900 runs of a test failed. So few repeats would miss most faults as rare as 1 in 40.

@@ -97,3 +97,13 @@ A model that wrote none of them read these changes. It ran none of them.
 | The simulation's `checkCatchesUp` (331e23cf) | It is looser about time, since a leader that says it works at its full rate has no limit during the run. So wasted work can pass. It is as strict about a shard that is stuck, which must now catch up within 160 s at the end. A put alone no longer earns more time. |
 | The simulation's stalled backup (71ec5551) | It is milder, but still harsher than the service, which ends a backup at an eighth of the disk and not at half. It avoids the state of seed 87005973, in which no checkpoint fitted, and does not show that the product recovers from it. |
 | The teardown of small disks (b42d5d47) | It is as strict. Each node was already killed in a cleanup, and that now happens before its disk is unmounted. |
+
+## A check of 1baf10bf and 3f3d1d7e
+
+A model that wrote neither planted bugs in the product.
+
+| test | judgement |
+|---|---|
+| `TestDeliveriesFollowWhatBecomesOfDevices` | It is as strict. With a put that drops its changes of settings and its suspensions, the old and the new form both failed at the first case of the same seed. `Router.Execute` never writes to its caller's command, so the mock's copy hides no race of the product. |
+| `TestExternalIDsOnDiskOutlastASplitAndARestore` | It was as strict. Both forms caught a second copy of the id that the erasure missed. But neither caught a backup that keeps deleted records, since that shows for only some ids: 13 of the first 30, and not the one that was erased. Why it spares the others was not traced. The test now erases 30. A purge that never happens is left to `TestAnErasedIDLeavesBackupsAtOnceAndTheDiskAtTheNextSpill`, which caught it. |
+| `TestOpeningAClusterRepeatsTheRecordedRevocations` | It was milder, and hid [a bug](../bugs/revoked-holder-not-told.md). The change is undone. The strict form failed 2 runs of 2 when `cluster recovered` repeated no revocation, and passed 15 of 15 under the race detector on busy cores. |

@@ -134,7 +134,7 @@ func TestRevocationEndsOpenStreamsAndRenewalNeedsNoRestart(t *testing.T) {
 	s.delivered(5)
 }
 
-// No node hangs up on these connections, since they were made after the revocation.
+// The node does not hang up on a connection that was made after the revocation.
 func TestARefusedClientUsesItsNewCredential(t *testing.T) {
 	s := newSite(t)
 	path := filepath.Join(s.work, "billing.pem")
@@ -144,7 +144,8 @@ func TestARefusedClientUsesItsNewCredential(t *testing.T) {
 	must(api.NewFeedClient(before).GetTopology(s.oneStep(), &api.GetTopologyRequest{}))
 	s.revokeByAPI(held)
 	before.WaitForStateChange(s.oneStep(), connectivity.Ready)
-	consumer := s.client(held)
+	consumer := must(client.New(held, client.Options{Servers: []string{s.Node(1).Address}})) // another may not know yet
+	defer consumer.Close()
 	if _, err := consumer.Topology(s.oneStep()); status.Code(err) != codes.Unauthenticated {
 		t.Fatalf("the revoked consumer got %v", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,21 +67,21 @@ func TestExternalIDsOnDiskOutlastASplitAndARestore(t *testing.T) {
 	const first = 100
 	must(s.admin.PutMeters(s.oneStep(), meters[:first]...))
 	must(s.admin.PutMeters(s.oneStep(), meters[first:]...))
-	const erased = 7
+	kept, erased := ids[8], ids[10:40] // in several shards, since the backup of only some would show a leak
 	findsAll := func(admin *client.Client) {
 		t.Helper()
 		found := must(admin.FindMeters(s.oneStep(), ids...))
 		for _, m := range found {
-			if i := m.DevEui - meters[0].DevEui; i == erased || m.ExternalId != ids[i] {
+			if i := m.DevEui - meters[0].DevEui; slices.Contains(erased, ids[i]) || m.ExternalId != ids[i] {
 				t.Fatalf("found %v", m)
 			}
 		}
-		if len(found) != count-1 {
+		if len(found) != count-len(erased) {
 			t.Fatalf("found %d meters", len(found))
 		}
 	}
 	s.run("cluster split 0 1")
-	s.run("meters erase " + ids[erased])
+	s.run("meters erase " + strings.Join(erased, " "))
 	findsAll(s.admin)
 	s.run("backup site.backup" + withPassphrase)
 	s.killAll()
@@ -90,11 +91,13 @@ func TestExternalIDsOnDiskOutlastASplitAndARestore(t *testing.T) {
 	for _, name := range must(filepath.Glob(s.work + "/new/*/data/cold/*/*")) {
 		archived = append(archived, must(os.ReadFile(name))...)
 	}
-	if !bytes.Contains(archived, []byte(ids[erased+1])) {
+	if !bytes.Contains(archived, []byte(kept)) {
 		t.Errorf("the archives' %d bytes lack the first ids", len(archived))
 	}
-	if bytes.Contains(archived, []byte(ids[erased])) {
-		t.Error("the backup had the erased id")
+	for _, id := range erased {
+		if bytes.Contains(archived, []byte(id)) {
+			t.Errorf("the backup had the erased id %s", id)
+		}
 	}
 	await.Until(s, "the restored cluster", func() bool {
 		out, _ := s.command("meters show serial-000001 --credential new/admin.pem").Output()
