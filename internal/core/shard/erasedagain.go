@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -41,7 +42,8 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 				return err
 			}
 			search.RecallInto(s.cold, s.clock)
-			withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch})
+			passedOn := slices.DeleteFunc(slices.Clone(record.Addresses), func(ref *control.SessionRef) bool { return ref.Handover == nil })
+			withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch, Sessions: passedOn}) // it marks the cold keys
 			s.directory.List(record.DevEuis, true)
 			l.end(&sessions)
 			chill{l}.destroyKeys(&control.Meters{DevEuis: record.DevEuis})
