@@ -11,7 +11,7 @@ Three nodes of 4 cores, and the load on 6 more, shared one 32-core AMD EPYC virt
     reweave sim run --credential admin.pem --profile full --scenario regional-storm --payloads water --payloads gas --payloads random \
         --fopts 0.1 --noise 0.02 --received-crc --meters 27000000 --rate 30000 --duration 30m --timeline 30s --seed 28422 --json
 
-`sim run` plays one profile, so the load was built with [a patch](mixed-fleet.patch). It gives each of the five profiles to a fifth of the meters, and each version of the frame to half. The nodes ran the unchanged program.
+`sim run` plays one profile, so the load was built with [a patch](../../experiments/soak/mixed-fleet.patch). It gives each of the five profiles to a fifth of the meters, and each version of the frame to half. The nodes ran the unchanged program.
 
 | minute | fault | `status` had a failure to spare again after |
 |---|---|---|

@@ -28,7 +28,7 @@ func Separable(nodes int) ([]NodeSpec, error) {
 	return specs, nil
 }
 
-// CutOff drops every packet between a node and its peers, for good. Stations and consumers still reach it.
+// CutOff drops every packet between a node and its peers, until Reconnect. Stations and consumers still reach it.
 // The packets are dropped on arrival, so a sender gets no error, as on a real network. It needs the program nft.
 func (c *Cluster) CutOff(n *Node) error {
 	host := func(n *Node) string {
@@ -45,6 +45,13 @@ func (c *Cluster) CutOff(n *Node) error {
 		}
 		script += fmt.Sprintf("add rule ip cut in ip saddr . ip daddr { %[1]s . %[2]s, %[2]s . %[1]s } drop;", host(n), host(peer))
 	}
+	return nft(script)
+}
+
+// Reconnect undoes every CutOff, of which there must have been one.
+func (c *Cluster) Reconnect() error { return nft("delete table ip cut") }
+
+func nft(script string) error {
 	if out, err := exec.Command("nft", script).CombinedOutput(); err != nil {
 		return fmt.Errorf("nft: %w: %s", err, out)
 	}
