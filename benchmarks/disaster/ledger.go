@@ -9,7 +9,6 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -49,7 +48,7 @@ type readingName struct {
 type ledger struct {
 	seed     maphash.Seed
 	phase    atomic.Uint32
-	stations map[uint32]*station
+	gateways gateways
 
 	readings []reading // by audit.Origin
 	used     atomic.Uint32
@@ -57,27 +56,14 @@ type ledger struct {
 		sync.Mutex
 		of map[readingName]audit.Origin
 	}
-	delivered, wrong, repeats, overflowed atomic.Int64
+	delivered, wrong, repeats atomic.Int64
 
 	mu    sync.Mutex
 	waits [phases]*hdr.Histogram // of the acknowledgements, in ms, by the phase of the offer
 }
 
-type station struct {
-	*client.Station
-	mu      sync.Mutex
-	lastID  uint64
-	unacked map[uint64]offer
-}
-
-type offer struct {
-	dueUnixMs int64
-	clean     audit.Origin
-	phase     phase
-}
-
 func newLedger(mostReadings int) *ledger {
-	l := &ledger{seed: maphash.MakeSeed(), stations: map[uint32]*station{}, readings: make([]reading, 1+mostReadings)}
+	l := &ledger{seed: maphash.MakeSeed(), readings: make([]reading, 1+mostReadings)}
 	for i := range l.origins {
 		l.origins[i].of = map[readingName]audit.Origin{}
 	}
@@ -102,32 +88,19 @@ func (l *ledger) Sent(tx audit.Transmission) audit.Origin {
 }
 
 func (l *ledger) Offer(index uint32, report *api.Report, origin audit.Origin, due time.Time) {
-	s, o := l.stations[index], offer{dueUnixMs: due.UnixMilli(), phase: phase(l.phase.Load())}
+	o := offer{dueUnixMs: due.UnixMilli(), phase: phase(l.phase.Load())}
 	if r := &l.readings[origin]; origin != audit.Noise && r.frame == maphash.Bytes(l.seed, report.Frame) {
 		r.fate.Or(heardClean)
 		o.clean = origin
 	}
-	s.mu.Lock()
-	s.lastID++
-	report.Id, s.unacked[s.lastID] = s.lastID, o
-	s.mu.Unlock()
-	if s.Offer(report, due) != nil {
-		l.overflowed.Add(1)
-	}
+	l.gateways[index].hear(report, due, o)
 }
 
-func (l *ledger) acked(s *station, ids []uint64) {
-	nowMs := time.Now().UnixMilli()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (l *ledger) acked(o offer, at time.Time) {
+	l.readings[o.clean].fate.Or(ackedClean)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, id := range ids {
-		o := s.unacked[id]
-		delete(s.unacked, id)
-		l.readings[o.clean].fate.Or(ackedClean)
-		_ = l.waits[o.phase].RecordValue(nowMs - o.dueUnixMs) // no run lasts a day
-	}
+	_ = l.waits[o.phase].RecordValue(at.UnixMilli() - o.dueUnixMs) // no run lasts a day
 }
 
 // reader returns a handler of one cluster's readings.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
-	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
@@ -42,6 +40,7 @@ type cli struct {
 	Age          time.Duration `default:"15m" help:"How old the backup is when the disks are lost."`
 	Place        string        `help:"An empty directory or bucket for the backups. By default they lie beside the nodes."`
 	Postgres     string        `placeholder:"URL" help:"An empty database. A forwarder then fills it, the restore reads it, and its rows are checked."`
+	Spools       string        `default:"/dev/shm" help:"Where the spools lie. They should not share a disk with the nodes."`
 	ServeFlags   []string      `sep:" " help:"More flags for the nodes."`
 }
 
@@ -111,6 +110,10 @@ func (c *cli) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer os.RemoveAll(d.dir)
+	if d.Spools, err = os.MkdirTemp(c.Spools, "reweave-spools-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(d.Spools)
 	d.Place, d.files = cmp.Or(c.Place, d.path("backups")), provision.Dir(d.path("lost"))
 	d.cluster, err = localcluster.Start(ctx, localcluster.Config{Dir: string(d.files), Binary: c.Binary, CoresPerNode: c.CoresPerNode, ServeFlags: func(uint32) []string { return c.ServeFlags }})
 	if err != nil {
@@ -160,15 +163,10 @@ func (d *drill) play(ctx context.Context) error {
 		return err
 	}
 	d.ledger = newLedger(int(1.1 * s.Rate * s.Burst * s.Duration.Seconds()))
-	for _, index := range traffic.Stations {
-		// Its queue stands for the agent's spool.
-		st := &station{unacked: map[uint64]offer{}}
-		st.Station, err = enrolled.Dial(ctx, index, client.StationOptions{MaxPending: 1 << 24, Memory: client.NewMemory(256 << 20), OnAck: func(ids []uint64) { d.ledger.acked(st, ids) }})
-		if err != nil {
-			return err
-		}
-		defer st.Close()
-		d.ledger.stations[index] = st
+	gateways := &d.ledger.gateways
+	defer gateways.close()
+	if err := gateways.connect(ctx, d.cluster, sim.Sites(d.Seed, d.Stations), d.Spools, d.ledger.acked); err != nil {
+		return err
 	}
 	stopReading, err := d.read(ctx, client.Newest, byLostCluster)
 	if err != nil {
@@ -192,13 +190,13 @@ func (d *drill) play(ctx context.Context) error {
 	if stopReading, err = d.read(ctx, client.Oldest, byRestoredCluster); err != nil {
 		return err
 	}
-	if err := d.flush(ctx); err != nil {
+	if err := gateways.await(ctx, (*gateway).hasCaughtUp); err != nil {
 		return err
 	}
 	d.CaughtUpSeconds = time.Since(lost).Seconds()
 	log.Printf("The stations have caught up, %.0f s after the loss.", d.CaughtUpSeconds)
 	stopPlaying()
-	err = d.flush(ctx)
+	err = gateways.await(ctx, (*gateway).owesNothing)
 	for before := int64(-1); before != d.ledger.delivered.Load() && err == nil; loop.Sleep(ctx, loop.System, 10*time.Second) {
 		before = d.ledger.delivered.Load()
 	}
@@ -208,22 +206,8 @@ func (d *drill) play(ctx context.Context) error {
 	return d.count(ctx, earlierRows)
 }
 
-// flush returns once each station has at some moment owed nothing.
-func (d *drill) flush(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, limit/2)
-	defer cancel()
-	var flushes errgroup.Group
-	for _, st := range d.ledger.stations {
-		flushes.Go(func() error { return st.Flush(ctx) })
-	}
-	return flushes.Wait()
-}
-
 func (d *drill) count(ctx context.Context, earlierRows int64) error {
 	l := d.ledger
-	if n := l.overflowed.Load(); n > 0 {
-		return fmt.Errorf("the stations had no room for %d reports", n)
-	}
 	waits := func(p phase) [3]int64 {
 		return [3]int64{l.waits[p].ValueAtQuantile(50), l.waits[p].ValueAtQuantile(99), l.waits[p].Max()}
 	}

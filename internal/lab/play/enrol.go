@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
@@ -38,9 +37,4 @@ func (e Enrolled) Meters() iter.Seq[*api.Meter] {
 			}
 		}
 	}
-}
-
-// Dial returns one of the traffic's stations, once it is connected.
-func (e Enrolled) Dial(ctx context.Context, index uint32, options client.StationOptions) (*client.Station, error) {
-	return e.run.Traffic.dial(ctx, e.run.Authority, e.run.servers, index, options)
 }
