@@ -103,6 +103,7 @@ type Station struct {
 	clockAt                       time.Time     // when slept was read
 	slept                         time.Duration // in all the machine's suspends
 	heardLive                     int           // reports, since the last batch of live ones
+	hearing                       pace          // of live reports, as of the last
 
 	alarm   *time.Timer // wakes the sender
 	alarmAt time.Time   // zero if it is not set
@@ -218,6 +219,7 @@ func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) err
 	}
 	if !backlog {
 		s.heardLive++
+		s.hearing.add(1, now)
 	}
 	if s.link != nil && p.in != &s.withheld {
 		s.wakeBy(later(s.link.step.sendAt(now, s.options.Linger), s.liveThrottle.hold))

@@ -19,14 +19,14 @@ const (
 	leastBatch = 4
 )
 
-// pace counts a link's answers, each of which fades over paceSpan.
+// pace counts reports or their answers, each of which fades over paceSpan.
 type pace struct {
 	count float64
 	at    time.Time
 }
 
-func (p *pace) add(answers int, now time.Time) {
-	p.count, p.at = p.count*math.Exp(-float64(now.Sub(p.at))/float64(paceSpan))+float64(answers), now
+func (p *pace) add(n int, now time.Time) {
+	p.count, p.at = p.count*math.Exp(-float64(now.Sub(p.at))/float64(paceSpan))+float64(n), now
 }
 
 // batch is the most reports for one message.

@@ -136,7 +136,12 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	}
 }
 
-func (s *Station) liveRoom(l *link) int { return s.liveThrottle.room(s.liveWaiting(), l.live.size) }
+// liveRoom lets late reports go only while less is in flight than the station hears in freshFor. After an outage every
+// station has ten times that. Sent at once, they would overload the nodes, whose refusals would then hold up the fresh ones too.
+func (s *Station) liveRoom(l *link) int {
+	lateWindow := max(int(s.hearing.count)/int(paceSpan/freshFor), firstWindow)
+	return s.liveThrottle.room(min(s.liveWaiting(), max(s.fresh.size, lateWindow-l.live.size)), l.live.size)
+}
 
 func (s *Station) backlogRoom(l *link) int {
 	if s.closed.lots > 0 || s.liveRoom(l) < s.liveWaiting() {

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/admit"
+)
+
+// These are one core's part of Fernmoor's cluster, which acknowledges 2.7 times what its stations hear.
+const (
+	rushPulse                  = 72 * time.Millisecond
+	rushStations, rushPerPulse = 150, 1440
+)
+
+// rushStation is a real station without a socket.
+type rushStation struct {
+	*Station
+	heard   []time.Time // by id
+	receipt api.Receipt
+	queued  int
+}
+
+// rushNode admits by the real controller, and then acknowledges in order, at a fixed rate.
+type rushNode struct {
+	gauge admit.Gauge
+	queue []rushReport
+	acked uint64
+}
+
+type rushReport struct {
+	from *rushStation
+	id   uint64
+}
+
+func (n *rushNode) read(s *rushStation, shut bool) {
+	for b := (&batch{more: true}); b.more; {
+		if s.nextBatch(b, time.Now()); len(b.ids) == 0 {
+			continue
+		}
+		refusal := &api.Refusal{Ids: append([]uint64(nil), b.ids...), Reason: api.RefusalReason_REFUSAL_REASON_OVERLOADED, RetryAfterMs: 200}
+		if shut {
+			refusal.Reason, refusal.RetryAfterMs = api.RefusalReason_REFUSAL_REASON_RECOVERING, 1000
+		}
+		if shut || !n.gauge.Allows(s.queued, rushStations, b.trailer.WaitedMs > api.BacklogAfterMs) {
+			s.receipt.Refused = append(s.receipt.Refused, refusal)
+			continue
+		}
+		n.gauge.Add(int64(len(b.ids)))
+		for _, id := range b.ids {
+			n.queue, s.queued = append(n.queue, rushReport{s, id}), s.queued+1
+		}
+	}
+}
+
+func (n *rushNode) acknowledge(now time.Duration) []rushReport {
+	done := n.queue[:min(len(n.queue), rushPerPulse)]
+	n.queue, n.acked = n.queue[len(done):], n.acked+uint64(len(done))
+	for _, r := range done {
+		r.from.receipt.Acked, r.from.queued = append(r.from.receipt.Acked, r.id), r.from.queued-1
+	}
+	n.gauge.Update(admit.Signals{Now: now, InFlight: len(n.queue), Waiting: len(n.queue), Acked: n.acked, Cores: 1})
+	return done
+}
+
+// longestWaitAfterOpening is that of the reports heard in the 10 s after a cluster has been shut for some time.
+func longestWaitAfterOpening(t *testing.T, shutFor time.Duration) (longest time.Duration) {
+	var node rushNode
+	stations := make([]*rushStation, rushStations)
+	for i := range stations {
+		stations[i] = &rushStation{Station: newStation(nil, StationOptions{})}
+		stations[i].link = &link{watching: true}
+	}
+	start := time.Now()
+	opened, owed := start.Add(shutFor), 0
+	for onAir := true; onAir || owed > 0; onAir = time.Since(opened) < 10*time.Second {
+		if time.Sleep(rushPulse); time.Since(opened) > time.Minute {
+			t.Fatalf("%d reports were never acknowledged", owed)
+		}
+		for _, r := range node.acknowledge(time.Since(start)) {
+			if owed--; r.from.heard[r.id].After(opened) {
+				longest = max(longest, time.Since(r.from.heard[r.id]))
+			}
+		}
+		for i, s := range stations {
+			s.settle(s.link, &s.receipt)
+			s.receipt.Reset()
+			for hears := [...]int{1, 1, 2, 2, 3, 12}[i%6]; onAir && hears > 0; hears-- {
+				id := uint64(len(s.heard))
+				s.heard, owed = append(s.heard, time.Now()), owed+1
+				check(t, s.Offer(&api.Report{Id: id, Frame: []byte{byte(97 * id)}}, time.Time{}))
+			}
+			node.read(s, time.Now().Before(opened))
+		}
+	}
+	return longest
+}
+
+func TestNewReportsAreNotHeldUpWhenAClusterOpens(t *testing.T) {
+	const passingPeak = 1500 * time.Millisecond // for which a node lets reports queue
+	synctest.Test(t, func(t *testing.T) {
+		if wait := longestWaitAfterOpening(t, api.BacklogAfterMs*time.Millisecond); wait > passingPeak {
+			t.Errorf("a report that was heard after the opening waited for %v", wait)
+		}
+	})
+}
+
+func TestLateReportsCatchUpBesideFreshOnes(t *testing.T) {
+	const failover = 3 * time.Second
+	for _, trip := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond} {
+		for _, perSecond := range []int{10, 170, 3000} {
+			onLotRig(t, func(r lotRig) {
+				r.liveThrottle.window = DefaultMaxPending // as after a calm
+				var id uint64
+				var inFlight []uint64
+				for start := time.Now(); time.Since(start) < 3*failover; time.Sleep(trip) {
+					r.settle(r.link, &api.Receipt{Acked: inFlight})
+					for range perSecond * int(trip.Milliseconds()) / 1000 {
+						id++
+						r.offer(0, id)
+					}
+					inFlight = nil
+					for b := (&batch{more: time.Since(start) >= failover}); b.more; inFlight = append(inFlight, b.ids...) {
+						r.nextBatch(b, time.Now())
+					}
+					if p := r.late.head; p != nil && time.Since(p.heard) > failover+freshFor {
+						r.t.Fatalf("at %d reports a second and a round trip of %v, one is unsent after %v", perSecond, trip, time.Since(p.heard))
+					}
+				}
+			})
+		}
+	}
+}
