@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Plays 27 million meters of every profile for 30 minutes while nodes fail, and prints a summary. It fails unless the audit
 # is clean and memory stays level. See journal/runs/thirty-minutes-with-faults.md, and --help for the flags.
-# It needs nft, 16 cores, about 38 minutes, 35 GB of disk under $TMPDIR, and 55 GB of memory, of which the audit's file takes 18.
+# It needs nft, 16 cores, about 35 minutes, 35 GB of disk under $TMPDIR, and 55 GB of memory, of which the audit's file takes 18.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
