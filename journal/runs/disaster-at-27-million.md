@@ -12,3 +12,5 @@ The goal was met. Of 18.2M readings, no acknowledged one was lost, wrong or repe
 - **Reports that were offered meanwhile waited up to 8.4 s** for their acknowledgements, and 7.2 s at the 99th percentile. The median was 135 ms. I did not trace that, and the load's own lateness was not recorded.
 
 An earlier run, with 5M meters and 5,600 readings a second, was open after 48 s and had caught up after 61 s. Its `restore` took 17 s and 179 MB.
+
+[A likely cause](../bugs/opening-rush-delays-new-reports.md) of those waits was later traced at a smaller size, and mended.
