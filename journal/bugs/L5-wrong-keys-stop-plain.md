@@ -61,6 +61,7 @@ A shared agent counts as one station, and fared the same in a test.
 With a MIC of 4 bits, a forger that was shut out had its frames tried under new keys. Its 16,498 charged trials foretold 1,100 ± 33 wrong deliveries, and 1,148 were seen. That test fails if only matches get the appeal.
 
 One rule of sharing is looser. A second wrong list is charged for frames on appeal, so one station's debt can pass half of the bucket. That takes an operator's put at each of those addresses, and the caution still slows it.
+A [later check](../runs/check-of-appeals.md) found that a forger's frames are charged again under the right list too, and gave a station that is shut out a caution of its own.
 
 Appeals begin at level 5, since an earlier program would take their records for charges. A leader makes these choices, and followers store the bytes. A split copies any appeals, and level 4 has none, so its logs replay as they did.
 

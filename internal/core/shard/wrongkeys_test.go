@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // sendUnderWrongKeys registers some plain meters with keys that are not theirs, and has each send a frame.
@@ -84,14 +89,12 @@ func TestACorrectedListLeavesNoStationShutOut(t *testing.T) {
 		"the same at eight stations":  {stations: 8, wrongLists: 1, framesFirst: true},
 		"three wrong lists":           {stations: 1, wrongLists: 3},
 		"two wrong lists":             {stations: 3, wrongLists: 2},
+		"three at a shared agent":     {stations: 900, wrongLists: 3, shared: true},
 		"elections in between":        {stations: 3, wrongLists: 1, elects: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, fleet := newRig(t), make([]meter, 1200)
-			for i := range fleet {
-				fleet[i] = newMeter(uint64(1000+i), frame.Plain, 0)
-			}
+			r, fleet := newRig(t), plainFleet(1200)
 			hear := func(m meter, by int) {
 				station := uint64(by)
 				if c.shared {
@@ -114,6 +117,9 @@ func TestACorrectedListLeavesNoStationShutOut(t *testing.T) {
 			for mistake := range c.wrongLists {
 				r.putList(fleet, 1+mistake)
 				pause()
+			}
+			if spent := r.leader.Budget.Totals().PlainFailedTrials; spent > 600 {
+				t.Errorf("the wrong keys took %d of the bucket's 640 trials", spent)
 			}
 			slices.Reverse(fleet) // so the frames that were charged for come last
 			r.putList(fleet, 0)
@@ -166,6 +172,84 @@ func TestACorrectedListIsDeliveredWhicheverStationsHeardIt(t *testing.T) {
 		if want := len(fleet)*int(frames) + stations; len(r.readings) != want {
 			t.Errorf("seed %d, with %d shards, %d stations, %d copies and %d frames: %d of %d readings came", seed, shards, stations, copies, frames, len(r.readings), want)
 		}
+	}
+}
+
+func plainFleet(meters int) (fleet []meter) {
+	for i := range meters {
+		fleet = append(fleet, newMeter(uint64(1000+i), frame.Plain, 0))
+	}
+	return fleet
+}
+
+// Its frames have appeals too, and fail again under the right keys.
+func TestAForgerThatIsShutOutHoldsUpNoFrameOfACorrectedList(t *testing.T) {
+	t.Parallel()
+	const forger = 777
+	for _, stations := range []int{1, 30} {
+		r, fleet, sound := newRig(t), plainFleet(1200), newMeter(1, frame.Plain, 0)
+		r.putList(fleet, 1)
+		for three := range slices.Chunk(fleet, 3) {
+			forged := three[0]
+			forged.session.NwkSKey[3]++
+			r.offerFrom(forger, r.heard(forged, 0, 0))
+		}
+		for i, m := range fleet {
+			if i%3 != 0 {
+				r.offerFrom(uint64(i*stations/len(fleet)), r.heard(m, 0, 0))
+			}
+		}
+		r.run(2 * timing.HoldAtMost)
+		r.putList(fleet, 0)
+		if r.run(2 * time.Second); len(r.readings) != 800 {
+			t.Errorf("%d of 800 readings came through %d stations", len(r.readings), stations)
+		}
+		r.put(sound)
+		r.offerFrom(forger, r.heard(sound, 0, 0))
+		r.wantCounters(sound)
+		r.offerFrom(0, r.heard(sound, 0, 0))
+		r.wantCounters(sound, 0)
+	}
+}
+
+func TestACorrectedListIsDeliveredThoughItsPutsSpanAnElection(t *testing.T) {
+	r := newRig(t)
+	fleet := r.sendUnderWrongKeys(400, 1)
+	r.putList(fleet[320:], 0) // whose frames came after the station was shut out
+	r.run(2 * time.Second)
+	r.elect()
+	r.putList(fleet[:320], 0)
+	if r.run(2 * time.Second); len(r.readings) < 320 {
+		t.Fatalf("only %d frames won their appeals", len(r.readings))
+	}
+	knownbug.Expect(t, "election-interrupts-a-correction", func() error {
+		if len(r.readings) < len(fleet) {
+			return fmt.Errorf("%d of %d readings came", len(r.readings), len(fleet))
+		}
+		return nil
+	})
+}
+
+func TestAnErasedMetersAppealLeavesTheState(t *testing.T) {
+	r := newRig(t)
+	r.leader.Budget = verify.NewBudget(r.now, 30_000.0/12)
+	r.leader.Budget.AllowRefunds(0)
+	m := r.sendUnderWrongKeys(100, 1)[50]
+	name := sha256.Sum256(append(make([]byte, 16), r.heard(m, 0, 0).Frame...))
+	stored := func() bool { return bytes.Contains(imageBytes(t, r.state), name[:8]) }
+	r.erase(newMeter(m.DevEui, frame.Plain, 0)) // as it is registered
+	r.run(2 * time.Second)
+	knownbug.Expect(t, "appeal-outlasts-erasure", func() error {
+		if stored() {
+			return errors.New("the state has the hash of its frame")
+		}
+		return nil
+	})
+	for range 6 * 60 {
+		r.wait(time.Minute)
+	}
+	if stored() {
+		t.Error("the hash stayed once the surplus had refilled the bucket")
 	}
 }
 

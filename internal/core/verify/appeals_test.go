@@ -2,8 +2,11 @@ package verify_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
@@ -78,6 +81,31 @@ func TestAppealsAndPardonsOutlastAnElectionAndASplit(t *testing.T) {
 	next.RestorePlain(verify.HalfOfPlain(saved, 2), 0, 0)
 	if !resolves(next, firstFrame(2), listed(0, 2)) || !next.PlainChanged() {
 		t.Error("a child gave no pardon")
+	}
+}
+
+// The file has the buckets of owing(320), and then the records of frame 0's pardon and of frame 1's second failure.
+func TestTheFrozenAppealsAndPardonKeepTheirMeaning(t *testing.T) {
+	saved, err := os.ReadFile("testdata/level5.risk")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const half = "60e147d02b8e18a247705104c8e9996891a17ab29cefc918f09ec162797095a5"
+	if got := fmt.Sprintf("%x", sha256.Sum256(verify.HalfOfPlain(saved, 2))); got != half {
+		t.Errorf("a split gives other bytes than it did, with the hash %s", got)
+	}
+	b := verify.NewBudget(0, 0)
+	b.RestorePlain(saved, 0, 0)
+	for i := range 320 {
+		if believed := resolves(b, firstFrame(i), listed(0, i)); believed != (i > 0) {
+			t.Fatalf("frame %d believed: %t", i, believed)
+		}
+	}
+	for i := 1000; i < 3000; i++ {
+		b.Clean(0, 1, plain, firstFrame(i), listed(1, i))
+	}
+	if spent := b.Totals().PlainFailedTrials; spent != 319/2 {
+		t.Errorf("the station could spend %d of the last 319 trials, though it should owe nothing", spent)
 	}
 }
 

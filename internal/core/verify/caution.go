@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/admit"
 )
 
 // A list with wrong keys makes every meter's first frame fail. It would empty the bucket for imported counters,
@@ -21,6 +23,19 @@ type caution int
 
 // correctionTakes is the least time from a list to its correction. A put that comes so long after the last failure starts with no caution.
 const correctionTakes = time.Minute
+
+// cautionFor returns the caution of a kept frame. A station that is shut out has its own for its appeals,
+// since a forger's fail under the right keys too, and would make the other stations' frames sit out.
+func (p *plainBuckets) cautionFor(station Station, onlyOnAppeal bool) *caution {
+	if !onlyOnAppeal {
+		return &p.afterPut
+	}
+	holder := admit.HolderOf(station) // or a shared agent's many gateways would empty the bucket
+	if p.ofShutOut[holder] == nil {
+		p.ofShutOut[holder] = new(caution)
+	}
+	return p.ofShutOut[holder]
+}
 
 // cautionDue grows so fast that a shard's bucket outlasts a million wrong keys.
 func (p *plainBuckets) cautionDue() caution {

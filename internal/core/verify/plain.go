@@ -57,6 +57,7 @@ type plainBuckets struct {
 	refilled bool    // by ShareSurplus, since AppendPlain
 	// Each has its own, so that a list which has been put right is not held back by its earlier failures.
 	onArrival, afterPut caution
+	ofShutOut           map[Station]*caution // in place of afterPut: see cautionFor
 	putFailedAt         time.Duration
 	// charged has the failed trials that are paid for: the same one is no new
 	// risk. contested has the stations that heard an unverified frame near a meter's counter.
@@ -73,6 +74,7 @@ type plainBuckets struct {
 
 func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
 	p := plainBuckets{opening: plainOpening, work: newBucket(now, workOpening), matches: (*frame.Layout).Verify, beginsRight: micBeginsRight}
+	p.ofShutOut = map[Station]*caution{}
 	p.repairs = repairs{bucket: newBucket(now, plainOpening), micOf: micOf, isNear: NearMICs.Has}
 	for i := range p.risk {
 		p.risk[i] = newBucket(now, plainOpening)

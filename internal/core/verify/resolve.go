@@ -331,6 +331,7 @@ func (s *Resolver) judgePlain() {
 	p := &s.budget.plain
 	if s.now-p.putFailedAt >= correctionTakes {
 		p.afterPut = 0
+		clear(p.ofShutOut)
 	}
 	for i, f := range s.frames {
 		guesses, others := s.guesses[i], heard[f.Station]
@@ -344,10 +345,12 @@ func (s *Resolver) judgePlain() {
 		if !s.Unprompted {
 			contested |= 1 << imported
 		}
-		s.result.SatOut = p.sitOut(&p.afterPut, guesses, contested) || s.result.SatOut
-		s.result.ShutOut = s.result.ShutOut || s.Unprompted && p.isShutOut(s.now, f.Station, s.staked[i])
+		shutOut := s.Unprompted && p.isShutOut(s.now, f.Station, s.staked[i])
+		c := p.cautionFor(f.Station, shutOut && len(guesses) > 0 && guesses[0].onAppeal)
+		s.result.SatOut = p.sitOut(c, guesses, contested) || s.result.SatOut
+		s.result.ShutOut = s.result.ShutOut || shutOut
 		if !s.hasMatch(i) {
-			if paid, _ := s.budget.charge(s.now, f, guesses, contested, &p.afterPut); paid > 0 && s.Unprompted {
+			if paid, _ := s.budget.charge(s.now, f, guesses, contested, c); paid > 0 && s.Unprompted {
 				p.putFailedAt = s.now
 			}
 			continue

@@ -165,7 +165,8 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 	for _, k := range b.plain.refunds.marks.queue {
 		dst = k.append(dst)
 	}
-	if p := &b.plain.risk[imported]; p.level >= p.opening { // which shuts no station out
+	// A full bucket shuts no station out. The surplus stops within a trial of that, and no later save may come.
+	if p := &b.plain.risk[imported]; p.level+micRisk > p.opening {
 		b.plain.appeals = nil
 	}
 	for _, a := range b.plain.appeals {
