@@ -29,6 +29,6 @@ For the same reason, the manual was wrong to say that only further wrong keys ch
 ## Refused credentials (7f894c08)
 
 Real agents of this release and of 0.5, and a shared agent, each had their credentials revoked and replaced four times while they reported. Each gave its 920 readings exactly once, and none while it was revoked.
-A running `tail` got nothing after its revocation, and said why. Of 1,267 calls after a node's first refusal, none was served or hung up on. The changed test in `givenup_test.go` is the same as at 92f5af62.
+A running `tail` got nothing after its revocation, and said why. Of 1,268 calls after a node's first refusal, none was served or hung up on. The changed test in `givenup_test.go` is the same as at 92f5af62.
 
 An agent's log gives the reason only after a minute, since the hang-up's `EOF` takes that minute's one warning. That was left as it is.
