@@ -267,6 +267,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [load-after-an-import](runs/load-after-an-import.md) | Two runs meet no refusals while the index of 27 million senders is filled. |
 | [disaster-at-27-million](runs/disaster-at-27-million.md) | Every disk is lost, and no reading. |
 | [growth-on-twelve-machines](runs/growth-on-twelve-machines.md) | 270 million meters on separate machines. |
+| [late-verdicts-on-24-nodes](runs/late-verdicts-on-24-nodes.md) | Verdicts are on time at 240,000 packets a second, and only seem late behind a full link. |
 | [manual-of-release-0.6](runs/manual-of-release-0.6.md) | The manual against the program, and the figures that were scored again or cut. |
 | [check-of-ci-and-the-manual](runs/check-of-ci-and-the-manual.md) | Deliberate failures in the faster CI. A step in the background could be lost. |
 | [outages-traced](runs/outages-traced.md) | Outages with a node killed during the drain, and the readings that a rejoin and a drain used to lose. |
