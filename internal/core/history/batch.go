@@ -122,7 +122,8 @@ func (b *Batch) streamFor(fcnt uint32, n int) []byte {
 		return b.streams[k][:n]
 	}
 	if len(b.streamed) == 0 {
-		b.stream = *keyStream(b.addr, &b.key)
+		const anyAppPort = 1
+		b.stream = *(&frame.Session{Addr: b.addr, AppSKey: b.key}).KeyStream(anyAppPort)
 	}
 	stream := b.streams[len(b.streamed)][:n]
 	b.streamed = append(b.streamed, fcnt)
@@ -158,9 +159,4 @@ func (b *Batch) Flush() {
 		}
 	}
 	b.changes, b.masks, b.readings, b.wanted = b.changes[:0], b.masks[:0], 0, 0
-}
-
-func keyStream(addr frame.DevAddr, appKey *frame.Key) *frame.KeyStream {
-	const anyAppPort = 1
-	return (&frame.Session{Addr: addr, AppSKey: *appKey}).KeyStream(anyAppPort)
 }

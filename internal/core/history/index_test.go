@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/frame"
 )
 
 func (ix *Index) entries() (count int) {
@@ -84,6 +86,18 @@ func TestEntriesAreReplacedAndRemoved(t *testing.T) {
 	n.batch.Flush()
 	if removed := before - n.index.entries(); removed < 280 {
 		t.Errorf("removing 100 meters removed %d entries", removed)
+	}
+}
+
+// Every replica does this for every reading, and what it would leave behind is the meter's round keys.
+func TestEnteringAMeterMakesNoGarbage(t *testing.T) {
+	f := newFleet(2, 100, shiftedLog)
+	n, s := trained(f, 1000), f.send(1)[0]
+	addr, key := s.session()
+	ofCipher := testing.AllocsPerRun(200, func() { (&frame.Session{}).KeyStream(1) }) // none, unless it is the library's
+	got := testing.AllocsPerRun(200, func() { n.batch.Enter(n.models, s.kind(), addr, key, s.fcnt, nil, n.traces[s.meter]) })
+	if got != ofCipher {
+		t.Errorf("it allocates %v times; want %v", got, ofCipher)
 	}
 }
 

@@ -25,6 +25,10 @@ func (s sent) session() (frame.DevAddr, *frame.Key) {
 	return frame.DevAddr(0x26000000 + s.meter), &key
 }
 
+func keyStream(addr frame.DevAddr, appKey *frame.Key) *frame.KeyStream {
+	return (&frame.Session{Addr: addr, AppSKey: *appKey}).KeyStream(1)
+}
+
 func (s sent) cipher() []byte {
 	cipher := slices.Clone(s.reading)
 	keyStream(s.session()).XOR(cipher, s.fcnt)
