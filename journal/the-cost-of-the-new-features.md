@@ -75,3 +75,38 @@ But the player was 4.0 and 1.9 s late, reports were refused, and receipts waited
 | The index of senders, and the models | 4 |
 | The scheduler, and the runtime's monitor thread | 4 |
 | Links between nodes, the log and checkpoints | 5 |
+
+## The fixes after that show no cost
+
+The code of about 3315c11d [took 0.54 to 0.69](runs/figures-of-release-0.6.md#the-main-job-again) of ca0658d6's CPU, and later code 0.68 to 0.77. So the main job ran on 3315c11d and 3f3d1d7e in turn, with 27M meters, on a machine that ran nothing else. Every audit was clean, and nothing was refused.
+
+| seeds 97101 to 97103 | 3315c11d | 3f3d1d7e |
+|---|---|---|
+| CPU for a report, µs | 50.4, 40.9, 44.2 | 48.5, 48.1, 44.0 |
+| The player's own CPU, s | 87.0, 67.0, 71.5 | 83.5, 77.3, 73.5 |
+| The nodes' CPU over the player's | 1.55, 1.62, 1.64 | 1.55, 1.66, 1.59 |
+| Delivery p99, ms | 202, 186, 190 | 200, 200, 192 |
+| Failover, ms | 535, 410, 399 | 411, 529, 441 |
+| Peak, MB | 5,878, 5,856, 5,857 | 5,890, 5,879, 5,837 |
+
+The older code had taken 36 to 47 µs, and now took 41 to 50. The host was short of CPU in its first run, though the storm's load was on time.
+The player's code is nearly the same in both commits, and its work is the same, which makes its CPU a gauge of the machine's speed. That varied by 30%, and the nodes followed it: against the player, both commits average 1.60.
+So the machine explains the change of ratio. The newer code's median is 9% higher and its mean 4%, and three pairs cannot rule out a loss of a few percent.
+
+Three small pairs on two overloaded cores agree: 68.8, 61.8 and 65.7 µs before, against 68.9, 62.2 and 63.0. Their load was 7 to 20 s late, so they say little.
+
+The player waits a minute at most for the import's second pass, and that ran out once for each commit. In 3f3d1d7e's second run one survivor then took 59.8 s and the other 53.4, where they usually differ by 1.
+So the pass may have added 2 µs to that run. It was not traced, and the older commit's third run shows no such gap.
+
+### What was left to gain
+
+This is from a 30 s profile of one node of 3f3d1d7e, with 27M meters of a mixed fleet, on a busy machine. Applying entries took 19%, the search 19% (8 of them for plain frames, which the main job lacks), reading stations 11%, receipts 10% and writing feeds 8%.
+System calls were 18% in all, and marking 1.5%. No function of ours that the main job uses took over 1.2% by itself. Of a live heap of 5.9 GB, 90% was the large arrays of tables and indexes.
+
+| idea | by itself |
+|---|---|
+| Keep the key stream of the index of senders off the heap. Its helper cost 82, against the inliner's budget of 80 | Kept. It was 9% of a node's garbage, and held meters' round keys. **It saves no time that could be measured:** `BenchmarkIndex/Enter` took 1,457, 1,180 and 1,214 ns before, and 1,289, 1,296 and 1,402 after, on busy cores |
+| Reuse the buffers of links and of the intake's outboxes | Not built. They are 27% of the garbage, but all allocation is 2.8% of the CPU, and a buffer that is reused too soon corrupts a report |
+| Gather a frame's fields with `PEXT` | Still not built. It would save under 1% |
+
+Half of ca0658d6's CPU needs over a quarter off today's, and 4.5 GB needs [smaller rows](packed-rows.md#what-remains). No small change gives either.

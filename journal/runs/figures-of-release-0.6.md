@@ -62,9 +62,9 @@ Every audit was clean.
 | 91103 | ca0658d6 | 99.0 | 0 | 221 | 79, 442 | 631 | 64.4 | 9,800 | 7 |
 | 91103 | 0dcef1fb | 99.1 | 0 | 163 | 73, 198 | 509 | 45.3 | 5,874 | 6 |
 
-**A report costs 0.77, 0.77 and 0.70 of ca0658d6's, which is worse than 42a52cca's 0.54 to 0.69.** The two were never run in turn, so this does not say whether the fixes cost that, or whether the earlier runs were lucky.
+**A report costs 0.77, 0.77 and 0.70 of ca0658d6's, which is worse than 42a52cca's 0.54 to 0.69.** The two were never run in turn, so this does not say whether the fixes cost that, or whether the earlier runs were lucky. [A later comparison](../the-cost-of-the-new-features.md#the-fixes-after-that-show-no-cost) points to luck.
 
-The manual's figures are from three more pairs, on a calm host. They give 0.69, 0.68 and 0.74, and delivery missed its 200 ms once.
+Three more pairs ran on a calm host. They give 0.69, 0.68 and 0.74, and delivery missed its 200 ms once.
 
 | seed | commit | recovered, % | refused | receipt p99 | delivery p50, p99 | failover | µs a report | peak MB | load late, p99 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -76,6 +76,22 @@ The manual's figures are from three more pairs, on a calm host. They give 0.69, 
 | 95103 | c1d44357 | 99.1 | 0 | 157 | 71, 190 | 515 | 42.5 | 5,878 | 6 |
 
 With `METERS=1000000 RATE=1111 CORES=2` and seeds 91001 to 91003, a report took 233, 249 and 244 µs on 0dcef1fb, against 277, 274 and 258. A node peaked at 1.5 GB against 1.6, and both recovered 99.0 to 99.2%.
+
+## The main job, for the manual
+
+The newer code is 96120eff with [one allocation fewer](../the-cost-of-the-new-features.md#what-was-left-to-gain). Every audit was clean.
+
+| seed | commit | recovered, % | refused | receipt p99 | delivery p50, p99 | failover | µs a report | peak MB | load late, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 97201 | ca0658d6 | 98.8 | 7,740 | 640 | 90, 710 | 597 | 72.6 | 9,780 | 10 |
+| 97201 | newer | 99.1 | 0 | 155 | 71, 190 | 446 | 43.1 | 5,864 | 6 |
+| 97202 | ca0658d6 | 99.0 | 0 | 216 | 81, 493 | 543 | 64.8 | 9,773 | 6 |
+| 97202 | newer | 99.1 | 0 | 158 | 70, 189 | 414 | 41.2 | 5,857 | 5 |
+| 97203 | ca0658d6 | 99.0 | 0 | 211 | 77, 470 | 531 | 59.5 | 9,789 | 6 |
+| 97203 | newer | 99.1 | 0 | 164 | 72, 192 | 434 | 43.0 | 5,852 | 6 |
+
+A report costs 0.59, 0.63 and 0.72 of ca0658d6's. **That is no gain over the pairs above:** the change is far too small to show, and the host was at its busiest in ca0658d6's first run.
+The twelve pairs since 42a52cca give 0.54 to 0.77, with a median of 0.69. The goals of 0.5, 4.5 GB and 300 ms are missed.
 
 ## A normal day, a surge, and the limit
 
