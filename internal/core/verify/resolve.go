@@ -62,17 +62,28 @@ type Resolver struct {
 	later   map[uint32][]uint32
 	staked  []stakes // by frame
 
-	pass, place int  // of the next frame to try
-	found       bool // in this pass
-	wide        bool // the near guesses have brought all that they can
+	pass, place int     // of the next frame to try
+	found       bool    // in this pass
+	breadth     breadth // of this pass
+	widest      breadth // that it will come to
 	trials      int
 	choices     []choice // scratch
 }
 
+// breadth says which guesses the frames with a tag get in a pass. A Resolver goes on to the next once one brings no more.
+type breadth uint8
+
+const (
+	nearGuesses breadth = iota
+	// expectedWays has every counter of those. In a deep backlog, the other ways have several times as many.
+	expectedWays
+	allWays
+)
+
 // NewResolver returns a Resolver that has yet to make its first Step. The frames are in the order that they came.
 func (b *Budget) NewResolver(frames []Frame, hints []Hint) *Resolver {
 	s := &Resolver{
-		budget: b, frames: frames, hints: hints, guesses: make([][]guess, len(frames)),
+		budget: b, frames: frames, hints: hints, guesses: make([][]guess, len(frames)), widest: allWays,
 		reached: map[uint32][]uint32{}, matched: map[uint32][]uint32{}, later: map[uint32][]uint32{}, staked: make([]stakes, len(frames)),
 	}
 	for _, hint := range hints {
@@ -85,12 +96,12 @@ func (b *Budget) NewResolver(frames []Frame, hints []Hint) *Resolver {
 // is nil until the last step.
 //
 // The frames that have no match are tried until that brings no more, forwards
-// and backwards in turn, since a backlog may come either way. All get their near guesses
-// before any gets the rest, so that a short budget is not spent on the first few strangers.
+// and backwards in turn, since a backlog may come either way. All get the guesses of one breadth
+// before any gets more, so that a short budget is not spent on the first few strangers.
 func (s *Resolver) Step(now time.Duration, work int) (_ *Resolution, trials int) {
 	s.now, s.trials = now, 0
 	for s.trials < work {
-		if s.place == len(s.frames) && !s.found && s.wide {
+		if s.place == len(s.frames) && !s.found && s.breadth == s.widest {
 			if s.weighed == len(s.frames) {
 				return s.judge(), s.trials
 			}
@@ -98,7 +109,13 @@ func (s *Resolver) Step(now time.Duration, work int) (_ *Resolution, trials int)
 			continue
 		}
 		if s.place == len(s.frames) {
-			s.pass, s.place, s.found, s.wide = s.pass+1, 0, false, s.wide || !s.found
+			if !s.found {
+				s.breadth++
+			} else if s.breadth == allWays && s.result.Starved {
+				// More such passes would each spend the income since the last on a few frames, while all that is proven waits.
+				s.breadth, s.widest = expectedWays, expectedWays
+			}
+			s.pass, s.place, s.found = s.pass+1, 0, false
 		}
 		i := s.place
 		if s.pass%2 == 1 {
@@ -173,7 +190,7 @@ func (s *Resolver) untried(i int) []choice {
 		}
 	}
 	for m := range f.Meters {
-		if !s.wide && f.Meters[m].Odds != Expected && !f.Layout.HasOnlyMIC() {
+		if s.breadth < allWays && f.Meters[m].Odds != Expected && !f.Layout.HasOnlyMIC() {
 			continue
 		}
 		around(m, f.Meters[m].Next)
@@ -212,7 +229,7 @@ func (s *Resolver) try(i int) bool {
 			s.record(i, c.guess)
 			continue
 		}
-		if !s.wide && c.distance >= nearAhead {
+		if s.breadth == nearGuesses && c.distance >= nearAhead {
 			break
 		}
 		if s.budget.refuted.has(f, c.guess) {

@@ -136,3 +136,46 @@ func TestStrangersAtACrowdedAddressDoNotStarveAnExpectedFrame(t *testing.T) {
 		t.Errorf("starved: %t, and proven: %v", got.Starved, got.Proven)
 	}
 }
+
+// amongOtherWays returns a sender's frames amid a stranger's, none of which a near guess finds. Each may also be read in many unlikely ways.
+func amongOtherWays(sender verify.Meter, strangers, own uint32) (frames []verify.Frame) {
+	var ways []verify.Meter
+	for i := range 100 {
+		ways = append(ways, meter(frame.Lean, 2+i, sender.Next))
+		ways[i].ID, ways[i].Odds = sender.ID, verify.Possible
+	}
+	ways = append(ways, sender)
+	add := func(data []byte) {
+		frames = append(frames, verify.Frame{Layout: format.Layout(frame.Lean), Data: data, Station: 1, Meters: ways})
+	}
+	for i := range strangers + own {
+		if nth := i - strangers/2; nth < own {
+			add(send(sender, sender.Next+100+nth%20))
+		} else {
+			add(send(meter(frame.Lean, 200, 0), i))
+		}
+	}
+	return frames
+}
+
+func TestUnlikelyWaysDoNotStarveAFrameThatIsNotNear(t *testing.T) {
+	if got := settle(verify.NewBudget(0, perSecond), amongOtherWays(meter(frame.Lean, 1, 1000), 600, 1)); !got.Starved || len(got.Proven) != 1 {
+		t.Errorf("starved: %t, and proven: %v", got.Starved, got.Proven)
+	}
+}
+
+func TestALookThatStarvesDoesNotLiveOnItsIncome(t *testing.T) {
+	b, sender := verify.NewBudget(0, 0), meter(frame.Lean, 1, 1000)
+	b.Open(1 << 20) // which leaves next to nothing
+	b.SetRate(0, 100)
+	sender.Odds = verify.OtherVersion
+	frames := amongOtherWays(sender, 0, 200)
+	for s, now := b.NewResolver(frames, nil), 10*time.Second; ; now += time.Second {
+		if got, _ := s.Step(now, 10_000); got != nil {
+			if !got.Starved || len(got.Proven) == 0 || len(got.Proven) > len(frames)/2 {
+				t.Errorf("it ended after %v with %d frames proven, and starved: %t", now, len(got.Proven), got.Starved)
+			}
+			return
+		}
+	}
+}

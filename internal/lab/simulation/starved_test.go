@@ -165,37 +165,40 @@ func TestVerdictsComeInTimeThoughEveryNodeIsStarved(t *testing.T) {
 func TestADeepBacklogOfKeptFramesIsDeliveredSoonAfterItsKeys(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
+	const frames, apart, enough = 1000, 50, "the run ends here, since the stranger's frames get no readings"
+	var soon, later int64
+	c := newCluster(1)
+	quietUndamagedFleet(&c.shape)
+	c.nodes, c.shards = 3, 12
+	if err := c.run(func() {
+		k := c.newSecondChance(sim.AddrPrefix)
+		m, stranger := k.meters[0], k.meters[1]
+		k.meters, stranger.session.Addr = k.meters[:1], m.session.Addr
+		for _, i := range c.Perm(frames) {
+			for _, sender := range []*meter{m, stranger} {
+				tx := c.encode(sender.eui, &sender.session, sender.fcnt+apart*uint32(i), c.randomReading(), true)
+				pick(c, c.stations...).hear(newReport(tx.frame), tx)
+			}
+		}
+		k.awaitVerdicts()
+		c.rate = 0
+		before := c.history.Progress().Delivered
+		k.importKeys()
+		c.wait(10 * time.Second)
+		soon = c.history.Progress().Delivered - before
+		c.wait(50 * time.Second)
+		later = c.history.Progress().Delivered - before
+		c.fail(enough)
+	}); !strings.Contains(err.Error(), enough) {
+		t.Fatal(err)
+	}
+	if t.Logf("%d of %d frames are delivered a minute after their keys", later, frames); later < frames/2 {
+		t.Error("that is too few")
+	}
 	knownbug.Expect(t, "deep-kept-backlog-awaits-budget", func() error {
-		const frames, apart, slow = 1000, 50, "a minute after their keys"
-		c := newCluster(1)
-		quietUndamagedFleet(&c.shape)
-		c.nodes, c.shards = 3, 12
-		err := c.run(func() {
-			k := c.newSecondChance(sim.AddrPrefix)
-			m, stranger := k.meters[0], k.meters[1]
-			k.meters, stranger.session.Addr = k.meters[:1], m.session.Addr
-			for _, later := range c.Perm(frames) {
-				for _, sender := range []*meter{m, stranger} {
-					tx := c.encode(sender.eui, &sender.session, sender.fcnt+apart*uint32(later), c.randomReading(), true)
-					pick(c, c.stations...).hear(newReport(tx.frame), tx)
-				}
-			}
-			k.awaitVerdicts()
-			c.rate = 0
-			before := c.history.Progress().Delivered
-			k.importKeys()
-			c.wait(time.Minute)
-			if got := c.history.Progress().Delivered - before; got < frames {
-				c.fail("%d of %d frames are delivered %s", got, frames, slow)
-			}
-		})
-		if err == nil {
-			return nil
+		if soon < frames {
+			return fmt.Errorf("%d of %d frames are delivered 10 s after their keys", soon, frames)
 		}
-		what, _, _ := strings.Cut(err.Error(), "\n")
-		if !strings.Contains(what, slow) {
-			t.Fatal(err)
-		}
-		return errors.New(what)
+		return nil
 	})
 }
