@@ -47,7 +47,7 @@ func (s *Subscription) release(ctx context.Context, shard uint32, h *holding) er
 	}
 	_, err := call[api.ReleaseResponse](ctx, s.client, api.Feed_Release_FullMethodName,
 		&api.ReleaseRequest{Name: s.name, Holder: was.holder, Cursors: Cursors{shard: was.given}.list()})
-	if err = asFenced(err); errors.Is(err, ErrFenced) {
+	if err = asFenced(err); errors.Is(err, ErrFenced) && !s.options.KeepDoubts {
 		s.lapse(h, was.given) // the later holder's claim has listed what was handled and not yet confirmed
 	}
 	s.mu.Lock()

@@ -44,6 +44,9 @@ type SubscribeOptions struct {
 	// next holder. Finish makes it wait longer for that, and fail with ErrUnfinished
 	// if it cannot, so that a planned stop leaves nothing in doubt unsaid. ToEnd implies it.
 	Finish bool
+	// KeepDoubts leaves in doubt what a later holder's start has listed, though this one then confirms it.
+	// It is for a destination that drops a reading once the later holder has brought a newer one.
+	KeepDoubts bool
 }
 
 // Subscription reads under a name whose position the cluster keeps, so that no
@@ -279,8 +282,12 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver 
 		shard: shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
 			resumed = true
+			mayLapse := at.next
+			if s.options.KeepDoubts { // until the first batch shows that the shard is still this holder's
+				mayLapse = 0
+			}
 			return api.NewFeedClient(ch).Subscribe(ctx, &api.SubscribeRequest{
-				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, at.next), History: at.history}}, Keeps: true, FollowsSplits: true,
+				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, mayLapse), History: at.history}}, Keeps: true, FollowsSplits: true,
 			})
 		},
 		take: func(b *api.ReadingBatch) error {

@@ -5,6 +5,7 @@ package forward_test
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -40,8 +42,19 @@ func TestOneIgnoredGatewayHoldsUpNoOther(t *testing.T) {
 		return framesAt(server) == sent-ignored && c.unconfirmed("network-server") == 0 && len(c.inDoubt("network-server")) == ignored
 	})
 	awaitLogged(t, forwarder, "gateway=0000000000000001")
+	must(c.admin.PutMeters(t.Context(), registered(1)))
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(stations+1))), client.StationOptions{}))
+	defer station.Close()
+	server.Ignore(1, stations+1)
+	check(station.Offer(&api.Report{Id: 1, Frame: onAir(1, 1), FrequencyHz: 868_100_000, DataRate: 7, Tmst: uint32(sent)}, time.Now()))
+	await.Until(t, "a quiet meter's reading to be in doubt", func() bool { return len(c.inDoubt("network-server")) == ignored+1 })
 	server.Ignore()
-	await.Until(t, "them to follow", func() bool { return framesAt(server) == sent && len(c.inDoubt("network-server")) == 0 })
+	await.Until(t, "them to follow", func() bool { return framesAt(server) == sent+1 })
+	overtaken := (sent + stations - 2) / stations // all but the meter's last reading
+	await.Until(t, "just the overtaken to stay in doubt", func() bool {
+		doubtful := c.inDoubt("network-server")
+		return len(doubtful) == overtaken && !slices.ContainsFunc(doubtful, func(r *api.Reading) bool { return r.DevEui != uint64(fleet.EUI(0)) })
+	})
 }
 
 func TestAnIgnoredGatewaysReadingsOutliveTheForwarder(t *testing.T) {
@@ -129,5 +142,36 @@ func TestAReplayKeepsToItsShare(t *testing.T) {
 	left := c.consumer("network-server").InDoubt
 	if slices.ContainsFunc(left, func(s *api.Span) bool { return s.Shard%2 == 0 }) || len(left) == 0 || framesAt(server) != sent-len(c.inDoubt("network-server")) {
 		t.Errorf("the server has %d of %d, and in doubt are %v", framesAt(server), sent, left)
+	}
+}
+
+func TestAReplacedHolderSettlesWhatItConfirmsUnlessItKeepsDoubts(t *testing.T) {
+	t.Parallel()
+	const readings = 5
+	c, wantInDoubt := startCluster(t), map[string]int{"settles": 0, "keeps": readings}
+	for name := range wantInDoubt {
+		must(c.admin.Register(t.Context(), consumerName+"/"+name))
+	}
+	c.backlogOfOneMeter(readings)
+	for name, want := range wantInDoubt {
+		first := c.admin.NewSubscription(consumerName+"/"+name, client.SubscribeOptions{ManualConfirm: true, KeepDoubts: want > 0})
+		inHand, ended := make(chan *api.ReadingBatch, 1), make(chan error, 1)
+		go func() {
+			ended <- first.Run(t.Context(), func(b *api.ReadingBatch) error {
+				if len(b.Readings) > 0 && b.NextOffset == readings {
+					inHand <- b
+				}
+				return nil
+			})
+		}()
+		last := <-inHand
+		check(c.admin.NewSubscription(consumerName+"/"+name, client.SubscribeOptions{}).Take(t.Context()))
+		if err := <-ended; !errors.Is(err, client.ErrFenced) {
+			t.Fatal(err)
+		}
+		first.Confirm(last)
+		if err := first.Abandon(t.Context(), nil); !errors.Is(err, client.ErrFenced) || len(c.inDoubt(name)) != want {
+			t.Errorf("a holder that %s leaves %d in doubt: %v", name, len(c.inDoubt(name)), err)
+		}
 	}
 }

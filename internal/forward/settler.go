@@ -32,6 +32,13 @@ func (s *settler) add(items []*Item) {
 	s.listed = append(s.listed, items...)
 }
 
+// forget leaves all in doubt.
+func (s *settler) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listed = nil
+}
+
 func (s *settler) run(ctx context.Context) {
 	for ticks := time.Tick(settleEvery); ; {
 		select {

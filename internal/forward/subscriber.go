@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ const (
 	stopGrace = 5 * time.Second
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
+	// A shard that has not been read for unreadFor may have any backlog.
+	unreadFor, unknownBacklog = time.Second, math.MaxUint64
 )
 
 // Source is the part of a feed that a forwarder reads, and under what name.
@@ -82,9 +85,14 @@ type Subscriber struct {
 	Pace   *Pace // the target's, if it keeps to one
 	// Repeats says that the target discards what it already has, so that readings in doubt are sent again unasked.
 	Repeats bool
+	// DropsOvertaken says that the target acknowledges and drops a reading that comes after its meter's next.
+	// Its answers then prove nothing once another forwarder has taken over.
+	DropsOvertaken bool
 	// Behind, if set, is told how many readings of a shard follow those that the
-	// target has been given.
+	// target has been given. That is unknownBacklog while the cluster can send no more.
 	Behind func(shard uint32, readings uint64)
+	// Hurry, if set, is told that no shard is read until every reading is answered or set aside.
+	Hurry func()
 
 	subscription          *client.Subscription
 	holding               Holding
@@ -109,7 +117,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		return err
 	}
 	// Now, and only once, so that a forwarder whose target comes back does not end one that began later.
-	s.subscription = s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true})
+	s.subscription = s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true, KeepDoubts: s.DropsOvertaken})
 	if err := s.subscription.Register(ctx); err != nil {
 		return err
 	}
@@ -187,9 +195,8 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	book := newTracker(s.subscription.Confirm, &s.Counts.forwarded)
 	failure := s.relay(ctx, work, book, received)
 	unsubscribe()
-	for failure == nil && work.Err() == nil && book.underWay() {
-		time.Sleep(pollEvery)
-		book.confirmDelivered()
+	if failure == nil {
+		s.drain(ctx, work, book)
 	}
 	if failure != nil || work.Err() != nil {
 		s.disconnect() // so that no fate changes
@@ -205,6 +212,20 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 		s.retrier.Pause(ctx, failure)
 	}
 	return ended
+}
+
+// drain waits for the target's answers at the end of a round.
+func (s *Subscriber) drain(ctx, work context.Context, book *tracker) {
+	if s.Hurry != nil && ctx.Err() == nil { // a stop would leave in doubt what is set aside
+		s.Hurry()
+	}
+	for began := time.Now(); work.Err() == nil && book.underWay(); book.confirmDelivered() {
+		if time.Sleep(pollEvery); s.Behind != nil && time.Since(began) >= unreadFor {
+			for shard := range book.shards {
+				s.Behind(shard, unknownBacklog)
+			}
+		}
+	}
 }
 
 // relay gives the target what arrives. After an error, readings may be left in the book that it was never given.
@@ -263,7 +284,7 @@ func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*
 	}
 	for _, b := range group {
 		if s.Behind != nil {
-			s.Behind(b.Shard, b.EndOffset-min(b.EndOffset, b.NextOffset))
+			s.Behind(b.Shard, book.backlogAfter(b))
 		}
 	}
 	return nil
@@ -329,6 +350,10 @@ func (s *Subscriber) end(ctx context.Context, book *tracker, unsentFrom client.C
 	defer cancel()
 	left := book.close()
 	err := s.subscription.Abandon(ctx, unsentFrom)
+	if s.DropsOvertaken && errors.Is(err, client.ErrFenced) {
+		s.settler.forget()
+		return
+	}
 	for shard, items := range left {
 		if s.settler.add(items); err != nil {
 			s.unlisted[shard] = append(s.unlisted[shard], items...)

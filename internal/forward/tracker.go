@@ -67,6 +67,15 @@ func (l *tracker) confirmDelivered() {
 	}
 }
 
+// backlogAfter returns how many readings follow a batch that has been added. With all in hand
+// that the cluster may send ahead, no further batch would say that more have come.
+func (l *tracker) backlogAfter(b *api.ReadingBatch) uint64 {
+	if l.shards[b.Shard].readings >= api.SubscriptionAhead {
+		return unknownBacklog
+	}
+	return b.EndOffset - min(b.EndOffset, b.NextOffset)
+}
+
 // isBlocked reports whether it is time to subscribe anew. It follows confirmDelivered.
 func (l *tracker) isBlocked(now time.Time) bool {
 	for _, a := range l.shards {

@@ -1,9 +1,11 @@
 package forward
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -87,4 +89,25 @@ func TestTheLastPieceOfABatchNamesTheChildren(t *testing.T) {
 			t.Errorf("piece %d has %d readings up to %d, and the children %v", n, len(b.Readings), b.NextOffset, b.Children)
 		}
 	}
+}
+
+func TestABacklogIsUnknownWhileNoBatchCanCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		book := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64))
+		var backlog uint64
+		for next := uint64(1); next <= api.SubscriptionAhead; next++ {
+			b := &api.ReadingBatch{Readings: []*api.Reading{{}}, NextOffset: next, EndOffset: next}
+			book.add(b, time.Now())
+			if full := next == api.SubscriptionAhead; (book.backlogAfter(b) == unknownBacklog) != full {
+				t.Fatalf("with %d in hand, the backlog is %d", next, book.backlogAfter(b))
+			}
+		}
+		work, abandon := context.WithTimeout(t.Context(), 2*unreadFor)
+		defer abandon()
+		hurried := false
+		s := &Subscriber{Behind: func(_ uint32, readings uint64) { backlog = readings }, Hurry: func() { hurried = true }}
+		if s.drain(t.Context(), work, book); backlog != unknownBacklog || !hurried {
+			t.Errorf("at a round's end the backlog is %d, and whether the target was hurried is %t", backlog, hurried)
+		}
+	})
 }

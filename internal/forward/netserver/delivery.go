@@ -34,7 +34,8 @@ type delivery struct {
 	late      []heard   // copies that came after it was sent, and go only if the others are not likely to be taken
 	readAt    time.Time // when the reading last came from the cluster
 	rereading bool
-	withheld  bool // from the pusher, until its shard can be asked about erasures
+	passedBy  uint32 // the highest counter that has gone to the server while it stood in line
+	withheld  bool   // from the pusher, until its shard can be asked about erasures
 }
 
 // outbound is one copy, and a semtech.Outbound.
@@ -83,6 +84,7 @@ func (d *delivery) adopt(item *forward.Item, gathered bool, now time.Time) {
 	d.setFate(fate)
 	switch _, waiting := d.server.withheld[item.Shard]; {
 	case fate == forward.Delivered:
+		d.server.sidings.pass(uplinkOf(item.Reading))
 	case waiting:
 		d.withhold()
 	case d.ahead != nil && d.ahead.item.Fate() == forward.SetAside:
@@ -114,10 +116,14 @@ func (s *Server) noteLate(verdicts []*api.Verdict) {
 // push needs the server's fates, as do a delivery's methods below.
 func (d *delivery) push(phyPayload []byte, copies []heard) {
 	for _, c := range copies {
-		if !slices.ContainsFunc(d.copies, func(f *outbound) bool { return f.gateway == c.station }) {
+		if !d.goesBy(c.station) {
 			d.pushCopy(c.station, semtech.RXPKOf(phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report))
 		}
 	}
+}
+
+func (d *delivery) goesBy(gateway uint64) bool {
+	return slices.ContainsFunc(d.copies, func(f *outbound) bool { return f.gateway == gateway })
 }
 
 func (d *delivery) pushCopy(gateway uint64, rxpk string) {
@@ -154,6 +160,7 @@ func (d *delivery) setFate(fate forward.Fate) {
 	}
 	if r := d.item.Reading; r != nil && (fate == forward.Delivered || fate == forward.Unsure) {
 		delete(d.server.undelivered, uplinkOf(r))
+		d.server.sidings.leave(d)
 		d.makeWay()
 	}
 	d.item.SetFate(fate)
@@ -176,7 +183,8 @@ func (d *delivery) review() {
 	if d.searchFurther(); d.searching && d.item.Replay { // which waits for no reading that is set aside
 		return
 	}
-	if d.ignored >= d.tried { // whereas a copy that is only passed over may just have been lost twice
+	if d.ignored >= d.tried && !d.searching { // whereas a copy that is only passed over may just have been lost twice
+		s.sidings.enter(d)
 		d.makeWay()
 	}
 	d.setAsideInLine()
@@ -215,7 +223,16 @@ func (f *outbound) Sent(now time.Time) {
 func (f *outbound) Acked() {
 	f.server.fates.Lock()
 	defer f.server.fates.Unlock()
-	f.setFate(forward.Delivered)
+	switch {
+	case f.item.Fate() == forward.Unsure: // and its meter's next reading has had its turn
+	case f.item.Reading == nil || f.item.Fate() == forward.Delivered:
+		f.setFate(forward.Delivered)
+	case f.isOvertaken(): // a server also acknowledges what it drops
+		f.setFate(forward.Unsure)
+	default:
+		f.server.sidings.pass(uplinkOf(f.item.Reading))
+		f.setFate(forward.Delivered)
+	}
 }
 
 func (f *outbound) Ignored() {

@@ -2,7 +2,7 @@ package netserver
 
 // A server drops a frame that its meter's next one has overtaken. The pusher cannot prevent that: one gateway's queue may
 // be far longer than another's, and a datagram may be lost. So a reading goes only once the server has answered its meter's last.
-// One whose gateways are all ignored leaves the line, or it would stop its meter for good.
+// One whose gateways are all ignored leaves the line for a siding, or it would stop its meter for good.
 
 // lines has the last in each meter's line.
 type lines map[meter]*delivery
@@ -46,4 +46,47 @@ func (l lines) haveBelow(u uplink) bool {
 		}
 	}
 	return false
+}
+
+// pass notes a frame that has gone to the server by another way.
+func (l lines) pass(u uplink) {
+	for d := l[u.meter]; d != nil; d = d.ahead {
+		d.passedBy = max(d.passedBy, u.fcnt)
+	}
+}
+
+// sidings has the readings that have left their lines unanswered, and are still tried.
+type sidings map[meter]*siding
+
+type siding struct {
+	waiting  map[*delivery]bool
+	passedBy uint32 // the highest counter that has gone to the server meanwhile
+}
+
+func (s sidings) enter(d *delivery) {
+	from := d.sender()
+	if s[from] == nil {
+		s[from] = &siding{waiting: map[*delivery]bool{}}
+	}
+	s[from].waiting[d] = true
+}
+
+func (s sidings) leave(d *delivery) {
+	if side := s[d.sender()]; side != nil {
+		if delete(side.waiting, d); len(side.waiting) == 0 {
+			delete(s, d.sender())
+		}
+	}
+}
+
+func (s sidings) pass(u uplink) {
+	if side := s[u.meter]; side != nil {
+		side.passedBy = max(side.passedBy, u.fcnt)
+	}
+}
+
+// isOvertaken reports whether a later frame of its meter has gone to the server while a reading waited.
+func (d *delivery) isOvertaken() bool {
+	side, fcnt := d.server.sidings[d.sender()], d.item.Reading.Fcnt
+	return d.passedBy > fcnt || side != nil && side.waiting[d] && side.passedBy > fcnt
 }

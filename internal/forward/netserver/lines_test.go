@@ -1,6 +1,7 @@
 package netserver
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
@@ -72,17 +74,86 @@ func TestAReadingThatIsPassedOverKeepsItsTurnUntilItIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestAnIgnoredGatewayDoesNotStopItsMeters(t *testing.T) {
+func TestAnIgnoredGatewayDoesNotStopItsMetersAndWhatIsOvertakenStaysInDoubt(t *testing.T) {
 	t.Parallel()
 	s, mock := start(t)
 	mock.Ignore(1)
-	items := []*forward.Item{oldItem(1, 1), oldItem(1, 2), oldItem(2, 3)}
+	items := []*forward.Item{oldItem(1, 1), oldItem(1, 2), oldItem(2, 3), oldItem(1, 4)}
 	send(t, s, items...)
 	awaitFate(t, forward.Delivered, items[2])
+	awaitFate(t, forward.SetAside, items[3])
 	mock.Ignore()
-	await.Until(t, "the first reading's fate", func() bool { return items[0].Fate() != forward.SetAside })
-	knownbug.Expect(t, "ignored-reading-is-overtaken", func() error {
-		if items[0].Fate() == forward.Delivered {
+	awaitFate(t, forward.Unsure, items[:2]...)
+	awaitFate(t, forward.Delivered, items[3])
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	if len(s.sidings)+len(s.lines) > 0 {
+		t.Error("answered readings are still held")
+	}
+}
+
+func TestAReadingKeepsItsTurnWhileItsCopiesAreLookedUp(t *testing.T) {
+	t.Parallel()
+	const ignored, sound = 1, 2
+	s, mock := start(t)
+	mock.Ignore(ignored)
+	defer s.searchIn(func(_ context.Context, shard uint32, readings []*api.Reading) (copies []*api.Verdict, _ error) {
+		if len(readings) != 2 {
+			t.Errorf("a search is for %d of the line's readings", len(readings))
+		}
+		for _, r := range readings {
+			if shard == client.AnyShard {
+				copies = append(copies, verdict(r.Fcnt, reception(sound, r.Fcnt, 1, 0), time.Now(), false))
+			}
+		}
+		return copies, nil
+	})()
+	items := []*forward.Item{oldItem(ignored, 1), oldItem(ignored, 2), oldItem(sound, 3)}
+	send(t, s, items...)
+	awaitFate(t, forward.Delivered, items[2])
+	wantArrivals(t, mock, 1, 2, 3)
+}
+
+func TestALineDoesNotHoldUpTheEndOfARoundUnlessItsShardIsBehind(t *testing.T) {
+	const live, lagging = 0, 1
+	s, mock := start(t)
+	mock.SetDeaf(true)
+	s.behind(live, 0)
+	s.behind(lagging, maxBehind+1)
+	items := []*forward.Item{oldItem(1, 1), oldItem(1, 2), oldItem(1, 3), oldItem(2, 4), oldItem(2, 5)}
+	for _, p := range items[3:] {
+		p.Shard, p.Reading.DevEui = lagging, 1
+	}
+	send(t, s, items...)
+	s.hurry()
+	for i, p := range items {
+		if (p.Fate() == forward.SetAside) != (i == 1 || i == 2) {
+			t.Errorf("reading %d has the fate %v", i, p.Fate())
+		}
+	}
+	mock.SetDeaf(false)
+	awaitFate(t, forward.Delivered, items...)
+	wantArrivals(t, mock, 1, 2, 3)
+}
+
+func TestAReadingThatAnAgentsFrameHasOvertakenStaysInDoubt(t *testing.T) {
+	s, mock := start(t)
+	straight := func(fcnt uint32) *forward.Item {
+		p := oldItem(1, fcnt)
+		p.Reading.Receptions[0].Report.Crc = api.RadioCRC_RADIO_CRC_GOOD
+		return p
+	}
+	mock.SetDeaf(true)
+	first, third := oldItem(1, 1), oldItem(1, 3)
+	send(t, s, first, straight(2), third)
+	mock.SetDeaf(false)
+	awaitFate(t, forward.Delivered, third)
+	if first.Fate() != forward.Unsure {
+		t.Errorf("its fate is %v", first.Fate())
+	}
+	send(t, s, straight(4)) // which was heard an hour ago too
+	knownbug.Expect(t, "overtaken-reading-is-confirmed", func() error {
+		if third.Fate() == forward.Delivered {
 			return errors.New("it came after its meter's next, and is not in doubt")
 		}
 		return nil

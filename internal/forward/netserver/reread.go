@@ -23,6 +23,7 @@ import (
 const (
 	// One call reads at most rereadAtOnce readings.
 	rereadAtOnce = 1024
+	rereadInLine = 64
 	maxRereaders = 64
 )
 
@@ -45,7 +46,8 @@ func (d *delivery) Ready(now time.Time) bool {
 	if s.aged == nil || d.item.Reading == nil || !forward.IsAged(d.readAt, now) {
 		return true
 	}
-	if !d.rereading {
+	// Some of its line go along, or each would wait for a call of its own when its turn came.
+	for n := 0; n < rereadInLine && d != nil && !d.rereading && forward.IsAged(d.readAt, now); n, d = n+1, d.behind {
 		d.rereading = true
 		s.aged.add(d.item.Shard, d)
 	}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,7 @@ type Server struct {
 	fates       sync.Mutex
 	undelivered map[uplink]*delivery
 	lines       lines
+	sidings     sidings
 	setAside    int                  // readings
 	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
 	aged        *errands             // nil if there is no feed to read again
@@ -64,7 +66,7 @@ func New(address string, largeBuffer bool, log *slog.Logger) (*Server, error) {
 	if err := semtech.CheckAddress(address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
-	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, withheld: map[uint32][]*delivery{},
+	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, sidings: sidings{}, withheld: map[uint32][]*delivery{},
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, LargeBuffer: largeBuffer, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
@@ -97,7 +99,8 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 		return err
 	}
 	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error { return (&forward.Subscriber{Source: from, Target: s, Behind: s.behind}).Run(ctx) })
+	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry}
+	both.Go(func() error { return readings.Run(ctx) })
 	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
 	return both.Wait()
 }
@@ -133,6 +136,21 @@ func (s *Server) behind(shard uint32, readings uint64) {
 	s.gatherer.caughtUp[shard] = readings <= maxBehind
 }
 
+// hurry sets aside the readings that await their turn, so that one meter's backlog does not stop all live readings.
+// It leaves those of a shard that is behind, which would otherwise be read faster than the server takes it.
+func (s *Server) hurry() {
+	s.mu.Lock()
+	caughtUp := maps.Clone(s.gatherer.caughtUp)
+	s.mu.Unlock()
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	for _, d := range s.undelivered {
+		if d.ahead != nil && caughtUp[d.item.Shard] && s.setAside < maxSetAside/2 {
+			d.setAsideInLine()
+		}
+	}
+}
+
 func (s *Server) consider(b *api.VerdictBatch) {
 	defer s.noteLate(b.Verdicts)
 	defer s.flush()
@@ -163,19 +181,37 @@ func (s *Server) Busy() bool {
 // Send implements forward.Conn, and returns at once. A frame whose PUSH_ACK was
 // lost is sent again, and the server knows it by its counter.
 func (s *Server) Send(_ context.Context, items []*forward.Item) error {
-	defer s.flush()
+	var straight []uplink
+	defer func() {
+		s.flush()
+		s.noteStraight(straight)
+	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, p := range items {
 		heard := p.Reading.Receptions
-		if len(heard) == 0 || slices.ContainsFunc(heard, func(r *api.Reception) bool { return passedStraight(r.Report) }) {
+		switch {
+		case slices.ContainsFunc(heard, func(r *api.Reception) bool { return passedStraight(r.Report) }):
+			straight = append(straight, uplinkOf(p.Reading))
 			p.SetFate(forward.Delivered)
-		} else {
+		case len(heard) == 0:
+			p.SetFate(forward.Delivered)
+		default:
 			s.gatherer.addReading(p, now)
 		}
 	}
 	return nil
+}
+
+// noteStraight takes frames that agents have given to the server, ahead of any readings that wait here.
+func (s *Server) noteStraight(frames []uplink) {
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	for _, u := range frames {
+		s.lines.pass(u)
+		s.sidings.pass(u)
+	}
 }
 
 func (s *Server) flush() {

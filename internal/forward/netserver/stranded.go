@@ -36,18 +36,26 @@ func (s *Server) searchIn(find copyFinder) (stop func()) {
 	}
 }
 
-// searchFurther needs the server's fates.
+// searchFurther needs the server's fates. It takes along the same gateways' readings in its line, since a search costs about as much for one as for many.
 func (d *delivery) searchFurther() {
-	s, shard := d.server, d.item.Shard
-	if d.searching || d.searched == everywhere || s.stranded[d.searched] == nil {
+	s, searched := d.server, d.searched
+	if d.searching || searched == everywhere || s.stranded[searched] == nil {
 		return
 	}
-	if d.searched == ownShard {
-		shard = client.AnyShard
+	first := d
+	byAnother := func(f *outbound) bool { return !first.goesBy(f.gateway) }
+	for ; d != nil; d = d.behind {
+		if d.searching || d.searched != searched || slices.ContainsFunc(d.copies, byAnother) {
+			continue
+		}
+		shard := d.item.Shard
+		if searched == ownShard {
+			shard = client.AnyShard
+		}
+		s.stranded[searched].add(shard, d)
+		d.searched, d.searching = searched+1, true
+		s.searches++
 	}
-	s.stranded[d.searched].add(shard, d)
-	d.searched, d.searching = d.searched+1, true
-	s.searches++
 }
 
 func uplinkOf(r *api.Reading) uplink { return uplink{meter{r.DevEui, r.Session}, r.Fcnt} }
@@ -83,6 +91,8 @@ func (s *Server) rescue(ctx context.Context, find copyFinder, shard uint32, deli
 		slices.SortStableFunc(found, strongestFirst)
 		d.searching = false
 		d.push(d.item.Reading.PhyPayload, found)
+	}
+	for _, d := range deliveries { // only now, so that a line is searched further together
 		d.review()
 	}
 }
