@@ -28,4 +28,9 @@ That is listed as `elections-restart-an-erasure`. A call that went on under a ne
 | With no rest after one failure | 551 | About 5 minutes. |
 | And with rounds that end with their terms | 816 | Under 4 minutes, but for one frame. |
 
-The runs differ too much to measure the gain. The last **failed** for that frame, which was the newest of a `plain` meter, and was still kept. A node had been wiped in the second of the import, and the meter sent no further frame that could confirm it. Why the import did not deliver it was not traced.
+The runs differ too much to measure the gain. The last **failed** for that frame, which was the newest of a `plain` meter, and was still kept. The meter sent no further frame that could confirm it.
+
+I suspected the node that was wiped in that second, but no fault is needed. The frame came during the import, while its range's room was full. Such a frame is only held, and is kept when its hold ends, after the import's look at its address.
+Only that look may believe a lone `plain` frame by its imported counter. The shard's tests show just this wait, and that the meter's next frame ends it, as do 16 hours of silence with or without elections. The run's disks were no longer there to confirm the order of its entries.
+
+It is listed as `held-plain-frame-misses-import`. A second look like the import's should mend it, but would give other kept frames another chance to match, so it needs a check of the risk first.
