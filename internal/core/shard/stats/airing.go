@@ -10,10 +10,11 @@ import (
 
 const (
 	shortestPauseMs = 3000
-	// apartMs is less than that pause before a retry, unless the earlier report lagged by as much.
-	apartMs = shortestPauseMs / 2
 	// togetherMs is as much as sound backhauls differ by.
 	togetherMs = 250
+	// apartMs is the least that they leave of the pause before a retry.
+	// A sooner copy on the former channel is far likelier to have lagged than to show that the meter has gone back there.
+	apartMs = shortestPauseMs - togetherMs
 	// earlierTicks is as long as a meter repeats one frame. A counter that has gone back further has been restarted.
 	earlierTicks = 60
 )
@@ -68,12 +69,15 @@ type hearing int
 const (
 	noRetry hearing = iota
 	newRetry
-	falseRetry // the latest one was a ghost
+	falseRetry // the latest one was a ghost, or a stalled copy of an earlier one
 )
 
 func (w watch) hear(r record.Report) hearing {
 	heard, on := receptionOf(r), channelOf(r.Frequency())
 	free := w[receptionsAt:receptionsEnd]
+	if first := reception(le.Uint32(free)); first.station() == heard.station() && heard.ticksSince(first) > 1 && w.msUntil(r) < togetherMs {
+		return w.hearAfterStall(r)
+	}
 	for ; len(free) > 0 && le.Uint32(free) != 0; free = free[4:] {
 		if known := reception(le.Uint32(free)); known.station() == heard.station() {
 			return w.hearAgain(r, heard.ticksSince(known))
@@ -90,6 +94,20 @@ func (w watch) hear(r record.Report) hearing {
 		w.begin(r)
 		w[channelsAt] |= hopped
 		return newRetry
+	}
+	return noRetry
+}
+
+// hearAfterStall is for a copy that came together with the latest transmission's first, though their station received it seconds later.
+// So its backhaul has held them up, and they may go over transmissions that other stations have brought already.
+func (w watch) hearAfterStall(r record.Report) hearing {
+	switch {
+	case w[channelsAt]&hopped == 0:
+		w.begin(r)
+		return newRetry
+	case channelOf(r.Frequency()) == w.formerChannel(): // it has caught up with the others
+		w.begin(r)
+		return falseRetry
 	}
 	return noRetry
 }
