@@ -47,3 +47,5 @@ Frequencies are rounded to 100 kHz. To keep the latest station in the fourth pla
 The third row cannot be told from a lagging copy without comparing two stations' counters, for which each shard would need every station's offset. It is 1 to 4% of the retries, and the benchmark prints it as `ambiguous`.
 
 Late answers were 0.7% short because the run ended before some gateways' next report. Each now hears one more frame at the end. [Three new seeds](runs/answers-on-three-seeds.md#the-counts-against-the-truth) have the result.
+
+Backhauls that lag for longer than the simulator's [added retries](bugs/lagging-station-adds-retries.md), which changed the rule once more.

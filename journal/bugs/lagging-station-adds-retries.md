@@ -1,6 +1,6 @@
 # A lagging station adds retries
 
-[A check](../runs/check-of-disks-and-backlogs.md#a-lagging-station-adds-retries) found that `report` counted one retry two or three times if a second station's backhaul lagged or stalled for 5 s. That is mended for lags below 5.75 s, and for most stalls. The rest is a known issue.
+[A check](../runs/check-of-disks-and-backlogs.md#a-lagging-station-adds-retries) found that `report` counted one retry two or three times if a second station's backhaul lagged or stalled for 5 s. That is mended for most lags below 5.75 s, and for most stalls. The rest is a known issue.
 
 ## Cause
 
@@ -50,3 +50,4 @@ The same holds for the first three reports alone, which a stall leaves if B miss
 
 This proves only that one reading's reports cannot tell. A model of each station's lag, learned from many readings, could. It would be new stored state in every shard, and was not built.
 Nor is every remaining error of this kind. A watch remembers two channels, so a late copy on any other counts after 250 ms, though it may be from two transmissions back.
+And if a retry keeps its channel, a late copy of the first transmission passes for one of the retry, so that station's next copy counts again. That needs only a lag of one pause.
