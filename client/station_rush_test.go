@@ -1,12 +1,14 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // These are one core's part of Fernmoor's cluster, which acknowledges 2.7 times what its stations hear.
@@ -132,4 +134,53 @@ func TestLateReportsCatchUpBesideFreshOnes(t *testing.T) {
 			})
 		}
 	}
+}
+
+// backlogBesideWaitingShards returns how many old reports a busy station sends in the second 10 s for which some of 12 shards refuse its live ones.
+func backlogBesideWaitingShards(t *testing.T, waiting uint64) (sent int) {
+	const trip, perTrip, tripsToRefuse, trips, firstOld = 100 * time.Millisecond, 17, 15, 200, 1 << 30
+	onLotRig(t, func(r lotRig) {
+		var id uint64
+		receipts := make([]api.Receipt, trips+tripsToRefuse)
+		for i := range trips {
+			time.Sleep(trip)
+			r.settle(r.link, &receipts[i])
+			for range perTrip {
+				id++
+				r.offer(0, id)
+			}
+			if i >= trips/2 {
+				r.offer(time.Hour, firstOld+id)
+			}
+			refusal := &api.Refusal{Reason: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, RetryAfterMs: 200}
+			receipts[i+tripsToRefuse].Refused = []*api.Refusal{refusal}
+			for b := (&batch{more: true}); b.more; {
+				r.nextBatch(b, time.Now())
+				for _, id := range b.ids {
+					if id >= firstOld {
+						sent++
+					} else if id%12 < waiting {
+						refusal.Ids = append(refusal.Ids, id)
+						continue
+					}
+					receipts[i+1].Acked = append(receipts[i+1].Acked, id)
+				}
+			}
+		}
+	})
+	return sent
+}
+
+// Their reports keep coming back as late ones, so some are always held back.
+func TestBacklogMovesWhileSomeShardsWait(t *testing.T) {
+	const most = 75 // the live window still fills now and then
+	if sent := backlogBesideWaitingShards(t, 2); sent < most {
+		t.Errorf("%d of 100 old reports were sent", sent)
+	}
+	knownbug.Expect(t, "waiting-shards-hold-up-backlog", func() error {
+		if sent := backlogBesideWaitingShards(t, 4); sent < most {
+			return fmt.Errorf("%d of 100 old reports were sent", sent)
+		}
+		return nil
+	})
 }

@@ -143,8 +143,9 @@ func (s *Station) liveRoom(l *link) int {
 	return s.liveThrottle.room(min(s.liveWaiting(), max(s.fresh.size, lateWindow-l.live.size)), l.live.size)
 }
 
+// backlogRoom does not wait for the late reports that only liveRoom holds back, since a shard that is waiting makes more of them without end.
 func (s *Station) backlogRoom(l *link) int {
-	if s.closed.lots > 0 || s.liveRoom(l) < s.liveWaiting() {
+	if s.closed.lots > 0 || s.liveThrottle.room(s.liveWaiting(), l.live.size) < s.liveWaiting() {
 		return 0 // live reports wait for their lots or their window, and go first
 	}
 	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), min(l.answers.window(), l.headroom.window())-l.backlog.size)

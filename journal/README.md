@@ -254,7 +254,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [seeds-after-the-fixes](runs/seeds-after-the-fixes.md) | New seeds after those fixes. |
 | [changed-tests](runs/changed-tests.md) | The tests that were changed with those fixes, and who checked them. |
 | [starved-cores](runs/starved-cores.md) | Deep backlogs and second passes, on nodes with a fraction of a core. |
-| [cold-sessions](runs/check-of-cold-sessions.md), [counters-and-figures](runs/check-of-counters-and-figures.md), [edges](runs/check-of-edges.md), [frame](runs/check-of-frame.md), [named-histories](runs/check-of-named-histories.md), [replication](runs/check-of-replication.md), [second-pass](runs/check-of-second-pass.md), [upgrade-and-answers](runs/check-of-upgrade-and-answers.md), [finds](runs/check-of-finds.md), [forwarders](runs/check-of-forwarders.md), [spool](runs/check-of-the-spool.md), [resend](runs/check-of-resend.md), [scheduled-backups](runs/check-of-scheduled-backups.md), [five](runs/check-of-five.md), [desk](runs/check-of-desk.md), [packed-rows](runs/check-of-packed-rows.md), [http-evidence-and-retries](runs/check-of-http-evidence-and-retries.md), [plain-repair](runs/check-of-plain-repair.md), [plain-risk](runs/check-of-plain-risk.md), [repair](runs/check-of-repair.md), [replicated-core](runs/check-of-replicated-core.md), [shared-agent](runs/check-of-the-shared-agent.md), [last-fixes](runs/check-of-the-last-fixes.md), [late-changes](runs/check-of-the-late-changes.md), [report-times](runs/check-of-report-times.md), [readiness-and-status](runs/check-of-readiness-and-status.md), [erasures-and-floods](runs/check-of-erasures-and-floods.md), [far-searches](runs/check-of-far-searches.md), [window-and-passes](runs/check-of-window-and-passes.md), [disks-and-backlogs](runs/check-of-disks-and-backlogs.md), [lines](runs/check-of-the-lines.md), [appeals](runs/check-of-appeals.md) | Independent attempts to break each part of level 5, with checks of the tests that it changed. |
+| [cold-sessions](runs/check-of-cold-sessions.md), [counters-and-figures](runs/check-of-counters-and-figures.md), [edges](runs/check-of-edges.md), [frame](runs/check-of-frame.md), [late-reports](runs/check-of-late-reports.md), [named-histories](runs/check-of-named-histories.md), [replication](runs/check-of-replication.md), [second-pass](runs/check-of-second-pass.md), [upgrade-and-answers](runs/check-of-upgrade-and-answers.md), [finds](runs/check-of-finds.md), [forwarders](runs/check-of-forwarders.md), [spool](runs/check-of-the-spool.md), [resend](runs/check-of-resend.md), [scheduled-backups](runs/check-of-scheduled-backups.md), [five](runs/check-of-five.md), [desk](runs/check-of-desk.md), [packed-rows](runs/check-of-packed-rows.md), [http-evidence-and-retries](runs/check-of-http-evidence-and-retries.md), [plain-repair](runs/check-of-plain-repair.md), [plain-risk](runs/check-of-plain-risk.md), [repair](runs/check-of-repair.md), [replicated-core](runs/check-of-replicated-core.md), [shared-agent](runs/check-of-the-shared-agent.md), [last-fixes](runs/check-of-the-last-fixes.md), [late-changes](runs/check-of-the-late-changes.md), [report-times](runs/check-of-report-times.md), [readiness-and-status](runs/check-of-readiness-and-status.md), [erasures-and-floods](runs/check-of-erasures-and-floods.md), [far-searches](runs/check-of-far-searches.md), [window-and-passes](runs/check-of-window-and-passes.md), [disks-and-backlogs](runs/check-of-disks-and-backlogs.md), [lines](runs/check-of-the-lines.md), [appeals](runs/check-of-appeals.md) | Independent attempts to break each part of level 5, with checks of the tests that it changed. |
 | [level-5-against-level-4](runs/level-5-against-level-4.md) | What the fixes of level 5 cost the main job. |
 | [main-job-after-the-glimpse](runs/main-job-after-the-glimpse.md) | The main job once damaged copies had been made cheap. |
 | [known-bugs-of-0.5](runs/known-bugs-of-0.5.md) | What became of each known bug of that release. |
