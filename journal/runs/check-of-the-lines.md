@@ -60,4 +60,7 @@ Each bug was planted before and after those commits, with the same result.
 
 ## Tests that this check changed
 
-`TestOneIgnoredGatewayHoldsUpNoOther` required overtaken readings to leave the list, which was the bug. It now requires just those to stay, and a quiet meter's to leave. It takes 36 s on two cores, against 23 s. Nobody else has checked that change or these mends.
+`TestOneIgnoredGatewayHoldsUpNoOther` required overtaken readings to leave the list, which was the bug. It now requires just those to stay, and a quiet meter's to leave. Nobody else has checked that change or these mends.
+
+That test had also failed in CI since d222fb05. Its one meter sends 1,000 readings a second, and a line carried about 600, since two in a row by one gateway were kept 2 ms apart. The likely end was that more spans were in doubt than a shard keeps apart.
+A gateway may now send five datagrams in any 10 ms, which is the same rate. The test then took 23 s in three runs, against 36 to 46 s.

@@ -19,7 +19,8 @@ const (
 	datagramBytes = 1200
 	// The Things Stack drops a gateway's datagrams beyond ten in 10 ms. This
 	// leaves half of that to the gateway's live traffic.
-	gatewaySpacing = 2 * time.Millisecond
+	// They may go close together, or a frame that waits for another's answer would then wait again.
+	gatewaySpacing, gatewayBurst = 2 * time.Millisecond, 5
 	// fillEvery is how often gateways in line get a turn, if no answer or frame brings one.
 	fillEvery = time.Millisecond
 	// After quickTries, a datagram is sent again every slowResend.
@@ -121,12 +122,12 @@ type gateway struct {
 	eui      uint64
 	queue    []queued
 	isReady  bool
-	inFlight int       // datagrams that have no strike
-	suspects int       // those that have
-	unready  int       // datagrams that are overdue, but may not go again yet
-	probe    *flight   // nil if none is unanswered
-	heardAt  time.Time // the server has answered something that was sent no sooner
-	sentAt   time.Time
+	inFlight int                     // datagrams that have no strike
+	suspects int                     // those that have
+	unready  int                     // datagrams that are overdue, but may not go again yet
+	probe    *flight                 // nil if none is unanswered
+	heardAt  time.Time               // the server has answered something that was sent no sooner
+	sentAt   [gatewayBurst]time.Time // the latest first
 	judgedAt time.Time
 	askedAt  time.Time // whether the frames in its queue are ready
 	late     bool      // a datagram has been overdue, and none answered since
@@ -136,6 +137,11 @@ type gateway struct {
 }
 
 func (g *gateway) ignored() bool { return g.passOver >= 2 }
+
+// isSpaced reports whether its last few datagrams have had their time.
+func (g *gateway) isSpaced(few int, now time.Time) bool {
+	return now.Sub(g.sentAt[few-1]) >= time.Duration(few)*gatewaySpacing
+}
 
 // flight is a datagram that awaits its answer. A gateway's probe has no frames.
 type flight struct {
@@ -296,7 +302,7 @@ func (p *Pusher) fill(now time.Time) {
 	for turns := len(p.ready); turns > 0 && p.window.hasRoom(now) && len(p.unanswered) < tokens; turns-- {
 		g := p.ready[0]
 		p.ready, g.isReady = p.ready[1:], false
-		if g.canSend() && now.Sub(g.sentAt) >= gatewaySpacing {
+		if g.canSend() && g.isSpaced(gatewayBurst, now) {
 			p.launch(g, now)
 		}
 		p.consider(g)
@@ -369,7 +375,8 @@ func (p *Pusher) send(d *flight, now time.Time) {
 		p.rxpks = append(p.rxpks, cmp.Or(f.stripped, f.RXPK()))
 		f.Sent(now)
 	}
-	d.tries, d.sentAt, d.gateway.sentAt = d.tries+1, now, now
+	copy(d.gateway.sentAt[1:], d.gateway.sentAt[:])
+	d.tries, d.sentAt, d.gateway.sentAt[0] = d.tries+1, now, now
 	p.json = appendPushJSON(p.json[:0], p.rxpks, "")
 	p.link.Send(Datagram{Version, d.token, PushData, d.gateway.eui, p.json})
 }
@@ -432,7 +439,7 @@ func (p *Pusher) resendOverdue(now time.Time) {
 		}
 		g := d.gateway
 		p.window.pass(d.number)
-		if now.Sub(g.sentAt) < gatewaySpacing {
+		if !g.isSpaced(1, now) || !g.isSpaced(gatewayBurst, now) {
 			continue
 		}
 		if p.setReady(d, allReady(d.frames, now)); d.unready {
