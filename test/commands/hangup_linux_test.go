@@ -2,7 +2,7 @@ package commands_test
 
 import (
 	"bufio"
-	"io"
+	"errors"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,25 +18,65 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 )
 
+// pipe takes a command's output.
+type pipe struct{ out, in *os.File }
+
+func (s *site) pipe() pipe {
+	out, in, err := os.Pipe()
+	s.check(err)
+	s.Cleanup(func() {
+		out.Close()
+		in.Close()
+	})
+	return pipe{out, in}
+}
+
+// awaitLine needs a deadline, since the test's own end keeps the pipe open after the command's exit.
+func (p pipe) awaitLine(t *testing.T) {
+	t.Helper()
+	if err := p.out.SetReadDeadline(time.Now().Add(longestStep)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := bufio.NewReader(p.out).ReadString('\n'); err != nil {
+		t.Fatal("the command printed no line:", err)
+	}
+}
+
+// sever returns once writes fail. Closing is not enough: any process that
+// a parallel test is starting has a copy of the reading end until its exec.
+func (p pipe) sever(t *testing.T) {
+	t.Helper()
+	p.out.Close()
+	await.Until(t, "the pipe to lose its last reader", func() bool {
+		_, err := p.in.WriteString("\n")
+		return errors.Is(err, syscall.EPIPE)
+	})
+}
+
 func TestTailSavesItsPlaceWhenItsTerminalOrPipeCloses(t *testing.T) {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // so that tail does not inherit nohup
 	defer signal.Reset(syscall.SIGHUP)
 	s := newSite(t)
 	fleet, station := s.register(1), s.station(s.credential("station:"+gateway), client.StationOptions{})
-	for round, end := range []func(*os.Process, io.Closer){
-		func(tail *os.Process, _ io.Closer) { s.check(tail.Signal(syscall.SIGHUP)) },
-		func(_ *os.Process, pipe io.Closer) {
-			s.check(pipe.Close())
+	for round, ending := range []struct {
+		cause    func(*os.Process, pipe)
+		exitCode int
+	}{
+		{func(tail *os.Process, _ pipe) { s.check(tail.Signal(syscall.SIGHUP)) }, 0},
+		{func(_ *os.Process, output pipe) {
+			output.sever(t)
 			s.transmit(station, 2, fleet...) // which tail cannot print
-		},
+		}, 1},
 	} {
 		s.transmit(station, uint32(round), fleet...)
-		tail := s.command("tail --cursors place.json")
-		pipe := must(tail.StdoutPipe())
+		tail, output := s.command("tail --cursors place.json"), s.pipe()
+		tail.Stdout = output.in
 		s.check(tail.Start())
-		must(bufio.NewReader(pipe).ReadString('\n'))
-		end(tail.Process, pipe)
-		_ = tail.Wait() // the next run shows what matters
+		output.awaitLine(t)
+		ending.cause(tail.Process, output)
+		if err := tail.Wait(); tail.ProcessState.ExitCode() != ending.exitCode {
+			t.Errorf("in round %d, tail ended with %v, want exit status %d", round, err, ending.exitCode)
+		}
 		if again := s.lines("tail --no-follow --cursors place.json"); len(again) != round || round > 0 && again[0].FCnt != 2 {
 			t.Errorf("after round %d, the next run printed %+v", round, again)
 		}
@@ -50,17 +91,14 @@ func TestTailRepeatsNoLineAfterSIGKILL(t *testing.T) {
 		s.transmit(station, fcnt, fleet...)
 	}
 	s.delivered(readings)
-	out, in, err := os.Pipe()
-	s.check(err)
-	defer out.Close()
-	defer in.Close()
-	if size, err := unix.FcntlInt(in.Fd(), unix.F_SETPIPE_SZ, 4096); err != nil || size > 4096 {
+	output := s.pipe()
+	if size, err := unix.FcntlInt(output.in.Fd(), unix.F_SETPIPE_SZ, 4096); err != nil || size > 4096 {
 		t.Skip("a pipe cannot be made small:", size, err)
 	}
 	tail := s.command("tail --cursors place.json")
-	tail.Stdout = in
+	tail.Stdout = output.in
 	s.check(tail.Start())
-	must(bufio.NewReader(out).ReadString('\n'))
+	output.awaitLine(t)
 	s.check(tail.Process.Kill())
 	_ = tail.Wait() // it says that it was killed
 	for range 2 {
