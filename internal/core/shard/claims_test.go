@@ -146,6 +146,16 @@ func (e *estate) age(d time.Duration, forgetting []*rig) {
 	e.pass(time.Second)
 }
 
+// restore takes the home back to an image, and imports the keys' holder.
+func (e *estate) restore(backup []byte) {
+	e.home.state = New(frame.Default(), &e.home.readings, &e.home.verdicts)
+	e.home.must(e.home.state.Read(bytes.NewReader(backup)))
+	e.home.state.Reopen()
+	e.home.must(Restoring{e.home.state}.RepeatErasures(e.records))
+	e.outage(time.Hour)
+	e.register()
+}
+
 // check has a second pass search all that is left, and holds what it gives against the model.
 func (e *estate) check() {
 	e.pass(timing.HoldAtMost)
@@ -249,12 +259,7 @@ func TestAnErasureThatARestoreRepeatsEndsWhereTheKeysPassedOn(t *testing.T) {
 		e.pass(time.Hour)
 		e.eraseMeter(e.holders[0])
 
-		e.home.state = New(frame.Default(), &e.home.readings, &e.home.verdicts)
-		e.home.must(e.home.state.Read(bytes.NewReader(backup)))
-		e.home.state.Reopen()
-		e.home.must(Restoring{e.home.state}.RepeatErasures(e.records))
-		e.outage(time.Hour)
-		e.register()
+		e.restore(backup)
 		for _, f := range e.sent {
 			e.arrive(f, e.home, true)
 		}
