@@ -264,7 +264,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [more-seeds-of-release-0.6](runs/more-seeds-of-release-0.6.md) | Further seeds of the whole-node simulation, and the cause of each failure. |
 | [upgrade-to-level-5](runs/upgrade-to-level-5.md) | The upgrade from 0.5, and every release's data. |
 | [thirty-minutes-with-faults](runs/thirty-minutes-with-faults.md) | A mixed fleet of 27 million meters, for half an hour. |
-| [load-after-an-import](runs/load-after-an-import.md) | Two runs meet no refusals while the index of 27 million senders is filled. |
+| [load-after-an-import](runs/load-after-an-import.md) | Five runs meet no refusals while the index of 27 million senders is filled. Release 0.5 meets them in two of three. |
 | [disaster-at-27-million](runs/disaster-at-27-million.md) | Every disk is lost, and no reading. |
 | [growth-on-twelve-machines](runs/growth-on-twelve-machines.md) | 270 million meters on separate machines. |
 | [late-verdicts-on-24-nodes](runs/late-verdicts-on-24-nodes.md) | Verdicts are on time at 240,000 packets a second, and only seem late behind a full link. |

@@ -30,4 +30,32 @@ The options were tried on a fake clock, with 150 real stations and the real cont
 **Tests.** `TestNewReportsAreNotHeldUpWhenAClusterOpens` fails without the fix, and `TestLateReportsCatchUpBesideFreshOnes` with the fixed 64.
 
 **Not shown.** A repeat with 27M meters, on seed 60701, opened about 235 s after the loss. A time limit that I had set too short ended it 239 s later, before the stations had caught up, so it gave no waits.
-A control on real nodes, with nothing heard in the outage's last 11 s, was lost in the same way. The surge and the peak were not measured again.
+A control on real nodes, with nothing heard in the outage's last 11 s, was lost in the same way.
+
+## The surge and the peak after the fix
+
+Commit 3f3d1d7e, which lacks the fix, and eb0e630d ran in turn on a fresh 32-core virtual machine. Other changes lie between them too. The fleet is half of the manual's, to save time, so the manual keeps its figures.
+
+    run="reweave sim run --profile lean --cores-per-node 4 --meters 4500000 --timeline 5s --second-passes 3s --seed 98101"
+    $run --scenario storm --duration 30s --rate 90000 --noise 0.25 --kill-at 10s
+    $run --scenario normal --duration 20s --rate 340000 --drain 40s
+
+| seeds 98101 to 98103 | 3f3d1d7e | eb0e630d |
+|---|---|---|
+| Surge: refused | 0, 0, 0 | 0, 0, 0 |
+| Receipt p99, ms | 294, 294, 368 | 250, 266, 286 |
+| Delivery p99, ms | 720, 685, 803 | 666, 678, 691 |
+| Failover, ms | 629, 783, 771 | 565, 521, 705 |
+| Recovered, % | 64.3, 64.4, 63.9 | 64.4, 64.4, 64.3 |
+| Peak: refused, millions of 20.1 | 1.9, 2.9, 3.0 | 1.1, 1.1, 0.9 |
+| Receipt p50, ms | 1,222, 1,216, 1,555 | 1,389, 1,325, 1,184 |
+| Receipt p99, s | 25.4, 29.3, 30.1 | 28.9, 30.3, 27.9 |
+| From the load's start until nothing was owed, s | 39.6, 44.5, 42.7 | 41.8, 43.2, 40.4 |
+| Recovered, % | 35.9, 34.1, 31.1 | 33.1, 33.8, 34.0 |
+| Never acknowledged | 0, 4,847, 719 | 4,770, 4,112, 0 |
+| Load late, p99, ms | 324, 13, 93 | 22, 16, 13 |
+
+Every audit was clean, and nothing measurably regressed. The peak has under half the refusals, and its other medians lie within the older commit's range. The host was short of CPU in that commit's third run.
+Most runs ended with second passes still owed, so the recovered shares leave those out.
+
+The reasons for refusals were not kept. By the load generator's code, the reports that were never acknowledged found their station's queue full, since it has no spool and no run reached `--drain`.
