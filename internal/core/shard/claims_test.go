@@ -146,16 +146,6 @@ func (e *estate) age(d time.Duration, forgetting []*rig) {
 	e.pass(time.Second)
 }
 
-// restore takes the home back to an image, and imports the keys' holder.
-func (e *estate) restore(backup []byte) {
-	e.home.state = New(frame.Default(), &e.home.readings, &e.home.verdicts)
-	e.home.must(e.home.state.Read(bytes.NewReader(backup)))
-	e.home.state.Reopen()
-	e.home.must(Restoring{e.home.state}.RepeatErasures(e.records))
-	e.outage(time.Hour)
-	e.register()
-}
-
 // check has a second pass search all that is left, and holds what it gives against the model.
 func (e *estate) check() {
 	e.pass(timing.HoldAtMost)
@@ -259,7 +249,12 @@ func TestAnErasureThatARestoreRepeatsEndsWhereTheKeysPassedOn(t *testing.T) {
 		e.pass(time.Hour)
 		e.eraseMeter(e.holders[0])
 
-		e.restore(backup)
+		e.home.state = New(frame.Default(), &e.home.readings, &e.home.verdicts)
+		e.home.must(e.home.state.Read(bytes.NewReader(backup)))
+		e.home.state.Reopen()
+		e.home.must(Restoring{e.home.state}.RepeatErasures(e.records))
+		e.outage(time.Hour)
+		e.register()
 		for _, f := range e.sent {
 			e.arrive(f, e.home, true)
 		}

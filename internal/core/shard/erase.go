@@ -58,7 +58,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 func withhold(l *lifecycle, e *control.Erase) *control.Result {
 	rest, addrs := withoutEarlier(l, e.GetDevEuis())
 	earlier, listed := maps.Clone(addrs), byTenancy(e.GetSessions())
-	lateErasure{l.parts}.note(e, listed, l.nowMs, l.clock-l.repeating)
+	lateErasure{l.parts}.note(e, listed, l.nowMs)
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)

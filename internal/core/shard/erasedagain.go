@@ -28,8 +28,6 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 	for ref := range refsWhere(&s.parts, func(eui uint64, _ bool) bool { return isErased(eui) }) {
 		rows[ref.DevEui] = append(rows[ref.DevEui], ref)
 	}
-	s.clock += time.Nanosecond // for the handovers that the backup lacks
-	defer func() { s.lifecycle.repeating = 0 }()
 	for _, record := range records {
 		var sessions control.SessionRefs
 		for _, eui := range record.DevEuis {
@@ -37,7 +35,6 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 		}
 		l := &s.lifecycle
 		s.clock, l.nowMs = s.clock+time.Nanosecond, record.UnixMs // a mark yields only to a later one
-		l.repeating += time.Nanosecond
 		if !s.sealed() {
 			ids := &control.ReadIDs{DevEuis: record.DevEuis, Bearers: record.DevEuis}
 			search := s.cold.Search(s.Range(), cold.Sought{SessionsOf: record.DevEuis, IDs: ids})

@@ -19,8 +19,7 @@ import (
 type lateErasure struct{ *parts }
 
 // note takes an erasure at some time of day. listed has its sessions.
-// A handover that only they tell of is put at unseenAt on the shard's clock, so that its mark yields to that of any heir's erasure.
-func (e lateErasure) note(erase *control.Erase, listed map[tenancy][]*control.SessionRef, nowMs int64, unseenAt time.Duration) {
+func (e lateErasure) note(erase *control.Erase, listed map[tenancy][]*control.SessionRef, nowMs int64) {
 	if !e.level.Has(levels.ErasureMarks) || e.sealed() {
 		return
 	}
@@ -28,11 +27,11 @@ func (e lateErasure) note(erase *control.Erase, listed map[tenancy][]*control.Se
 		unixMs := e.timeOf(erase, eui, nowMs)
 		e.cold.NoteErasure(eui, unixMs, e.clock)
 		for _, addr := range e.cold.Addresses(eui) {
-			e.markAddress(eui, addr, listed[tenancy{eui, addr}], unixMs, nowMs, unseenAt)
+			e.markAddress(eui, addr, listed[tenancy{eui, addr}], unixMs, nowMs)
 		}
 	}
 	for _, ref := range erase.GetSessions() {
-		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), listed[tenancyOf(ref)], e.timeOf(erase, ref.GetDevEui(), nowMs), nowMs, unseenAt)
+		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), listed[tenancyOf(ref)], e.timeOf(erase, ref.GetDevEui(), nowMs), nowMs)
 	}
 }
 
@@ -46,15 +45,12 @@ func (e lateErasure) timeOf(erase *control.Erase, eui uint64, nowMs int64) (unix
 }
 
 // markAddress marks each of a meter's keys there, or just the address if none is known.
-func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, listed []*control.SessionRef, unixMs, nowMs int64, unseenAt time.Duration) {
+func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, listed []*control.SessionRef, unixMs, nowMs int64) {
 	notAfter := func(passedMs int64) int64 { return min(unixMs, cmp.Or(passedMs, unixMs)) }
 	handover, _ := claims(e).endAt(eui, addr, listed)
 	unixMs = notAfter(handover.GetUnixMs())
-	at := e.clock
 	for _, ref := range listed { // an erasure's record knows of a handover that the backup lacks
-		if passedMs := notAfter(ref.GetHandover().GetUnixMs()); passedMs < unixMs {
-			unixMs, at = passedMs, unseenAt
-		}
+		unixMs = notAfter(ref.GetHandover().GetUnixMs())
 	}
 	var marks []erased.Mark
 	add := func(keyPrint uint64, next uint32, unixMs int64, clock time.Duration) {
@@ -62,7 +58,7 @@ func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, listed []*contr
 	}
 	for _, keys := range e.cold.Keys(addr) {
 		if keys.Meter.DevEui == eui {
-			add(pairOf(keys.Meter).Print, keys.Meter.NextFcnt, unixMs, at)
+			add(pairOf(keys.Meter).Print, keys.Meter.NextFcnt, unixMs, e.clock)
 		}
 	}
 	for _, r := range slices.Sorted(e.sessions.Find(addr)) {
@@ -73,11 +69,11 @@ func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, listed []*contr
 			// The shard's clock misses outages, so it only bounds a time of day that was ahead, or is not known.
 			add(sessions.PrintOf(m), m.Next(), min(notAfter(sessions.PassedOnAt(m)), nowMs-(e.clock-until).Milliseconds()), until)
 		default:
-			add(sessions.PrintOf(m), m.Next(), unixMs, at)
+			add(sessions.PrintOf(m), m.Next(), unixMs, e.clock)
 		}
 	}
 	if marks == nil {
-		add(0, 0, unixMs, at)
+		add(0, 0, unixMs, e.clock)
 	}
 	for _, mark := range marks {
 		e.marks.Add(mark)

@@ -18,8 +18,6 @@ type lifecycle struct {
 	archive sessions.Archive
 	// nowMs is the time of the command that is running, or 0 if it has none.
 	nowMs int64
-	// repeating is how far a restore has moved the clock to keep the erasures that it repeats in order, and otherwise 0.
-	repeating time.Duration
 	// restarted has the superseded sessions that the running put has made current.
 	restarted map[table.Row]bool
 	// lastNew is the id of the last new session that it has added.

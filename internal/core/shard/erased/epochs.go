@@ -35,11 +35,7 @@ func (es Epochs) Beginning(epoch record.Epoch, now Ends, clock time.Duration) *L
 	if epoch <= es.Now() {
 		return es.l
 	}
-	l := es.l
-	if epoch > es.Now()+1 { // its reports keep their own epoch, since they may precede the erasures that it skips
-		l = l.With([]uint64{nobody}, nil, now, clock, es.Now())
-	}
-	return l.With([]uint64{nobody}, nil, now, clock, epoch-1)
+	return es.l.With([]uint64{nobody}, nil, now, clock, epoch-1)
 }
 
 // SpansHandover reports whether a recent handover has yet to end an epoch. A meter's erasure does not stand in for that, since a repeat moves it.
