@@ -91,43 +91,10 @@ type family struct {
 	lastID  leader.RequestID
 	stored  map[uint64]bool   // the reports that were acknowledged
 	results []*control.Result // of the commands on meters
-	erasing map[leader.RequestID]*relayedErasure
-}
-
-// relayedErasure has two rounds, as the registry's has, since only a session's owner knows of it and whether its keys have passed on.
-type relayedErasure struct {
-	erase   *control.Erase
-	found   []*control.SessionRef
-	awaited int
-}
-
-func (e *relayedErasure) of(refs []*control.SessionRef, leaveOut func(*control.SessionRef) bool) request {
-	erase := proto.CloneOf(e.erase)
-	erase.Sessions = slices.DeleteFunc(slices.Clone(refs), leaveOut)
-	return request{command: &control.Command{Op: &control.Command_Erase{Erase: erase}}}
-}
-
-func (e *relayedErasure) askOwners(f *family) {
-	for _, m := range f.live() {
-		f.lastID++
-		f.erasing[f.lastID] = e
-		e.awaited++
-		m.serve(f.lastID, e.of(e.erase.Sessions, func(ref *control.SessionRef) bool { return f.owner(uint64(tenancyOf(ref).addr.NwkAddr())) != m }))
-	}
-}
-
-func (e *relayedErasure) hear(f *family, result *control.Result) {
-	e.found = append(e.found, result.GetRefs()...)
-	if e.awaited--; e.awaited > 0 {
-		return
-	}
-	for _, m := range f.members { // only a sealed shard takes another's word for a handover
-		m.serve(leader.Nobody, e.of(e.found, func(ref *control.SessionRef) bool { return ref.Handover.GetEpoch() != 0 && m.children == nil }))
-	}
 }
 
 func newFamily(t testing.TB, seed uint64, limits Limits) *family {
-	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}, erasing: map[leader.RequestID]*relayedErasure{}}
+	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}}
 	r := (&rig{t: t, limits: limits, ample: true, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start()
 	f.add(r, codec.Range{Of: 1}, rand.New(rand.NewPCG(seed, 1)), new(follower).reset(limits), new(follower).reset(limits))
 	return f
@@ -165,10 +132,6 @@ func (f *family) route(r request) {
 		if f.owner(key).serve(f.lastID, r) {
 			f.asked[f.lastID] = r
 		}
-		return
-	}
-	if erase := r.command.GetErase(); erase != nil {
-		(&relayedErasure{erase: erase}).askOwners(f)
 		return
 	}
 	for _, m := range f.members {
@@ -223,8 +186,6 @@ func (f *family) hearAnswers(m *member) {
 	for len(m.answers) > 0 {
 		a := pop(&m.answers)
 		switch r := f.asked[a.To]; {
-		case f.erasing[a.To] != nil:
-			f.erasing[a.To].hear(f, a.Result)
 		case a.Moved || a.Result == Moved || a.Result == sessions.Stale:
 			f.route(r)
 		case r.report != nil && len(a.Refused) == 0:
