@@ -31,7 +31,6 @@ I also thought of letting a second pass read the reports that are withheld by ad
 
 A range has 4 million epochs, and 512 eras have one. Beyond either, a shard catches up with its node's others as it did before. After a loss or a restore, a repaired frame's entry is three or four bytes longer.
 The lag had hidden a leak. An emptied shard knew of no erasure, so it flagged no backlog, and a report from before an erasure with a damaged address gave its reading once the shard had caught up. A shard that skips an epoch now flags as if it had just had an erasure.
-The epoch's beginning is listed as an erasure of nobody, so after every restore a program of release 0.3 was refused as if a meter had been erased. `formats.TestAHolderThatBeganAfterTheStoredBackupResumes` showed that. Any handover had done the same, and now only a meter's erasure counts.
 A held copy's epoch now goes by its number and not its time, since the first reports can share an entry with the epoch's beginning.
 
 **Suspended passes.** Refusing a result that was begun too long ago does not work. The report's shard and the keys' shard have no clock in common, and a result that is suspended on its way has already stated its wait. Only the epoch stays true.

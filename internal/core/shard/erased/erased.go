@@ -138,9 +138,6 @@ func (l *List) sharing() *List {
 // Len returns how many erasures there are.
 func (l *List) Len() int { return len(l.erasures) }
 
-// AnyMeter reports whether one of them does more than end an epoch.
-func (l *List) AnyMeter() bool { return len(l.indexed().lastAt) > 0 }
-
 // Meters returns the EUIs, some perhaps twice.
 func (l *List) Meters() []uint64 {
 	euis := make([]uint64, len(l.erasures))
