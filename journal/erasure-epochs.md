@@ -87,5 +87,3 @@ The property test as it was before handovers passed 3,000 runs on the new code.
 - An erasure still withholds the heir's unexplained reports in a sealed shard, which has no sessions to tell of the handover, and once the handover's entry is forgotten. Its mark is also dated back to the handover by the shard's clock, so after an outage it covers some of the heir's backlog. The expected failure shows that last case.
 - Another call can end an epoch in the report's shard before a handover, and in the keys' shard after it or in the same entry. `Date` then puts the former meter's report after the handover. An erasure could always be that other call, and now a handover or a shard's catching up can too. This was shown on the shard's rig only. The keys' shard would have to store which end of an epoch is the handover's own, which needs a new format.
 - A shard that begins again is in the first epoch until its second look at the others, and a test confirms that a returning meter loses a repair from that time. A second pass no longer makes up for it, now that stored reports keep their epoch. Joining at once would not help a node with no other replica. The accepted loss would have to bring the epoch along, which was not built.
-
-[A later mend](bugs/erasure-takes-heirs-reports.md) ended the third and the last of these, and most of the second.

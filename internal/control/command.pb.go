@@ -1212,9 +1212,7 @@ type SessionRef struct {
 	// configure, from the fifth level on: those of an earlier session, which this one's readings may disprove.
 	Arrears *api.Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	// inherit_trouble: that of the session before it. supersede and trouble_passed: its own, as its successor has it.
-	Trouble *api.MeterTrouble `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	// erase and its result, from the fifth level on: all of its meter's keys at the address have passed to other meters.
-	Handover      *Handover `protobuf:"bytes,40,opt,name=handover,proto3" json:"handover,omitempty"`
+	Trouble       *api.MeterTrouble `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,68 +1317,6 @@ func (x *SessionRef) GetTrouble() *api.MeterTrouble {
 	return nil
 }
 
-func (x *SessionRef) GetHandover() *Handover {
-	if x != nil {
-		return x.Handover
-	}
-	return nil
-}
-
-// Handover says when keys passed on, to a shard that has no row to tell it: a sealed one, or one from an earlier backup.
-type Handover struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A record.Epoch that ended afterwards, or 0 if none has.
-	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It is 0 if it is not known.
-	UnixMs        int64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Handover) Reset() {
-	*x = Handover{}
-	mi := &file_command_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Handover) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Handover) ProtoMessage() {}
-
-func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
-func (*Handover) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Handover) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Handover) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
 type SessionRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
@@ -1394,7 +1330,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1342,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1355,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -1454,7 +1390,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1402,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1415,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Census) GetHome() *api.HashRange {
@@ -1508,7 +1444,7 @@ type Regain struct {
 
 func (x *Regain) Reset() {
 	*x = Regain{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1456,7 @@ func (x *Regain) String() string {
 func (*Regain) ProtoMessage() {}
 
 func (x *Regain) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1469,7 @@ func (x *Regain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Regain.ProtoReflect.Descriptor instead.
 func (*Regain) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Regain) GetRefs() []*SessionRef {
@@ -1581,7 +1517,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1529,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1542,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -1703,7 +1639,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1651,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1664,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configure) GetChanges() []*SettingsChange {
@@ -1756,7 +1692,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1704,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1717,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettingsChange) GetRef() *SessionRef {
@@ -1847,7 +1783,7 @@ type ExternalID struct {
 
 func (x *ExternalID) Reset() {
 	*x = ExternalID{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1795,7 @@ func (x *ExternalID) String() string {
 func (*ExternalID) ProtoMessage() {}
 
 func (x *ExternalID) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1808,7 @@ func (x *ExternalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalID.ProtoReflect.Descriptor instead.
 func (*ExternalID) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExternalID) GetDevEui() uint64 {
@@ -1916,7 +1852,7 @@ type ReadIDs struct {
 
 func (x *ReadIDs) Reset() {
 	*x = ReadIDs{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1864,7 @@ func (x *ReadIDs) String() string {
 func (*ReadIDs) ProtoMessage() {}
 
 func (x *ReadIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +1877,7 @@ func (x *ReadIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIDs.ProtoReflect.Descriptor instead.
 func (*ReadIDs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadIDs) GetDevEuis() []uint64 {
@@ -1976,7 +1912,7 @@ type WriteIDs struct {
 
 func (x *WriteIDs) Reset() {
 	*x = WriteIDs{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +1924,7 @@ func (x *WriteIDs) String() string {
 func (*WriteIDs) ProtoMessage() {}
 
 func (x *WriteIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +1937,7 @@ func (x *WriteIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteIDs.ProtoReflect.Descriptor instead.
 func (*WriteIDs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteIDs) GetIds() []*ExternalID {
@@ -2038,7 +1974,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +1986,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +1999,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -2113,7 +2049,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2061,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2074,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -2194,7 +2130,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2142,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2155,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -2255,7 +2191,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2203,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2216,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -2339,7 +2275,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2287,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2300,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -2400,7 +2336,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2348,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2361,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recall) GetBatches() uint64 {
@@ -2463,7 +2399,7 @@ type ColdKeys struct {
 
 func (x *ColdKeys) Reset() {
 	*x = ColdKeys{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2411,7 @@ func (x *ColdKeys) String() string {
 func (*ColdKeys) ProtoMessage() {}
 
 func (x *ColdKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2424,7 @@ func (x *ColdKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
 func (*ColdKeys) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ColdKeys) GetMeter() *api.Meter {
@@ -2578,7 +2514,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2526,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2539,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2652,7 +2588,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2600,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2613,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2706,7 +2642,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2654,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2667,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Position) GetName() string {
@@ -2771,7 +2707,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2719,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2732,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Claim) GetName() string {
@@ -2845,7 +2781,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2793,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2806,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Release) GetName() string {
@@ -2908,7 +2844,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2856,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2869,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Advance) GetName() string {
@@ -2981,7 +2917,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +2929,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +2942,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Settle) GetName() string {
@@ -3085,7 +3021,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3033,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3046,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -3333,7 +3269,7 @@ type LateAnswers struct {
 
 func (x *LateAnswers) Reset() {
 	*x = LateAnswers{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3281,7 @@ func (x *LateAnswers) String() string {
 func (*LateAnswers) ProtoMessage() {}
 
 func (x *LateAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3294,7 @@ func (x *LateAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
 func (*LateAnswers) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LateAnswers) GetAnswers() []*LateAnswer {
@@ -3378,7 +3314,7 @@ type LateAnswer struct {
 
 func (x *LateAnswer) Reset() {
 	*x = LateAnswer{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3326,7 @@ func (x *LateAnswer) String() string {
 func (*LateAnswer) ProtoMessage() {}
 
 func (x *LateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3339,7 @@ func (x *LateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
 func (*LateAnswer) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LateAnswer) GetStation() uint64 {
@@ -3503,7 +3439,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb0\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -3515,11 +3451,7 @@ const file_command_proto_rawDesc = "" +
 	"\tcontested\x18\x1e \x01(\bR\tcontested\x12\x16\n" +
 	"\x06beside\x18\x1f \x01(\aR\x06beside\x12-\n" +
 	"\aarrears\x18\x14 \x01(\v2\x13.reweave.v1.ArrearsR\aarrears\x122\n" +
-	"\atrouble\x18\x15 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x128\n" +
-	"\bhandover\x18( \x01(\v2\x1c.reweave.control.v1.HandoverR\bhandover\"9\n" +
-	"\bHandover\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\x84\x01\n" +
+	"\atrouble\x18\x15 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"\x84\x01\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
 	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\x12\x1c\n" +
@@ -3708,7 +3640,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -3717,131 +3649,129 @@ var file_command_proto_goTypes = []any{
 	(*Lengths)(nil),            // 4: reweave.control.v1.Lengths
 	(*Ticket)(nil),             // 5: reweave.control.v1.Ticket
 	(*SessionRef)(nil),         // 6: reweave.control.v1.SessionRef
-	(*Handover)(nil),           // 7: reweave.control.v1.Handover
-	(*SessionRefs)(nil),        // 8: reweave.control.v1.SessionRefs
-	(*Census)(nil),             // 9: reweave.control.v1.Census
-	(*Regain)(nil),             // 10: reweave.control.v1.Regain
-	(*Put)(nil),                // 11: reweave.control.v1.Put
-	(*Configure)(nil),          // 12: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 13: reweave.control.v1.SettingsChange
-	(*ExternalID)(nil),         // 14: reweave.control.v1.ExternalID
-	(*ReadIDs)(nil),            // 15: reweave.control.v1.ReadIDs
-	(*WriteIDs)(nil),           // 16: reweave.control.v1.WriteIDs
-	(*AppKeyChange)(nil),       // 17: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 18: reweave.control.v1.Erase
-	(*Aged)(nil),               // 19: reweave.control.v1.Aged
-	(*Rows)(nil),               // 20: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 21: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 22: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 23: reweave.control.v1.ColdKeys
-	(*Former)(nil),             // 24: reweave.control.v1.Former
-	(*Meters)(nil),             // 25: reweave.control.v1.Meters
-	(*Position)(nil),           // 26: reweave.control.v1.Position
-	(*Claim)(nil),              // 27: reweave.control.v1.Claim
-	(*Release)(nil),            // 28: reweave.control.v1.Release
-	(*Advance)(nil),            // 29: reweave.control.v1.Advance
-	(*Settle)(nil),             // 30: reweave.control.v1.Settle
-	(*Result)(nil),             // 31: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 32: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 33: reweave.control.v1.LateAnswer
-	nil,                        // 34: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 35: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 36: reweave.v1.Node
-	(*api.HashRange)(nil),      // 37: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 38: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 39: reweave.v1.MeterTrouble
-	(*api.Meter)(nil),          // 40: reweave.v1.Meter
-	(*api.Silence)(nil),        // 41: reweave.v1.Silence
-	(api.Profile)(0),           // 42: reweave.v1.Profile
-	(*api.Span)(nil),           // 43: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 44: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 45: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 46: reweave.v1.KeyConflict
+	(*SessionRefs)(nil),        // 7: reweave.control.v1.SessionRefs
+	(*Census)(nil),             // 8: reweave.control.v1.Census
+	(*Regain)(nil),             // 9: reweave.control.v1.Regain
+	(*Put)(nil),                // 10: reweave.control.v1.Put
+	(*Configure)(nil),          // 11: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 12: reweave.control.v1.SettingsChange
+	(*ExternalID)(nil),         // 13: reweave.control.v1.ExternalID
+	(*ReadIDs)(nil),            // 14: reweave.control.v1.ReadIDs
+	(*WriteIDs)(nil),           // 15: reweave.control.v1.WriteIDs
+	(*AppKeyChange)(nil),       // 16: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 17: reweave.control.v1.Erase
+	(*Aged)(nil),               // 18: reweave.control.v1.Aged
+	(*Rows)(nil),               // 19: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 20: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 21: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 22: reweave.control.v1.ColdKeys
+	(*Former)(nil),             // 23: reweave.control.v1.Former
+	(*Meters)(nil),             // 24: reweave.control.v1.Meters
+	(*Position)(nil),           // 25: reweave.control.v1.Position
+	(*Claim)(nil),              // 26: reweave.control.v1.Claim
+	(*Release)(nil),            // 27: reweave.control.v1.Release
+	(*Advance)(nil),            // 28: reweave.control.v1.Advance
+	(*Settle)(nil),             // 29: reweave.control.v1.Settle
+	(*Result)(nil),             // 30: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 31: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 32: reweave.control.v1.LateAnswer
+	nil,                        // 33: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 34: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 35: reweave.v1.Node
+	(*api.HashRange)(nil),      // 36: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 37: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 38: reweave.v1.MeterTrouble
+	(*api.Meter)(nil),          // 39: reweave.v1.Meter
+	(*api.Silence)(nil),        // 40: reweave.v1.Silence
+	(api.Profile)(0),           // 41: reweave.v1.Profile
+	(*api.Span)(nil),           // 42: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 43: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 44: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 45: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	8,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	25, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	25, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	8,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	8,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	8,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	10, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
-	9,  // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
-	11, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	8,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	8,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	8,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	12, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	8,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	8,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	8,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	20, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	22, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	8,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
-	8,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
-	8,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
-	8,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	25, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	8,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
-	8,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
-	15, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
-	16, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	32, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	26, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	27, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	29, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	30, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	28, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	18, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	24, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	24, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	9,  // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	8,  // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	10, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	7,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	7,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	7,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	11, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	7,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	7,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	19, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	21, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	7,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
+	7,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	7,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	7,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	24, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	7,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	7,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	14, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	15, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	31, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	25, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	26, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	28, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	29, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	27, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	17, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
 	3,  // 34: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	19, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	35, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	36, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	18, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	34, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	35, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	4,  // 38: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	2,  // 39: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
 	5,  // 40: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	21, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	37, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	34, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	38, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	39, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	7,  // 46: reweave.control.v1.SessionRef.handover:type_name -> reweave.control.v1.Handover
-	6,  // 47: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	37, // 48: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	6,  // 49: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	40, // 50: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	41, // 51: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	38, // 52: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	39, // 53: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	13, // 54: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 55: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	40, // 56: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	14, // 57: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	14, // 58: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	14, // 59: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	6,  // 60: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 61: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	40, // 62: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	42, // 63: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	6,  // 64: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	43, // 65: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 66: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 67: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	44, // 68: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	43, // 69: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	45, // 70: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	46, // 71: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 72: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 73: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	17, // 74: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	24, // 75: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	14, // 76: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	33, // 77: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	20, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	36, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	33, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	37, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	38, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	6,  // 46: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	36, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	6,  // 48: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	39, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	40, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	37, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	38, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	12, // 53: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 54: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	39, // 55: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	13, // 56: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	13, // 57: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	13, // 58: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	6,  // 59: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 60: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	39, // 61: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	41, // 62: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	6,  // 63: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	42, // 64: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 65: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 66: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	43, // 67: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	42, // 68: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	44, // 69: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	45, // 70: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 71: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 72: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	16, // 73: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	23, // 74: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	13, // 75: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	32, // 76: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3898,19 +3828,19 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[22].OneofWrappers = []any{
+	file_command_proto_msgTypes[21].OneofWrappers = []any{
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
+	file_command_proto_msgTypes[24].OneofWrappers = []any{}
 	file_command_proto_msgTypes[25].OneofWrappers = []any{}
-	file_command_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -92,14 +92,11 @@ func (s Shards) Everywhere(ctx context.Context, command *Command) ([]*Result, er
 	return s.InEach(ctx, func(int) *Command { return command })
 }
 
-// InEach is Everywhere with a command of its own for each shard, or nil to leave one out. A child that the map lacks
+// InEach is Everywhere with a command of its own for each shard. A child that the map lacks
 // inherits what its parent did before it was sealed. If the parent says that it was too late for that, the error is Moved.
 func (s Shards) InEach(ctx context.Context, build func(shard int) *Command) ([]*Result, error) {
 	return s.each(func(number int) (*Result, error) {
 		command := build(number)
-		if command == nil {
-			return nil, nil
-		}
 		result, err := s.Execute(ctx, number, command)
 		if len(result.GetChildren()) > 0 && !s.Map.Sealed(number) {
 			return nil, Moved(command)

@@ -48,7 +48,7 @@ func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*co
 	if err != nil {
 		return nil, err
 	}
-	return g.Shards.Everywhere(ctx, eraseCommand(euis, nil, epoch, atMs))
+	return g.eraseInEach(ctx, euis, nil, epoch, atMs)
 }
 
 // allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
@@ -89,43 +89,17 @@ func (g Registry) withhold(ctx context.Context, euis []uint64, reserved []*contr
 	if err != nil {
 		return err
 	}
-	eraseWhere := func(sealed bool) ([]*control.Result, error) {
-		return g.Shards.InEach(ctx, func(number int) *control.Command {
-			if g.Shards.Map.Sealed(number) != sealed {
-				return nil
-			}
-			return eraseCommand(euis, byShard[number], epoch, atMs)
-		})
-	}
-	live, err := eraseWhere(false) // they go first, since only their rows tell which keys have passed on
-	if err != nil {
-		return err
-	}
-	noteHandovers(byShard, allRefs(live))
-	sealed, err := eraseWhere(true)
+	results, err := g.eraseInEach(ctx, euis, byShard, epoch, atMs)
 	if err == nil && g.OnErased != nil {
-		g.OnErased(allRefs(slices.Concat(live, sealed)), epoch)
+		g.OnErased(allRefs(results), epoch)
 	}
 	return err
 }
 
-// noteHandovers gives some sessions what the results for their meters and addresses say.
-func noteHandovers(byShard map[int][]*control.SessionRef, results []*control.SessionRef) {
-	handovers := map[[2]uint64]*control.Handover{}
-	for _, ref := range results {
-		if ref.Handover != nil {
-			handovers[[2]uint64{ref.DevEui, uint64(ref.DevAddr)}] = ref.Handover
-		}
-	}
-	for _, refs := range byShard {
-		for _, ref := range refs {
-			ref.Handover = handovers[[2]uint64{ref.DevEui, uint64(ref.DevAddr)}]
-		}
-	}
-}
-
-func eraseCommand(euis []uint64, listed []*control.SessionRef, epoch uint32, atMs int64) *control.Command {
-	return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: listed, AtUnixMs: atMs, Epoch: epoch}}}
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
+	return g.Shards.InEach(ctx, func(number int) *control.Command {
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs, Epoch: epoch}}}
+	})
 }
 
 // dateHandovers ends the epoch in every shard, if any of some results tells of a handover of keys. Any shard may get the new

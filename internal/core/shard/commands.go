@@ -84,7 +84,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_BeginEpoch:
 		if l.level.Has(levels.ErasureEpochs) {
-			return beginEpoch(l.parts, record.Epoch(op.BeginEpoch))
+			l.erased = l.erased.Epochs().Beginning(record.Epoch(op.BeginEpoch), l.ends(), l.clock)
+			l.resolveErasures()
+			return &control.Result{}
 		}
 	case *control.Command_End:
 		return askingForEpoch(l.parts, op.End.GetRefs(), l.end(op.End))

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -33,7 +34,7 @@ func (p *parts) ends() erased.Ends {
 // withoutEarlier makes room for an erasure, since a repeat takes the place of its meter's earlier one.
 func withoutEarlier(l *lifecycle, euis []uint64) (rest *erased.List, addrs map[uint64][]frame.DevAddr) {
 	if l.level.Has(levels.WholeErasures) {
-		return l.erased.Without(euis, l.clock)
+		return l.erased.Without(euis)
 	}
 	return l.erased, map[uint64][]frame.DevAddr{}
 }
@@ -57,8 +58,8 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 // It returns their addresses, which the shards that it was split from need too.
 func withhold(l *lifecycle, e *control.Erase) *control.Result {
 	rest, addrs := withoutEarlier(l, e.GetDevEuis())
-	earlier, listed := maps.Clone(addrs), byTenancy(e.GetSessions())
-	lateErasure{l.parts}.note(e, listed, l.nowMs)
+	earlier := maps.Clone(addrs)
+	lateErasure{l.parts}.note(e, l.nowMs)
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)
@@ -85,11 +86,11 @@ func withhold(l *lifecycle, e *control.Erase) *control.Result {
 	}
 	for _, ref := range result.Refs { // the later reports at an address that it has handed over are the heir's
 		eui, addr := ref.DevEui, frame.DevAddr(ref.DevAddr)
-		handover, until := claims{l.parts}.endAt(eui, addr, listed[tenancyOf(ref)])
-		if handover == nil || slices.Contains(earlier[eui], addr) && l.erased.HasSince(eui, until+1) { // a repeat never covers less
+		until := claimToAddress(l.parts, eui, addr)
+		if until == sessions.StillClaimed || slices.Contains(earlier[eui], addr) && l.erased.HasSince(eui, until+1) { // a repeat never covers less
 			continue
 		}
-		if ref.Handover = handover; rest.Epochs().CoverUntil(addr, record.Epoch(handover.Epoch)) {
+		if rest.Epochs().CoverUntil(addr, until) {
 			addrs[eui] = slices.DeleteFunc(addrs[eui], func(a frame.DevAddr) bool { return a == addr })
 		}
 	}
@@ -99,17 +100,30 @@ func withhold(l *lifecycle, e *control.Erase) *control.Result {
 	return result
 }
 
-func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }
-
-// beginEpoch takes a shard that skips an epoch to have missed an erasure. Its leader must then flag the backlogs, for the other shards' marks.
-func beginEpoch(p *parts, epoch record.Epoch) *control.Result {
-	if epoch > epochNow(p)+1 && !p.sealed() {
-		p.cold.NoteUnknownErasure(p.clock)
+// claimToAddress returns when the last of a meter's sessions at an address passed to another meter, or StillClaimed unless all are known to have.
+func claimToAddress(p *parts, eui uint64, addr frame.DevAddr) time.Duration {
+	var claims []time.Duration
+	for r := range p.sessions.Find(addr) {
+		if m := p.sessions.At(r); m.EUI() == eui {
+			until, has := sessions.ClaimOf(m)
+			if !has || m.Live() {
+				return sessions.StillClaimed
+			}
+			claims = append(claims, until)
+		}
 	}
-	p.erased = p.erased.Epochs().Beginning(epoch, p.ends(), p.clock)
-	p.resolveErasures()
-	return &control.Result{}
+	for _, keys := range p.cold.Keys(addr) {
+		if keys.Meter.DevEui == eui {
+			return sessions.StillClaimed
+		}
+	}
+	if claims == nil {
+		return sessions.StillClaimed
+	}
+	return slices.Max(claims)
 }
+
+func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }
 
 // askingForEpoch has the result of a command that can hand keys over name the shard's epoch, if that must be ended.
 // It goes by the rows at the addresses that the command names, so that the repeat of a call which failed halfway is asked too, and no other call waits for it.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -42,8 +41,7 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 				return err
 			}
 			search.RecallInto(s.cold, s.clock)
-			passedOn := slices.DeleteFunc(slices.Clone(record.Addresses), func(ref *control.SessionRef) bool { return ref.Handover == nil })
-			withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch, Sessions: passedOn}) // it marks the cold keys
+			withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch})
 			s.directory.List(record.DevEuis, true)
 			l.end(&sessions)
 			chill{l}.destroyKeys(&control.Meters{DevEuis: record.DevEuis})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -18,7 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/store/numbering"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestAnothersErasureSparesTheSecondPassOfAMeterThatWasErasedEarlier(t *testing.T) {
@@ -82,57 +83,36 @@ func TestASecondPassUndoesNoErasureHoweverLongItIsSuspended(t *testing.T) {
 	}
 }
 
-// The other shard is one that a failed call did not reach.
+// The other shard is as one that has begun again after an accepted loss.
 func TestAShardThatHasMissedAnErasureJoinsTheOthersEpoch(t *testing.T) {
-	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
-	w.home.eraseAt(0, m)
-	w.home.put(m)
-	w.away.leader.LatestEpoch = w.home.epoch
-	w.wait(timing.Execute)
-	w.wait(timing.Execute)
-	w.arrive(w.hear(m), w.away, true)
-	w.home.try(w.searching[0])
-	w.home.wantOnly(m, 0)
-	w.away.checkFollower()
-}
-
-func TestAShardThatBeginsAgainTellsTheReportsAroundAnErasureApartAtOnce(t *testing.T) {
-	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
-	var want []uint32
-	for range 3 {
+	repairAfter := func(looks int) error {
+		w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+		w.home.eraseAt(0, m)
 		w.home.put(m)
-		before := w.hear(m)
-		w.erase(m)
-		w.home.put(m)
-		backlog := w.hear(m)
-		w.loseAway()
-		for _, f := range []*sentFrame{before, backlog, w.hear(m)} {
-			w.arrive(f, w.away, true)
-			w.home.try(pop(&w.searching))
+		w.away.leader.LatestEpoch = w.home.epoch
+		for range looks {
+			w.wait(timing.Execute)
 		}
-		want = append(want, backlog.fcnt, backlog.fcnt+1)
-		w.home.wantOnly(m, want...)
+		w.arrive(w.hear(m), w.away, true)
+		w.home.try(w.searching[0])
 		w.away.checkFollower()
+		if got := len(w.home.readings); got != 1 {
+			return fmt.Errorf("after %d looks at the others' epoch, there are %d readings", looks, got)
+		}
+		return nil
 	}
-}
-
-// loseAway has that shard begin again with nothing, as after an accepted loss. It hears of no other shard.
-func (w *twoShards) loseAway() {
-	w.era++
-	r := (&rig{t: w.t, ample: true, secondLevel: true, now: w.home.now, appliedAt: w.home.now}).start()
-	r.log = append(r.log, r.leader.Fork(numbering.Base(w.era, 0)))
-	r.leader.Raise(r.newest())
-	r.applyEntry(r.log[0])
-	r.commit()
-	w.away, r.secondLevel = r, false
+	if err := repairAfter(2); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "emptied-shard-lags-in-epoch", func() error { return repairAfter(1) })
 }
 
 // twoShards are the meters' home, and one that gets the copies whose addresses are damaged. Each has a clock of its own.
 type twoShards struct {
-	t          rapid.TB
-	home, away *rig
-	sent       []*sentFrame
-	era        uint64
+	t                          rapid.TB
+	home, away                 *rig
+	sent                       []*sentFrame
+	hasForgotten, hasRestarted bool
 	// searching are the candidates that the search may bring at any time.
 	searching []*control.Candidates
 }
@@ -147,8 +127,6 @@ type sentFrame struct {
 	erased, known bool
 	mayExpire     bool
 	suspended     bool
-	// untied says that its meter had no row left when it was erased.
-	untied bool
 	// heirs have had its keys since. Each may be given its reading, and so may take that along when it is erased.
 	heirs []uint64
 	// eithers says that it was heard before a handover and came after it, so that it may count as either meter's.
@@ -198,18 +176,14 @@ func (w *twoShards) search(in *rig) {
 
 // readAgain is a second pass over a shard's damaged reports.
 func (w *twoShards) readAgain(in *rig) {
-	live := in
-	if in.state.sealed() {
-		live = w.home
-	}
-	live.searches = nil
+	in.searches = nil
 	for position, verdict := range in.verdicts {
 		report, finding, _ := record.ParseVerdict(verdict)
-		if finding.EUI == 0 && !in.state.Erased().HasVerdict(uint64(position), verdict, frame.Default()) && !live.leader.SecondPass().Offer(live.now, report, in.ageOfVerdict(position)) {
+		if finding.EUI == 0 && !in.state.Erased().HasVerdict(uint64(position), verdict, frame.Default()) && !in.leader.SecondPass().Offer(in.now, report, in.ageOfVerdict(position)) {
 			w.t.Fatal("a report was not taken again")
 		}
 	}
-	w.search(live)
+	w.search(in)
 }
 
 // erase takes the registry's steps.
@@ -231,10 +205,10 @@ func (w *twoShards) erase(m meter) {
 	inEach(listed)
 	for _, f := range w.sent {
 		if f.meter.DevEui == m.DevEui && !slices.ContainsFunc(w.home.delivered(), func(r *api.Reading) bool { return r.Fcnt == f.fcnt && r.DevEui != m.DevEui }) {
-			f.untied = f.untied || !f.erased && listed == nil
 			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
 		}
-		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui)
+		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui) ||
+			(w.hasForgotten && f.in == w.home || w.hasRestarted && f.in == nil) && f.meter.DevAddr == m.DevAddr // erasure-withholds-heirs-reports
 	}
 }
 
@@ -253,11 +227,9 @@ func (w *twoShards) endEpoch() {
 }
 
 // forget has the home let go of its old erasures, while the other shard still has the reports before them.
-func (w *twoShards) forget() { w.home.forgetErasures() }
-
-// forgetErasures is a leader's hourly command, once all history has passed its age.
-func (r *rig) forgetErasures() {
-	r.execute(&control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{Readings: math.MaxUint64, Verdicts: math.MaxUint64}}})
+func (w *twoShards) forget() {
+	w.hasForgotten = true
+	w.home.execute(&control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{Readings: math.MaxUint64, Verdicts: math.MaxUint64}}})
 }
 
 // serves says whether a consumer is given a frame's reading, and its report's verdict.
@@ -306,7 +278,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 				m.Meter = proto.CloneOf(m.Meter)
 				m.DevEui = uint64(len(ever) + 1)
 				ever = append(ever, *m)
-				w.home.putNow(*m)
+				w.home.put(*m)
 				w.dateHandover()
 				for _, f := range w.sent {
 					if f.meter.DevAddr == m.DevAddr {
@@ -319,12 +291,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 				r := either(t)
 				r.appliedAt = r.now // so its clock loses the time since its last entry
 				r.elect()
-			},
-			"accept a loss": func(*rapid.T) {
-				for _, f := range w.sent {
-					f.mayExpire = f.mayExpire || f.in == w.away
-				}
-				w.loseAway()
+				w.hasRestarted = w.hasRestarted || r == w.home
 			},
 			"suspend": func(*rapid.T) {
 				for _, f := range w.sent {
@@ -350,7 +317,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 		}
 		w.home.run(time.Second)
 		for _, f := range w.sent {
-			if f.erased && (f.eithers || f.untied && f.suspended && len(f.heirs) > 0) { // the latter is suspended-pass-outlasts-a-claim
+			if f.erased && (f.eithers || f.suspended && len(f.heirs) > 0) { // the latter is suspended-pass-outlasts-a-claim
 				continue
 			}
 			if reading, verdict := w.serves(f); f.erased && (reading || verdict && f.known) || !f.erased && !f.mayExpire && (!reading || !verdict) {

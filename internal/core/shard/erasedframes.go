@@ -32,6 +32,14 @@ func (p *parts) isErased(m record.Session, covers func(eui uint64, until time.Du
 	})
 }
 
+// claimsNeeded returns a test of whether that rule may yet need a meter's ended rows, which alone tie its keys to its erasure.
+func claimsNeeded(p *parts) func(eui uint64) bool {
+	coversKept := p.erased.CoversKept(p.kept.Floor())
+	return func(eui uint64) bool {
+		return p.level.Has(levels.WholeErasures) && (coversKept(eui) || p.erased.HasSince(eui, p.oldestCopy()))
+	}
+}
+
 func (p *parts) isKeptErased(m record.Session, offset uint64) bool {
 	return p.isErased(m, func(eui uint64, until time.Duration) bool {
 		return p.erased.HasKept(eui, offset) && (until == sessions.StillClaimed || p.erased.KeptBefore(until, offset))

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +17,8 @@ import (
 // lateErasure has the rules for the reports that were heard before an erasure, and reach their shard after it: see erased.Mark.
 type lateErasure struct{ *parts }
 
-// note takes an erasure at some time of day. listed has its sessions.
-func (e lateErasure) note(erase *control.Erase, listed map[tenancy][]*control.SessionRef, nowMs int64) {
+// note takes an erasure at some time of day.
+func (e lateErasure) note(erase *control.Erase, nowMs int64) {
 	if !e.level.Has(levels.ErasureMarks) || e.sealed() {
 		return
 	}
@@ -27,11 +26,11 @@ func (e lateErasure) note(erase *control.Erase, listed map[tenancy][]*control.Se
 		unixMs := e.timeOf(erase, eui, nowMs)
 		e.cold.NoteErasure(eui, unixMs, e.clock)
 		for _, addr := range e.cold.Addresses(eui) {
-			e.markAddress(eui, addr, listed[tenancy{eui, addr}], unixMs, nowMs)
+			e.markAddress(eui, addr, unixMs)
 		}
 	}
 	for _, ref := range erase.GetSessions() {
-		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), listed[tenancyOf(ref)], e.timeOf(erase, ref.GetDevEui(), nowMs), nowMs)
+		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), e.timeOf(erase, ref.GetDevEui(), nowMs))
 	}
 }
 
@@ -45,35 +44,28 @@ func (e lateErasure) timeOf(erase *control.Erase, eui uint64, nowMs int64) (unix
 }
 
 // markAddress marks each of a meter's keys there, or just the address if none is known.
-func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, listed []*control.SessionRef, unixMs, nowMs int64) {
-	notAfter := func(passedMs int64) int64 { return min(unixMs, cmp.Or(passedMs, unixMs)) }
-	handover, _ := claims(e).endAt(eui, addr, listed)
-	unixMs = notAfter(handover.GetUnixMs())
-	for _, ref := range listed { // an erasure's record knows of a handover that the backup lacks
-		unixMs = notAfter(ref.GetHandover().GetUnixMs())
-	}
+func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, unixMs int64) {
 	var marks []erased.Mark
-	add := func(keyPrint uint64, next uint32, unixMs int64, clock time.Duration) {
-		marks = append(marks, erased.Mark{Addr: addr.NwkAddr(), Print: keyPrint, Next: next, UnixMs: unixMs, Clock: clock})
+	add := func(keyPrint uint64, next uint32, ago time.Duration) {
+		marks = append(marks, erased.Mark{Addr: addr.NwkAddr(), Print: keyPrint, Next: next, UnixMs: unixMs - ago.Milliseconds(), Clock: e.clock - ago})
 	}
 	for _, keys := range e.cold.Keys(addr) {
 		if keys.Meter.DevEui == eui {
-			add(pairOf(keys.Meter).Print, keys.Meter.NextFcnt, unixMs, e.clock)
+			add(pairOf(keys.Meter).Print, keys.Meter.NextFcnt, 0)
 		}
 	}
 	for _, r := range slices.Sorted(e.sessions.Find(addr)) {
 		m := e.sessions.At(r)
 		switch until, has := sessions.ClaimOf(m); {
 		case m.EUI() != eui:
-		case has && !m.Live() && until != sessions.StillClaimed: // the frames since another meter got its keys are that one's
-			// The shard's clock misses outages, so it only bounds a time of day that was ahead, or is not known.
-			add(sessions.PrintOf(m), m.Next(), min(notAfter(sessions.PassedOnAt(m)), nowMs-(e.clock-until).Milliseconds()), until)
+		case has && !m.Live(): // the frames since another meter got its keys are that one's
+			add(sessions.PrintOf(m), m.Next(), max(0, e.clock-until))
 		default:
-			add(sessions.PrintOf(m), m.Next(), unixMs, e.clock)
+			add(sessions.PrintOf(m), m.Next(), 0)
 		}
 	}
 	if marks == nil {
-		add(0, 0, unixMs, e.clock)
+		add(0, 0, 0)
 	}
 	for _, mark := range marks {
 		e.marks.Add(mark)
@@ -128,9 +120,9 @@ func (e lateErasure) blank(verdict []byte) []byte {
 	return erased.WithheldVerdict(r)
 }
 
-// flagIfForgotten leaves a frame's reports to the marks, if an erasure since they came is old enough to be forgotten.
+// flagIfForgotten leaves a frame's reports to the marks, if the list has let go of an erasure since they came.
 func (e lateErasure) flagIfForgotten(came entry.Came, reports []byte) []byte {
-	if !e.erased.Epochs().LongOver(came.Epoch, e.clock) {
+	if !e.erased.Epochs().Forgot(came.Epoch) {
 		return reports
 	}
 	reports = slices.Clone(reports)

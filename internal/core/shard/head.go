@@ -17,7 +17,6 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 1, Append: p.appendSplit, Read: p.readSplit},
 		{Tag: 20, Append: p.passes.AppendHead, Read: p.passes.ReadHead},
 		{Tag: 21, Append: p.erased.Epochs().AppendHead, Read: p.erased.Epochs().ReadHead},
-		{Tag: 22, Append: p.erased.Epochs().AppendForgotten, Read: p.erased.Epochs().ReadForgotten},
 		{Tag: 30, Append: p.cold.AppendHead, Read: p.cold.ReadHead},
 		{Tag: 31, Append: p.sessions.Lapses().AppendHead, Read: sessions.ChillOf(p.sessions).ReadHead},
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},

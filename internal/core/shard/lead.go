@@ -22,12 +22,11 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 	view := leader.View{
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View, Passes: &s.passes.View,
 		Cold: &s.cold.View, Range: s.Range, Marks: s.marks.Times, Traces: &s.traces.TraceView, Bookmarks: &s.bookmarks.View, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: rescueDue, Horizon: s.accounts.Horizon, Sealed: s.sealed,
-		Level:         func() levels.Level { return s.level },
-		ErasedSince:   func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
-		Archived:      func() uint64 { return s.tombstones.Batches },
-		EpochOf:       func(held uint64) record.Epoch { return ifEpochs(&s.parts, s.erased.Epochs().OfHeld(held)) },
-		HasHandedOver: func() bool { return s.erased.AnyHandover() },
-		ForkBase:      func() uint64 { return s.readingForks.Last().Base },
+		Level:       func() levels.Level { return s.level },
+		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
+		Archived:    func() uint64 { return s.tombstones.Batches },
+		EpochAt:     func(since time.Duration) record.Epoch { return ifEpochs(&s.parts, s.erased.Epochs().At(since)) },
+		ForkBase:    func() uint64 { return s.readingForks.Last().Base },
 	}
 	retries := retry.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps}
 	return &Leader{leader.New(view, s.log, appliedAt, now, settings, leader.Limits{Limits: retries, EntryBytes: s.limits.EntryBytes}), s}

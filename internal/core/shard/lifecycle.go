@@ -182,9 +182,7 @@ type twinRows struct{ ended, other table.Row }
 func (l *lifecycle) handOver(ended table.Row) {
 	if l.stillClaims(ended) {
 		l.dormant.Drop(ended)
-		if sessions.SetClaim(l.sessions, ended, l.clock); l.level.Has(levels.ErasureMarks) {
-			sessions.SetPassedOnAt(l.sessions, ended, l.nowMs)
-		}
+		sessions.SetClaim(l.sessions, ended, l.clock)
 		l.erased = l.erased.HandedOver(l.clock, l.kept.Floor(), l.kept.End())
 	}
 }
@@ -221,10 +219,10 @@ func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twi
 
 // freeRows frees those of some rows that are due, and may give their memory back.
 func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
-	needed := claims{l.parts}.needed()
+	needed := claimsNeeded(l.parts)
 	for _, number := range work.GetRows() {
 		r := table.Row(number)
-		if int64(r) >= int64(l.sessions.Rows()) || !sessions.MayBeFreed(l.sessions.At(r), l.clock+time.Duration(work.Early)) || needed(l.sessions.At(r)) {
+		if int64(r) >= int64(l.sessions.Rows()) || !sessions.MayBeFreed(l.sessions.At(r), l.clock+time.Duration(work.Early)) || needed(l.sessions.At(r).EUI()) {
 			continue
 		}
 		if !l.level.Has(levels.KeptUntilDelivered) || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those

@@ -210,11 +210,8 @@ func (v *View) Erasure(eui uint64) (unixMs int64, clock time.Duration, erased bo
 // NoteErasure remembers one for good.
 func (s *Store) NoteErasure(eui uint64, unixMs int64, clock time.Duration) {
 	s.set(meterOf(eui).erasure(), codec.AppendWords(nil, uint64(unixMs), uint64(clock)), clock)
-	s.NoteUnknownErasure(clock)
+	s.anyErasure, s.lastErasure = true, clock
 }
-
-// NoteUnknownErasure only moves LastErasure.
-func (s *Store) NoteUnknownErasure(clock time.Duration) { s.anyErasure, s.lastErasure = true, clock }
 
 // LastErasure returns the time of the last of any meter.
 func (v *View) LastErasure() (clock time.Duration, has bool) { return v.lastErasure, v.anyErasure }

@@ -18,11 +18,7 @@ type Epochs struct{ l *List }
 func (l *List) Epochs() Epochs { return Epochs{l} }
 
 // epochs has the latest that a numbered erasure has ended, and the latest of one that is no longer listed.
-type epochs struct {
-	ended, forgotten record.Epoch
-	// forgottenAt is the time of the last that is no longer listed and only ended an epoch. The floors lie beyond every handover until then.
-	forgottenAt time.Duration
-}
+type epochs struct{ ended, forgotten record.Epoch }
 
 // Now returns that of a report which comes now.
 func (es Epochs) Now() record.Epoch { return max(es.l.epochs.ended, record.FirstEpoch) + 1 }
@@ -69,37 +65,19 @@ func (es Epochs) endedFor(handover time.Duration) *erasure {
 	return nil
 }
 
-// EndOf returns an epoch that ended after a handover, with all of the former meter's reports in or before it, or NoEpoch if none has.
-func (es Epochs) EndOf(handover time.Duration) record.Epoch {
-	if es.l.epochs.forgottenAt != 0 && handover <= es.l.epochs.forgottenAt {
-		return es.l.epochs.forgotten
+// CoverUntil withholds the unexplained reports at an address up to the end of a handover's epoch, and
+// reports false if none has ended. It changes the list, which Without must have just returned.
+func (es Epochs) CoverUntil(addr frame.DevAddr, handover time.Duration) bool {
+	e := es.endedFor(handover)
+	if e != nil && !slices.Contains(e.addrs, addr) {
+		e.addrs = append(slices.Clip(e.addrs), addr)
 	}
-	if e := es.endedFor(handover); e != nil {
-		return e.epoch
-	}
-	return record.NoEpoch
+	return e != nil
 }
 
-// CoverUntil withholds the unexplained reports at an address up to an EndOf, which may be a child's, and reports false if that is
-// not to be found. With FirstEpoch it withholds none. It changes the list, which Without must have just returned.
-func (es Epochs) CoverUntil(addr frame.DevAddr, end record.Epoch) bool {
-	if end <= max(es.l.epochs.forgotten, record.FirstEpoch) { // the floors answer for them
-		return end != record.NoEpoch
-	}
-	for i := range es.l.erasures {
-		if e := &es.l.erasures[i]; e.epoch >= end && e.onlyEndsEpoch() {
-			if !slices.Contains(e.addrs, addr) {
-				e.addrs = append(slices.Clip(e.addrs), addr)
-			}
-			return true
-		}
-	}
-	return false
-}
-
-// OfHeld returns that of the held copy with some number.
-func (es Epochs) OfHeld(number uint64) record.Epoch {
-	return es.before(func(e *erasure) bool { return number < e.Held })
+// At returns that of a copy which has been held since some time.
+func (es Epochs) At(since time.Duration) record.Epoch {
+	return es.before(func(e *erasure) bool { return e.at >= since })
 }
 
 // OfVerdict returns that of the report whose verdict lies at a position.
@@ -129,8 +107,6 @@ func (es Epochs) Date(epoch record.Epoch, estimate time.Duration) time.Duration 
 	}
 	if covering > 0 {
 		estimate = max(estimate, es.l.erasures[covering-1].at+1)
-	} else if at := es.l.epochs.forgottenAt; at != 0 && !es.Forgot(epoch) {
-		estimate = max(estimate, at+1)
 	}
 	if covering < len(es.l.erasures) {
 		estimate = min(estimate, es.l.erasures[covering].at)
@@ -141,15 +117,6 @@ func (es Epochs) Date(epoch record.Epoch, estimate time.Duration) time.Duration 
 // Forgot reports whether an erasure that covers an epoch is no longer listed. Only its Mark is then left.
 func (es Epochs) Forgot(epoch record.Epoch) bool {
 	return epoch != record.NoEpoch && epoch <= es.l.epochs.forgotten
-}
-
-// LongOver is Forgot, or that such an erasure is old enough for that. The rows that tie its meters to their keys may then have gone.
-func (es Epochs) LongOver(epoch record.Epoch, clock time.Duration) bool {
-	if epoch == record.NoEpoch || epoch >= es.Now() {
-		return false
-	}
-	covering, _ := slices.BinarySearch(es.l.indexed().latestTo, epoch)
-	return es.Forgot(epoch) || covering < len(es.l.erasures) && es.l.erasures[covering].at+RememberFor <= clock
 }
 
 func epochBounds(erasures []erasure) (latestTo, earliestFrom []record.Epoch) {
@@ -179,19 +146,8 @@ func (es Epochs) AppendHead(head []byte) []byte {
 
 // ReadHead reads what AppendHead wrote, into a list that has just been read.
 func (es Epochs) ReadHead(c *codec.Cursor) {
-	es.l.epochs = epochs{ended: record.Epoch(c.U64()), forgotten: record.Epoch(c.U64())}
+	es.l.epochs = epochs{record.Epoch(c.U64()), record.Epoch(c.U64())}
 	for i := range es.l.erasures {
 		es.l.erasures[i].epoch, es.l.erasures[i].judged = record.Epoch(c.U64()), c.U64()
 	}
 }
-
-// AppendForgotten appends nothing until the mere end of an epoch has been forgotten, and then | its clock (8) |.
-func (es Epochs) AppendForgotten(head []byte) []byte {
-	if es.l.epochs.forgottenAt == 0 {
-		return head
-	}
-	return codec.AppendWords(head, uint64(es.l.epochs.forgottenAt))
-}
-
-// ReadForgotten reads that, after ReadHead.
-func (es Epochs) ReadForgotten(c *codec.Cursor) { es.l.epochs.forgottenAt = time.Duration(c.U64()) }

@@ -167,18 +167,12 @@ func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, c
 }
 
 // Without returns the list without some meters' erasures, and the addresses that those had. With must follow, for the same meters and addresses.
-// One that is older than RememberFor leaves its addresses where they are, as an erasure of nobody, since no row may be left to say who has had them since.
-func (l *List) Without(euis []uint64, clock time.Duration) (_ *List, addrs map[uint64][]frame.DevAddr) {
+func (l *List) Without(euis []uint64) (_ *List, addrs map[uint64][]frame.DevAddr) {
 	again := make(map[uint64]bool, len(euis))
 	for _, eui := range euis {
 		again[eui] = true
 	}
 	rest, addrs := l.clone(), map[uint64][]frame.DevAddr{}
-	for i := range rest.erasures {
-		if e := &rest.erasures[i]; again[e.eui] && e.numbered() && len(e.addrs) > 0 && e.at+RememberFor <= clock {
-			e.eui = nobody
-		}
-	}
 	rest.erasures = slices.DeleteFunc(rest.erasures, func(e erasure) bool {
 		if again[e.eui] && len(e.addrs) > 0 {
 			addrs[e.eui] = append(addrs[e.eui], e.addrs...)
@@ -238,8 +232,6 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
 		if !e.onlyEndsEpoch() {
 			next.Purges = l.Purges + 1
-		} else {
-			next.epochs.forgottenAt = e.at
 		}
 		if e.numbered() {
 			next.epochs.forgotten = max(next.epochs.forgotten, e.epoch)

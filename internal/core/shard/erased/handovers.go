@@ -52,9 +52,6 @@ func (l *List) KeptBefore(handover time.Duration, offset uint64) bool {
 	return after > 0 && l.handovers[after-1].reaches(l.origin(offset))
 }
 
-// AnyHandover reports whether there has ever been one, since the last is never dropped.
-func (l *List) AnyHandover() bool { return len(l.handovers) > 0 }
-
 // AnySince reports whether there has been an erasure or a handover at or after some time.
 func (l *List) AnySince(clock time.Duration) bool {
 	erasures, handovers := len(l.erasures), len(l.handovers)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -24,7 +23,7 @@ func (l *Leader) AgeOf(now time.Duration, r *SearchRequest) record.Age {
 	if r.Number >= held.Again {
 		return r.AgeAgain(now + l.skew)
 	}
-	return record.Age{Epoch: l.shard.EpochOf(r.Number)}
+	return record.Age{Epoch: l.shard.EpochAt(r.Since)}
 }
 
 // OutlastsHold reports whether a copy that has waited for so many seconds may have had its verdict.
@@ -82,28 +81,11 @@ func (t dating) mustWithhold(r table.Row, came entry.Came) bool {
 	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), came.Earliest) })
 }
 
-// epochWatch keeps a shard from staying in an epoch that has ended elsewhere, as after an accepted loss
-// or a call that failed. Its new reports would otherwise seem to precede an erasure that it has missed.
+// epochWatch brings a shard into the others' epoch if it has missed an erasure, as after a call that failed or an
+// accepted loss. Its new reports would otherwise seem to precede that erasure until the next.
 type epochWatch struct {
-	forkedTo uint64 // by this term's first entry, which may not be applied yet
-	opened   bool
 	lookedAt time.Duration
 	seen     record.Epoch // in other shards, then
-}
-
-// open comes before the term's first report at a level with epochs, and needs no word from another shard.
-func (w *epochWatch) open(t *term) {
-	if w.opened || !t.level().Has(levels.ErasureEpochs) {
-		return
-	}
-	w.opened = true
-	least := record.EpochOfEra(max(w.forkedTo, t.shard.ForkBase()) >> api.EraShift)
-	if t.shard.Level() == levels.Fourth && t.shard.HasHandedOver() { // which ended no epoch at that level
-		least = max(least, record.FirstEpoch+2)
-	}
-	if t.shard.EpochOf(math.MaxUint64) < least {
-		beginEpoch(t, least)
-	}
 }
 
 // tick leaves an erasure that is under way the time to come by itself.
@@ -111,12 +93,8 @@ func (w *epochWatch) tick(t *term, now time.Duration) {
 	if t.LatestEpoch == nil || now-w.lookedAt < timing.Execute {
 		return
 	}
-	if own := t.shard.EpochOf(math.MaxUint64); own != record.NoEpoch && own < w.seen {
-		beginEpoch(t, w.seen)
+	if own := t.shard.EpochAt(math.MaxInt64); own != record.NoEpoch && own < w.seen {
+		t.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: uint32(w.seen)}}))
 	}
 	w.lookedAt, w.seen = now, t.LatestEpoch()
-}
-
-func beginEpoch(t *term, epoch record.Epoch) {
-	t.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: uint32(epoch)}}))
 }

@@ -65,10 +65,8 @@ type View struct {
 	RescueDue func(clock time.Duration) bool
 	// ErasedSince reports whether a meter has been erased at or after some time.
 	ErasedSince func(eui uint64, clock time.Duration) bool
-	// EpochOf returns that of the held copy with some number.
-	EpochOf func(held uint64) record.Epoch
-	// HasHandedOver reports whether any keys have passed to another meter.
-	HasHandedOver func() bool
+	// EpochAt returns that of a copy which has been held since some time.
+	EpochAt func(since time.Duration) record.Epoch
 	// Marks yields the time of day and the clock of each erasure at an address.
 	Marks func(frame.NwkAddr) iter.Seq2[int64, time.Duration]
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
@@ -159,7 +157,6 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 // Raise says that the cluster has taken up a level. All entries that Flush returns
 // from now on are at least of that level, and there is one even if the shard is idle.
 func (l *Leader) Raise(level levels.Level) {
-	defer l.epochs.open(l.term)
 	if level > l.level() {
 		l.raisedTo = level
 		l.tendRefunds()
@@ -173,7 +170,7 @@ func (l *Leader) Fork(base uint64) []byte {
 	if base <= l.shard.ForkBase() {
 		return nil
 	}
-	l.inFlight, l.epochs.forkedTo = append(l.inFlight, nil), base
+	l.inFlight = append(l.inFlight, nil)
 	return entry.Fork(base)
 }
 

@@ -14,14 +14,6 @@ const (
 	FirstEpoch
 )
 
-// EpochOfEra returns the least that a shard may be in once its feeds have forked into an era. An accepted loss can take all that a shard
-// knew of erasures, and no other may be there to ask. But each needs every shard, so all began before the loss, in an earlier era.
-// An era that outgrows its range only makes such a shard wait to hear of the others' epoch.
-func EpochOfEra(era uint64) Epoch {
-	const perEra, mostEras = 1 << 22, 1 << 9
-	return Epoch(min(era, mostEras) * perEra)
-}
-
 // Age is what the search knows of when a shard took a report in.
 type Age struct {
 	Epoch Epoch

@@ -12,9 +12,6 @@ import (
 // So from the fourth level on, the session's row has | the end of that claim, plus 1 (8) | after its remembered fingerprint.
 const claimAt, claimEnd = rememberedAt + 1, rememberedAt + 9
 
-// From the fifth level on it also has the time of day of that end, in Unix ms. Its low four bytes follow the claim, and its high two freeAt.
-const passedLowAt, passedHighAt = claimEnd, freeAt + 8
-
 // StillClaimed is the end of a claim whose keys no other meter has taken over.
 const StillClaimed time.Duration = math.MaxInt64 - 1
 
@@ -27,16 +24,4 @@ func ClaimOf(m record.Session) (until time.Duration, has bool) {
 // SetClaim changes that, for a session that has ended.
 func SetClaim(s *Store, r table.Row, until time.Duration) {
 	le.PutUint64(s.edit(r)[claimAt:], uint64(until+1))
-}
-
-// PassedOnAt returns the time of day at which a claim ended, or 0 if that is not known.
-func PassedOnAt(m record.Session) (unixMs int64) {
-	return int64(le.Uint16(m[passedHighAt:]))<<32 | int64(le.Uint32(m[passedLowAt:]))
-}
-
-// SetPassedOnAt changes that.
-func SetPassedOnAt(s *Store, r table.Row, unixMs int64) {
-	m := s.edit(r)
-	le.PutUint32(m[passedLowAt:], uint32(unixMs))
-	le.PutUint16(m[passedHighAt:], uint16(unixMs>>32))
 }
