@@ -2320,7 +2320,17 @@ type Forwarder struct {
 	// Why it cannot reach its target, if it cannot.
 	Problem string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
 	// It was started with --standby.
-	Standby       bool `protobuf:"varint,9,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby bool `protobuf:"varint,9,opt,name=standby,proto3" json:"standby,omitempty"`
+	// It has not heard most of the nodes for a while.
+	CutOff bool `protobuf:"varint,10,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// A further login to its target may end its own.
+	SoleLogin bool `protobuf:"varint,11,opt,name=sole_login,json=soleLogin,proto3" json:"sole_login,omitempty"`
+	// A standby draws this at random once it has reached the target, to ask whether the others still cannot.
+	Challenge uint64 `protobuf:"fixed64,12,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The challenges that it had heard before it began the look that gave its problem.
+	FailedChallenges []uint64 `protobuf:"fixed64,13,rep,packed,name=failed_challenges,json=failedChallenges,proto3" json:"failed_challenges,omitempty"`
+	// A standby is about to take over. The forwarders of its shards with holder numbers up to this are to stop, and give back what they hold.
+	Relieves      uint64 `protobuf:"fixed64,14,opt,name=relieves,proto3" json:"relieves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2416,6 +2426,41 @@ func (x *Forwarder) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Forwarder) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *Forwarder) GetSoleLogin() bool {
+	if x != nil {
+		return x.SoleLogin
+	}
+	return false
+}
+
+func (x *Forwarder) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+func (x *Forwarder) GetFailedChallenges() []uint64 {
+	if x != nil {
+		return x.FailedChallenges
+	}
+	return nil
+}
+
+func (x *Forwarder) GetRelieves() uint64 {
+	if x != nil {
+		return x.Relieves
+	}
+	return 0
 }
 
 type Forwarders struct {
@@ -2646,7 +2691,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12,\n" +
 	"\acursors\x18\x03 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fReleaseResponse\"\xf1\x01\n" +
+	"\x0fReleaseResponse\"\x90\x03\n" +
 	"\tForwarder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -2658,7 +2703,14 @@ const file_feed_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x01(\bR\awaiting\x12\x16\n" +
 	"\x06holder\x18\a \x01(\x06R\x06holder\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x18\n" +
-	"\astandby\x18\t \x01(\bR\astandby\";\n" +
+	"\astandby\x18\t \x01(\bR\astandby\x12\x17\n" +
+	"\acut_off\x18\n" +
+	" \x01(\bR\x06cutOff\x12\x1d\n" +
+	"\n" +
+	"sole_login\x18\v \x01(\bR\tsoleLogin\x12\x1c\n" +
+	"\tchallenge\x18\f \x01(\x06R\tchallenge\x12+\n" +
+	"\x11failed_challenges\x18\r \x03(\x06R\x10failedChallenges\x12\x1a\n" +
+	"\brelieves\x18\x0e \x01(\x06R\brelieves\";\n" +
 	"\n" +
 	"Forwarders\x12-\n" +
 	"\x06others\x18\x01 \x03(\v2\x15.reweave.v1.ForwarderR\x06others*\x81\x01\n" +
