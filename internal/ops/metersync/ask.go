@@ -3,8 +3,7 @@ package metersync
 import (
 	"context"
 	"errors"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -13,6 +12,7 @@ import (
 
 // answer is what the server says of a device.
 type answer struct {
+	errand   *errand
 	device   Device
 	eui      uint64 // 0 if the server gave none
 	outcome  outcome
@@ -47,43 +47,31 @@ func (s *Syncer) call(ctx context.Context, by cause, q question, mayPass func(er
 	})
 }
 
-func (s *Syncer) ask(ctx context.Context, devices []Device, by cause) []answer {
-	answers := make([]answer, len(devices))
-	var all errgroup.Group
-	for first := range min(lookups, len(devices)) {
-		all.Go(func() error {
-			for i := first; i < len(devices); i += lookups {
-				answers[i] = s.askAbout(ctx, devices[i], by)
-			}
-			return nil
-		})
-	}
-	_ = all.Wait()
-	return answers
-}
-
 // mayBeOneDevices reports whether an error may be the fault of one device, which must not stop the rest.
 func mayBeOneDevices(err error) bool {
 	return err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRefused) && !errors.Is(err, ErrElsewhere)
 }
 
 // get gives up on a device only if it fails while the server works. One whose database is down gives the same error for all.
-func (s *Syncer) get(ctx context.Context, device Device, by cause) (found meterlist.Device, err error) {
+func (s *Syncer) get(ctx context.Context, l *lookup, device Device) (found meterlist.Device, err error) {
 	try := func() error {
 		othersAnswered := 0 // times in a row, between its failures
-		return s.call(ctx, by, question{application: device.Application}, func(err error, failures int) bool {
+		return s.call(ctx, l.by, question{application: device.Application}, func(err error, failures int) bool {
 			switch {
 			case !errors.Is(err, ErrUnavailable):
 				return mayBeOneDevices(err) && failures < 1
 			case othersAnswered == aloneAfter:
 				return false
 			case s.witnesses.answer(ctx, s.Server):
-				othersAnswered++
+				if othersAnswered++; othersAnswered > 1 { // the first may have been the end of an outage
+					l.makeWay()
+				}
 			default:
 				othersAnswered = 0
 			}
 			return true
 		}, func() (err error) {
+			defer time.AfterFunc(slowAfter, l.makeWay).Stop()
 			if found, err = s.Server.Get(ctx, device); err == nil {
 				s.witnesses.note(device, found)
 			}
@@ -98,10 +86,10 @@ func (s *Syncer) get(ctx context.Context, device Device, by cause) (found meterl
 	return found, err
 }
 
-func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
-	found, err := s.get(ctx, device, by)
+func (s *Syncer) askAbout(ctx context.Context, l *lookup, device Device) answer {
+	found, err := s.get(ctx, l, device)
 	eui, euiErr := frame.ParseEUI64(found.EUI)
-	a := answer{device: device, eui: uint64(eui), err: err, disabled: found.Disabled && euiErr == nil}
+	a := answer{errand: l.errand, device: device, eui: uint64(eui), err: err, disabled: found.Disabled && euiErr == nil}
 	switch {
 	case errors.Is(err, ErrElsewhere):
 		a.outcome = elsewhere
@@ -124,7 +112,7 @@ func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
 		}
 	}
 	for _, m := range a.sessions {
-		a.eui, m.KeysChangeTogether, m.InUse, m.UnlessRemoved = m.DevEui, by != byOperator, true, true
+		a.eui, m.KeysChangeTogether, m.InUse, m.UnlessRemoved = m.DevEui, l.by != byOperator, true, !l.returning
 	}
 	return a
 }

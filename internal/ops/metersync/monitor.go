@@ -101,7 +101,7 @@ const namedAnHour = 1000
 
 var errUntried = errors.New("not yet reached")
 
-func newMonitor(log *slog.Logger, waiting func() int) *monitor {
+func newMonitor(log *slog.Logger, waiting func() int, unstored func() int64) *monitor {
 	m := &monitor{log: log, warnings: rate.NewLimiter(rate.Every(5*time.Second), 20), registry: prometheus.NewRegistry(), refusals: map[question]error{}, unruled: map[string]bool{}}
 	metric := promauto.With(m.registry)
 	m.devices = metric.NewCounterVec(prometheus.CounterOpts{Name: "reweave_sync_devices_total", Help: "Devices that the server was asked about."}, []string{"by", "outcome"})
@@ -110,6 +110,7 @@ func newMonitor(log *slog.Logger, waiting func() int) *monitor {
 	m.roundEnd = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_end_timestamp_seconds", Help: "When the last round ended, or 0."})
 	m.faults = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_faults", Help: "Devices that had a fault, and refused applications, in the last round."})
 	metric.NewGaugeFunc(prometheus.GaugeOpts{Name: "reweave_sync_events_waiting", Help: "Events that are yet to be looked up."}, func() float64 { return float64(waiting()) })
+	metric.NewGaugeFunc(prometheus.GaugeOpts{Name: "reweave_sync_events_unstored", Help: "Events that have been looked up, or are being so, and whose sessions the cluster has yet to get."}, func() float64 { return float64(unstored()) })
 	m.limited = metric.NewCounter(prometheus.CounterOpts{Name: "reweave_sync_limited_requests_total", Help: "Requests that the server's rate limit refused."})
 	m.removed = metric.NewCounter(prometheus.CounterOpts{Name: "reweave_sync_removed_meters_total", Help: "Meters that were removed because the server has disabled them."})
 	for o := range m.names {

@@ -29,7 +29,7 @@ func (s *Syncer) goRound(ctx context.Context) error {
 // round asks about every device. It begins where the last one was interrupted, and
 // goes all the way round to there, since any device may have joined in between.
 func (s *Syncer) round(ctx context.Context) (*tally, error) {
-	from, began, found := s.Bookmark.at, time.Now(), new(tally)
+	from, began, e := s.Bookmark.at, time.Now(), newErrand(byRound, nil)
 	first := slices.Index(s.Applications, from.Application)
 	if first < 0 {
 		first, from = 0, position{s.Applications[0], 0}
@@ -42,32 +42,35 @@ func (s *Syncer) round(ctx context.Context) (*tally, error) {
 		return nil, err
 	}
 	s.Log.Info("going round the server's devices", "application", from.Application, "offset", from.Offset)
-	firstPage, err := s.walk(ctx, from, trail{}, found)
+	firstPage, err := s.walk(ctx, from, trail{}, e)
 	for i := 1; i < len(s.Applications) && err == nil; i++ {
-		_, err = s.walk(ctx, position{s.Applications[(first+i)%len(s.Applications)], 0}, trail{}, found)
+		_, err = s.walk(ctx, position{s.Applications[(first+i)%len(s.Applications)], 0}, trail{}, e)
 	}
 	if err == nil && from.Offset > 0 { // not up to that offset, since new devices push others past it
-		_, err = s.walk(ctx, position{from.Application, 0}, firstPage, found)
+		_, err = s.walk(ctx, position{from.Application, 0}, firstPage, e)
+	}
+	if err == nil {
+		err = e.finish(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.mark(position{})
-	if err := done(found.sessions); err != nil {
+	if err := done(e.found.sessions); err != nil {
 		s.Log.Error("the round must be repeated", "error", err)
 	}
-	s.finished(found, time.Since(began))
-	return found, nil
+	s.finished(&e.found, time.Since(began))
+	return &e.found, nil
 }
 
 // walk stores an application's devices from a position, up to the first that is in until. It returns those of its first page.
-func (s *Syncer) walk(ctx context.Context, at position, until trail, found *tally) (firstPage trail, _ error) {
+func (s *Syncer) walk(ctx context.Context, at position, until trail, e *errand) (firstPage trail, _ error) {
 	var handled trail
 	for end := -1; end < 0; {
 		page, err := s.listAfter(ctx, &at, &handled)
 		if errors.Is(err, ErrRefused) { // the other applications go on
 			s.Log.Error("an application was left out of this round", "error", err)
-			found.applicationsLeftOut++
+			e.found.applicationsLeftOut++
 			return firstPage, nil
 		}
 		if err != nil || len(page) == 0 {
@@ -81,7 +84,7 @@ func (s *Syncer) walk(ctx context.Context, at position, until trail, found *tall
 		}
 		at.Offset += len(page)
 		for devices := range s.inTurns(slices.DeleteFunc(page, handled.has)) {
-			if err := s.storeListed(ctx, devices, found); err != nil {
+			if err := s.visit(ctx, e, devices); err != nil {
 				return firstPage, err
 			}
 			handled.add(devices)
@@ -159,23 +162,11 @@ func (s *Syncer) list(ctx context.Context, at position) (page []Device, err erro
 	return page, nil
 }
 
-func (s *Syncer) storeListed(ctx context.Context, devices []Device, found *tally) error {
-	s.putting.Lock()
-	s.joined = map[Device]outcome{}
-	s.putting.Unlock()
-
-	answers := s.ask(ctx, devices, byRound)
-
-	s.putting.Lock()
-	defer s.putting.Unlock()
-	for i, a := range answers {
-		device := Device{Application: a.device.Application, ID: a.device.ID}
-		if outcome, joined := s.joined[device]; joined {
-			answers[i] = answer{device: a.device, outcome: outcome}
-		} else if a.outcome != failed {
-			s.inquiries.overtake(device)
-		}
+// visit asks about some devices, and returns once all but the slow and the returning ones are stored.
+func (s *Syncer) visit(ctx context.Context, e *errand, devices []Device) error {
+	if err := e.admit(ctx, len(devices)); err != nil {
+		return err
 	}
-	s.joined = nil
-	return s.store(ctx, answers, byRound, found)
+	s.askTogether(ctx, e, devices, false)
+	return s.backlog.awaitStored(ctx)
 }

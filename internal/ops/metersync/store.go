@@ -14,59 +14,60 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-// store puts the answers' sessions, and counts their outcomes. The caller holds the lock.
-func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *tally) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
+// storeAnswers works off the backlog until ctx ends, or the cluster refuses it.
+func (s *Syncer) storeAnswers(ctx context.Context) error {
+	for {
+		answers, err := s.backlog.next(ctx)
+		if err == nil {
+			err = s.store(ctx, answers[0].errand, answers)
+		}
+		if err != nil {
+			return err
+		}
 	}
+}
+
+// store puts the answers' sessions, and counts their outcomes.
+func (s *Syncer) store(ctx context.Context, e *errand, answers []answer) error {
 	leaveOutNamesakes(answers)
 	if err := s.removeDisabled(ctx, answers); err != nil {
 		return err
 	}
 	response, err := s.put(ctx, answers)
-	if err == nil {
-		err = s.putRemoved(ctx, answers, by, response)
-	}
 	if err != nil {
 		return err
 	}
+	answers = s.askAgainAboutRemoved(ctx, e, answers, response.RemovedDevEuis)
 	noteRefusals(answers, response)
 	for _, a := range answers {
 		s.name(a)
-		found.sessions += len(a.sessions)
+		e.found.sessions += len(a.sessions)
 		if len(a.sessions) > 0 && len(s.Defaults.Rules) > 0 && !s.Defaults.Rules.Has(a.sessions[0].GetType()) {
 			s.noteUnruled(a.sessions[0].GetType())
 		}
 	}
-	s.count(found, by, answers, response)
+	s.count(&e.found, e.by, answers, response)
+	for _, a := range answers {
+		e.settle(a)
+	}
 	return nil
 }
 
-// putRemoved asks again about the meters that the cluster has removed, and puts what the server says now. An
-// operator deletes a device and then erases its meter, and an answer from before both must not bring it back.
-func (s *Syncer) putRemoved(ctx context.Context, answers []answer, by cause, total *api.PutMetersResponse) error {
-	var places []int
+// askAgainAboutRemoved has what the server says now put for the meters that the cluster has removed, and returns the other answers.
+// An operator deletes a device and then erases its meter, and an answer from before both must not bring it back.
+func (s *Syncer) askAgainAboutRemoved(ctx context.Context, e *errand, answers []answer, removed []uint64) (rest []answer) {
 	var devices []Device
-	for i, a := range answers {
-		if len(a.sessions) > 0 && slices.Contains(total.RemovedDevEuis, a.eui) {
-			places, devices = append(places, i), append(devices, Device{Application: a.device.Application, ID: a.device.ID})
+	for _, a := range answers {
+		if len(a.sessions) > 0 && slices.Contains(removed, a.eui) {
+			devices = append(devices, Device{Application: a.device.Application, ID: a.device.ID})
+		} else {
+			rest = append(rest, a)
 		}
 	}
-	if len(devices) == 0 {
-		return nil
+	if len(devices) > 0 {
+		s.asking.Go(func() { s.askTogether(ctx, e, devices, true) })
 	}
-	again := s.ask(ctx, devices, by)
-	for _, a := range again {
-		for _, m := range a.sessions {
-			m.UnlessRemoved = false
-		}
-	}
-	response, err := s.put(ctx, again)
-	total.Add(response)
-	for i, place := range places {
-		answers[place] = again[i]
-	}
-	return err
+	return rest
 }
 
 // noteRefusals gives their outcomes to the devices that the registry did not take.

@@ -2,17 +2,12 @@
 //
 // It follows the server's events, and goes round all its devices to mend what
 // those missed. An event only says whom to ask about, so a late or repeated one is
-// harmless. Memory holds a page of devices and a queue of events, whatever the fleet.
-//
-// Of two sessions that the registry has not seen, the one put last becomes current.
-// So an older answer from the server must never be put after a newer one. Only
-// putting takes the lock, so that a slow answer holds up no join:
-//
-//  1. Joins ask about a device once at a time. If a round puts it meanwhile, they ask again.
-//  2. A round leaves out the devices that joins have put while it was asking.
+// harmless. Each answer goes through one backlog, which keeps their order, to one goroutine that stores them.
+// Memory holds a page of devices, and bounded queues of events and answers, whatever the fleet.
 package metersync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +16,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/meterlist"
@@ -56,7 +49,6 @@ const (
 	mostWaiting = 100_000 // events
 	// mostAtOnce devices, of up to three sessions each, fit one call to the registry.
 	mostAtOnce = 5_000
-	lookups    = 32 // in flight, for joins and for the round
 )
 
 // Syncer runs once.
@@ -68,11 +60,11 @@ type Syncer struct {
 	owed   chan struct{} // has a value if a round is due now
 
 	witnesses witnesses
-	inquiries inquiries
 	following bool // it was started by Run
 
-	putting sync.Mutex
-	joined  map[Device]outcome // since the round began to ask; nil if it is not asking
+	joins   *errand
+	backlog *backlog
+	asking  sync.WaitGroup
 }
 
 // New returns a Syncer.
@@ -85,8 +77,8 @@ func New(c Config) *Syncer {
 		c.BeginRound = func(context.Context) (func(int) error, error) { return func(int) error { return nil }, nil }
 	}
 	s := &Syncer{Config: c, pace: newPacer(c.Rate), events: make(chan Device, mostWaiting), owed: make(chan struct{}, 1)}
-	s.inquiries.open = map[Device]inquiry{}
-	s.monitor = newMonitor(c.Log, func() int { return len(s.events) })
+	s.joins, s.backlog = newErrand(byEvent, s.settleJoin), newBacklog()
+	s.monitor = newMonitor(c.Log, func() int { return len(s.events) }, s.joins.count.Load)
 	return s
 }
 
@@ -97,11 +89,28 @@ func (s *Syncer) Run(ctx context.Context) error {
 	if err := s.checkApplications(ctx); err != nil {
 		return err
 	}
-	all, ctx := errgroup.WithContext(ctx)
-	all.Go(func() error { return s.watch(ctx) })
-	all.Go(func() error { return s.followJoins(ctx) })
-	all.Go(func() error { return s.goRound(ctx) })
-	return all.Wait()
+	err := s.whileStoring(ctx, s.watch, s.followJoins, s.goRound)
+	if left := s.joins.count.Load(); left > 0 {
+		s.Log.Warn("some joins are not stored: the next round mends that, unless their devices have joined again", "joins", left)
+	}
+	return err
+}
+
+// whileStoring runs some tasks, and stores the answers that they get, until the first of them returns.
+func (s *Syncer) whileStoring(ctx context.Context, tasks ...func(context.Context) error) error {
+	defer s.asking.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var all sync.WaitGroup
+	ended := make(chan error, len(tasks)+1)
+	for _, task := range append(tasks, s.storeAnswers) {
+		all.Go(func() {
+			ended <- task(ctx)
+			stop()
+		})
+	}
+	all.Wait()
+	return <-ended
 }
 
 // Once makes one round, and fails if it left out a device that it should have stored.
@@ -109,17 +118,22 @@ func (s *Syncer) Once(ctx context.Context) error {
 	if err := s.checkApplications(ctx); err != nil {
 		return err
 	}
-	found, err := s.round(ctx)
-	if err == nil && found.faults() > 0 {
-		return errors.New("some devices were left out: see the log")
-	}
-	return err
+	return s.whileStoring(ctx, func(ctx context.Context) error {
+		found, err := s.round(ctx)
+		if err == nil && found.faults() > 0 {
+			return errors.New("some devices were left out: see the log")
+		}
+		return err
+	})
 }
 
 // ConfirmKeys stores some devices as the server has them now, even if only one of their keys has changed.
 func (s *Syncer) ConfirmKeys(ctx context.Context, devices []Device) error {
-	answers := s.ask(ctx, devices, byOperator)
-	if err := s.store(ctx, answers, byOperator, new(tally)); err != nil {
+	var answers []answer
+	e := newErrand(byOperator, func(a answer) { answers = append(answers, a) })
+	if err := s.whileStoring(ctx, func(ctx context.Context) error {
+		return cmp.Or(s.visit(ctx, e, devices), e.finish(ctx))
+	}); err != nil {
 		return err
 	}
 	for _, a := range answers {
