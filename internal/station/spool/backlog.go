@@ -1,11 +1,7 @@
 package spool
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -62,32 +58,20 @@ func (s *Spool) Backlog(now time.Time) (entries []Entry, _ error) {
 	if s.draining = g; g == nil {
 		return nil, nil
 	}
-	records, damaged, ends, err := g.load(int64(chunk)*chunkBytes, chunkBytes)
-	read := chunks(1) << chunk
+	records, done, err := s.read(g, chunk)
 	for _, r := range records {
 		if id := r.report.Id; !g.held.has(id) && !g.settled.has(id) {
 			heard, exact := s.heardAt(g, r.heardUnixMs)
-			entries = append(entries, Entry{r.report, heard, !exact, Handle{id, g, uint8(chunk), true, g.deferred&read != 0}})
+			entries = append(entries, Entry{r.report, heard, !exact, Handle{id, g, uint8(chunk), true, g.deferred&(1<<chunk) != 0}})
 		}
 	}
 	for _, e := range entries {
 		e.hold()
 	}
-	if g.cursor = chunk + 1; err != nil && !errors.Is(err, os.ErrNotExist) {
+	if g.cursor = chunk + 1; done == 0 {
 		g.reading.failed(now)
-		return entries, err
-	}
-	if g.counted&read == 0 {
-		g.census.add(records...)
-	}
-	if err != nil || strings.HasSuffix(g.path, firstSuffix) {
-		read = allChunks
-	} else if ends {
-		read = allChunks << chunk
-	}
-	g.due, g.deferred, g.counted, g.reading = g.due&^read, g.deferred&^read, g.counted|read, backoff{}
-	if err == nil && damaged > 0 {
-		err = fmt.Errorf("%s: %d bytes are torn or damaged", g.path, damaged)
+	} else {
+		g.due, g.deferred, g.reading = g.due&^done, g.deferred&^done, backoff{}
 	}
 	return entries, err
 }

@@ -178,6 +178,9 @@ func scanChunk(b []byte) (records []record, damaged int) {
 	if end == chunkBytes {
 		end = len(bytes.TrimRight(b, "\x00"))
 	}
+	if len(b)-end >= pageBytes { // more than any report that an agent stores would have left
+		damaged = len(b) - end
+	}
 	for at, searching := 0, false; at < end; {
 		r, size := a.next(b[at:])
 		searching = size == 0 || searching && r.report != nil &&

@@ -30,16 +30,17 @@ func (g *segment) canShrink(now time.Time) bool {
 }
 
 // thin makes room in a full spool, at the cost of the least worthy reports of one segment. To spare the flash,
-// it takes no segment of which those are under an eighth. One that has yet to be read is taken to have faint ones.
+// it takes no segment of which those are under an eighth.
 func (s *Spool) thin(now time.Time) error {
 	if now.Before(s.thinAt) {
 		return nil
 	}
 	s.thinnedFrom = max(s.thinnedFrom, s.used)
+	s.countEarlier(now)
 	for range 2 {
 		for bar := range worths {
 			for _, g := range s.segments {
-				enough := g.counted == allChunks && 8*(g.settledCount+g.census.below(bar)) > g.census.all() || g.counted != allChunks && bar > faint
+				enough := g.counted == allChunks && 8*(g.settledCount+g.census.below(bar)) > g.census.all()
 				if enough && !s.appendsTo(g) && g.canShrink(now) {
 					err := s.rewrite(g, bar, now)
 					if err != nil { // as on a disk that others have filled
@@ -98,6 +99,7 @@ func (s *Spool) rewrite(g *segment, bar worth, now time.Time) error {
 	}
 	s.used, s.givenUp = s.used+onDisk(int64(len(rest)))-onDisk(g.bytes), s.givenUp+givenUp
 	g.bytes, g.census, g.settled, g.settledCount, g.rewritten, g.cursor, g.rewriting = int64(len(rest)), kept, idSet{}, 0, true, 0, backoff{}
+	g.writtenOff = 0
 	if allDeferred := g.due == g.deferred; g.hasParked() {
 		if g.due, g.deferred = allChunks, 0; allDeferred {
 			g.deferred = allChunks

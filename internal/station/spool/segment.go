@@ -79,6 +79,8 @@ type segment struct {
 	// census covers the counted chunks.
 	census  census
 	counted chunks
+	// writtenOff are those whose damage has been counted as lost.
+	writtenOff chunks
 
 	reading, rewriting backoff
 

@@ -68,6 +68,8 @@ type Spool struct {
 	thinAt      time.Time     // before which there is nothing to give up
 	thinnedFrom int64         // the size at which it gave up reports, less the segments deleted since
 	givenUp     uint64
+	destroyed   uint64
+	frameBytes  int // of a report that was lately read
 	// This run has appended so many reports, and written so many bytes for them.
 	appended, written int64
 	nextSegment       uint64
@@ -81,7 +83,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Spool{dir: dir, limit: limit, opened: now, lock: flock.New(filepath.Join(dir, "lock"))}
+	s := &Spool{dir: dir, limit: limit, opened: now, frameBytes: usualFrameBytes, lock: flock.New(filepath.Join(dir, "lock"))}
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -133,12 +135,15 @@ func (s *Spool) segmentPath(number uint64) string {
 // Used is the disk space that the segments take.
 func (s *Spool) Used() int64 { return s.used }
 
+// Claimed is Used, and the room that it has given up reports for and has yet to fill.
+func (s *Spool) Claimed() int64 { return max(s.used, s.thinnedFrom) }
+
 // Limit is the most that they may take.
 func (s *Spool) Limit() int64 { return s.limit }
 
 // SetLimit changes that. It gives up nothing to get below a lower one. So it
 // leaves the room that thinning has made, or each new report would thin another segment.
-func (s *Spool) SetLimit(bytes int64) { s.limit = max(bytes, s.used, s.thinnedFrom) }
+func (s *Spool) SetLimit(bytes int64) { s.limit = max(bytes, s.Claimed()) }
 
 // GivenUp returns how many stored reports have made room for others since the last call.
 func (s *Spool) GivenUp() (reports uint64) {
@@ -169,8 +174,8 @@ func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 	return Handle{id: report.Id, seg: g, chunk: uint8((g.bytes - 1) / chunkBytes)}.hold(), nil
 }
 
-// usualRecordBytes is more than most records take.
-const usualRecordBytes = 100
+// usualRecordBytes is more than most records take, and usualFrameBytes is a frame with a reading of 40.
+const usualRecordBytes, usualFrameBytes = 100, 60
 
 // BytesPerReport is the mean of those that this run has stored, or 0.
 func (s *Spool) BytesPerReport() float64 { return float64(s.written) / float64(max(s.appended, 1)) }
@@ -205,7 +210,9 @@ func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
 	if g.dirty.IsZero() {
 		g.dirty = now
 	}
-	_, err = s.active.Write(b)
+	if _, err = s.active.Write(b); err != nil { // the caller counts this report, if it is lost
+		g.writtenOff |= 1 << ((g.bytes - 1) / chunkBytes)
+	}
 	return g, err
 }
 

@@ -47,7 +47,7 @@ func TestAFullSpoolGivesUpTheLeastWorthyReportsAndCountsThem(t *testing.T) {
 			dir := t.TempDir()
 			s := open(t, dir, 1<<20, start)
 			lost := park(t, s, 0, holds/2, ofWorth)
-			if restart && c.whole != faint { // it would not know where the worthless ones are
+			if restart {
 				crash(s)
 				s = open(t, dir, 1<<20, start)
 			}
@@ -115,7 +115,7 @@ func TestAFullSpoolOfTheFirstVersionMakesRoom(t *testing.T) {
 	crash(s)
 	s = open(t, dir, 1<<20, start.Add(time.Hour))
 	defer crash(s)
-	if entries, err := drain(s); err != nil || lost != 200 || len(entries) != 210 || !entries[0].Heard.Equal(start) {
+	if entries, err := drain(s); err != nil || lost != 100 || len(entries) != 310 || !entries[0].Heard.Equal(start) {
 		t.Errorf("%d reports are lost, and %d left: %v", lost, len(entries), err)
 	}
 }
@@ -142,5 +142,26 @@ func TestRoomThatReportsWereGivenUpForIsKeptForNewOnes(t *testing.T) {
 	}
 	if s.SetLimit(64 << 10); s.Limit() != 64<<10 {
 		t.Errorf("with no backlog left, its limit is %d", s.Limit())
+	}
+}
+
+func TestARestartDoesNotChangeWhatAFullSpoolKeeps(t *testing.T) {
+	const heard = 5500 // a fifth more than it holds
+	for _, restartAt := range []uint32{2000, 4400, 5000} {
+		dir := t.TempDir()
+		s := open(t, dir, 1<<20, start)
+		lost := park(t, s, 0, restartAt, ofWorth)
+		crash(s)
+		s = open(t, dir, 1<<20, start)
+		lost += park(t, s, restartAt, heard, ofWorth)
+		entries, err := drain(s)
+		crash(s)
+		var kept census
+		for _, e := range entries {
+			kept[worthOf(e.Report)]++
+		}
+		if clean := kept.all() - kept.below(faint); err != nil || clean != heard/4*3 || lost == 0 || kept.all()+lost != heard {
+			t.Errorf("with a restart after %d reports, it kept %v and counted %d as lost: %v", restartAt, kept, lost, err)
+		}
 	}
 }
