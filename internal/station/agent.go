@@ -83,7 +83,7 @@ func newAgent(config Config) *agent {
 
 // Run serves until ctx ends. What is unacknowledged then stays in the spool.
 func Run(ctx context.Context, config Config) error {
-	a := newAgent(config)
+	a, socket := newAgent(config), newReceiver(config.Forwarder)
 	stopProbes, err := probe.Serve(a.HTTP, newMonitor(&a.counts))
 	if err != nil {
 		return errors.Join(err, a.Forwarder.Close())
@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 	a.Log.Info("listening for the packet forwarder", "address", a.Forwarder.LocalAddr(), "gateway", a.Gateway, "network_server", a.NetworkServer)
 	tasks, ctx := errgroup.WithContext(ctx)
 	a.start(ctx, tasks, a.allow)
-	tasks.Go(a.listen)
+	tasks.Go(func() error { return a.listen(socket) })
 	tasks.Go(func() error {
 		each(time.Tick(totalsEvery), ctx.Done(), func() { logTotals(a.Log, &a.counts) })
 		return a.Forwarder.Close()
@@ -154,20 +154,19 @@ func openSpool(dir string, limit int64, now time.Time, boot spool.Boot) (*spool.
 }
 
 // listen reads datagrams until the socket is closed.
-func (a *agent) listen() error {
+func (a *agent) listen(socket *receiver) error {
 	defer a.close()
-	buf := make([]byte, semtech.MaxDatagram)
 	for {
-		n, from, err := a.Forwarder.ReadFromUDPAddrPort(buf)
+		datagram, from, came, err := socket.next()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if d, err := semtech.Parse(buf[:n]); err != nil {
+		if d, err := semtech.Parse(datagram); err != nil {
 			a.countMalformed(err)
 		} else {
-			a.take(d, from, time.Now())
+			a.take(d, from, came)
 		}
 	}
 }
@@ -212,7 +211,7 @@ func (a *agent) push(d semtech.Datagram, came time.Time) {
 	a.counts.reported.Add(uint64(len(sorted.Reports)))
 	a.counts.passed.Add(uint64(len(sorted.Passed)))
 	a.counts.noise.Add(uint64(sorted.Noise))
-	if time.Since(came) >= semtech.LongestRoundTrip { // in a shared agent's queue; toResend says why no join may come late
+	if time.Since(came) >= semtech.LongestRoundTrip { // after a pause, or in a shared agent's queue; toResend says why no join may come late
 		sorted.Passed, push.Unclassed = withoutJoins(sorted.Passed), withoutJoins(push.Unclassed)
 	}
 	a.relay.push(d, sorted.Passed, push.Stat)

@@ -10,7 +10,7 @@ import (
 
 func TestLateDownlinksReachTheMetrics(t *testing.T) {
 	a := &agent{Config: Config{Forwarder: semtechtest.Listen(t)}, toCluster: inlet{queue: make(chan heard)}}
-	go func() { _ = a.listen() }() // which ends with its socket
+	go func() { _ = a.listen(newReceiver(a.Forwarder)) }() // which ends with its socket
 	forwarder := semtechtest.Listen(t)
 	send := func(kind semtech.Kind, body string) {
 		d := semtech.Datagram{Version: semtech.Version, Kind: kind, Gateway: eui, JSON: []byte(body)}

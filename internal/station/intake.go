@@ -58,24 +58,23 @@ func (in *intake) readAll(sockets port, accept func(semtech.Datagram, netip.Addr
 }
 
 // read queues each datagram for which accept names an agent, until the socket is closed.
-func (in *intake) read(socket *net.UDPConn, accept func(semtech.Datagram, netip.AddrPort) *agent, malformed func(error)) error {
-	buf, control, dropped := make([]byte, semtech.MaxDatagram), make([]byte, 64), uint32(0)
-	for {
-		n, controlBytes, _, from, err := socket.ReadMsgUDPAddrPort(buf, control)
+func (in *intake) read(socket *receiver, accept func(semtech.Datagram, netip.AddrPort) *agent, malformed func(error)) error {
+	for dropped := uint32(0); ; {
+		datagram, from, came, err := socket.next()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if total, told := dropsIn(control[:controlBytes]); told && total != dropped {
-			in.lose(uint64(total - dropped))
-			dropped = total
+		if socket.drops != dropped {
+			in.lose(uint64(socket.drops - dropped))
+			dropped = socket.drops
 		}
-		if d, err := semtech.Parse(buf[:n]); err != nil {
+		if d, err := semtech.Parse(datagram); err != nil {
 			malformed(err)
 		} else if to := accept(d, from); to != nil {
 			d.JSON = slices.Clone(d.JSON)
-			in.put(&arrival{d, to, from, time.Now()})
+			in.put(&arrival{d, to, from, came})
 		}
 	}
 }

@@ -45,7 +45,8 @@ func newStuckIntake(t *testing.T) *stuckIntake {
 }
 
 func (s *stuckIntake) start() {
-	go func() { _ = s.read(s.socket, func(semtech.Datagram, netip.AddrPort) *agent { return new(agent) }, nil) }()
+	socket := newReceiver(s.socket)
+	go func() { _ = s.read(socket, func(semtech.Datagram, netip.AddrPort) *agent { return new(agent) }, nil) }()
 }
 
 func (s *stuckIntake) send(datagrams, bytes int) {

@@ -12,23 +12,23 @@ import (
 const socketsInPort, socketBuffer = 16, 4 << 20
 
 // port has the sockets at a shared agent's address. The system gives each sender's datagrams to one of them.
-type port []*net.UDPConn
+type port []*receiver
 
 // openPort adds sockets to one that has its address alone, which shows that no other agent is there.
 func openPort(ctx context.Context, first *net.UDPConn, log *slog.Logger) port {
-	sockets := port{first}
+	sockets := port{newReceiver(first)}
 	for len(sockets) < socketsInPort {
 		next, err := listenBeside(ctx, first)
 		if err != nil {
 			log.Warn("cannot open more sockets at this address, so a burst may overflow their buffers", "sockets", len(sockets), "error", err)
 			break
 		}
-		sockets = append(sockets, next)
+		sockets = append(sockets, newReceiver(next))
 	}
 	var uncounted error
-	for _, socket := range sockets {
-		_ = socket.SetReadBuffer(socketBuffer) // the system may allow less
-		if err := askForDrops(socket); err != nil {
+	for _, r := range sockets {
+		_ = r.socket.SetReadBuffer(socketBuffer) // the system may allow less
+		if err := askForDrops(r.socket); err != nil {
 			uncounted = err
 		}
 	}
@@ -39,8 +39,8 @@ func openPort(ctx context.Context, first *net.UDPConn, log *slog.Logger) port {
 }
 
 func (p port) close() (err error) {
-	for _, socket := range p {
-		err = errors.Join(err, socket.Close())
+	for _, r := range p {
+		err = errors.Join(err, r.socket.Close())
 	}
 	return err
 }

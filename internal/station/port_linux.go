@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,16 +14,26 @@ import (
 // askForDrops has each datagram come with the number that the socket has had no room for so far.
 func askForDrops(socket *net.UDPConn) error { return turnOn(socket, unix.SO_RXQ_OVFL) }
 
-// dropsIn reads that number from a datagram's control message. There is none until the first drop.
-func dropsIn(control []byte) (total uint32, told bool) {
-	if len(control) < unix.CmsgLen(4) {
-		return 0, false
+// askForStamps has each come with the time of its arrival.
+func askForStamps(socket *net.UDPConn) error { return turnOn(socket, unix.SO_TIMESTAMP) }
+
+// envelopeOf reads both from a datagram's control messages.
+func envelopeOf(control []byte) (e envelope) {
+	for len(control) >= unix.CmsgLen(0) {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch control = rest; {
+		case err != nil:
+			return e
+		case header.Level != unix.SOL_SOCKET:
+		case header.Type == unix.SO_RXQ_OVFL && len(data) == 4:
+			e.drops = binary.NativeEndian.Uint32(data)
+		case header.Type == unix.SCM_TIMESTAMP && len(data) == 16:
+			e.stamp = time.Unix(int64(binary.NativeEndian.Uint64(data)), 1000*int64(binary.NativeEndian.Uint64(data[8:])))
+		case header.Type == unix.SCM_TIMESTAMP && len(data) == 8: // on 32 bits, where unsigned seconds last beyond 2038
+			e.stamp = time.Unix(int64(binary.NativeEndian.Uint32(data)), 1000*int64(binary.NativeEndian.Uint32(data[4:])))
+		}
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(control)
-	if err != nil || header.Level != unix.SOL_SOCKET || header.Type != unix.SO_RXQ_OVFL {
-		return 0, false
-	}
-	return binary.NativeEndian.Uint32(data), true
+	return e
 }
 
 // listenBeside opens another socket at the same address. Linux lets the first allow that after it has been bound.

@@ -10,7 +10,9 @@ import (
 
 func askForDrops(*net.UDPConn) error { return errors.ErrUnsupported }
 
-func dropsIn([]byte) (total uint32, told bool) { return 0, false }
+func askForStamps(*net.UDPConn) error { return errors.ErrUnsupported }
+
+func envelopeOf([]byte) envelope { return envelope{} }
 
 func listenBeside(context.Context, *net.UDPConn) (*net.UDPConn, error) {
 	return nil, errors.ErrUnsupported
