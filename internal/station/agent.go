@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/probe"
 	"fernmoor.example/reweave/internal/recall"
@@ -24,8 +23,6 @@ import (
 
 const (
 	totalsEvery = 5 * time.Minute
-	// heardQueue datagrams wait for an outbox that is busy.
-	heardQueue = 1024
 	// serverSpool is the directory, within the spool's, for the network server's frames.
 	serverSpool = "network-server"
 )
@@ -42,29 +39,6 @@ type Config struct {
 	Memory        *recall.Memory // in which Connect's uplink keeps acknowledged reports, or nil
 	HTTP          string         // where to serve metrics and health, or ""
 	Log           *slog.Logger   // from QueueLog
-}
-
-// heard is what one datagram holds for an outbox.
-type heard struct {
-	reports  []*api.Report
-	position *api.Position
-	at       time.Time
-	late     []frame.DevAddr // whose downlinks the gateway has refused as too late
-}
-
-// inlet is the way to an outbox.
-type inlet struct {
-	queue  chan heard
-	counts *outboxCounters
-}
-
-// put never waits.
-func (in inlet) put(h heard) {
-	select {
-	case in.queue <- h:
-	default:
-		in.counts.turnedAway.Add(uint64(len(h.reports)))
-	}
 }
 
 // agent serves one gateway.
@@ -171,7 +145,7 @@ func (a *agent) listen(socket *receiver) error {
 	}
 }
 
-// take never waits for the disk, the log or either uplink. It is safe for concurrent use, and the JSON is only lent.
+// take waits for neither uplink, nor for the log, nor for a disk that hangs. It is safe for concurrent use, and the JSON is only lent.
 func (a *agent) take(d semtech.Datagram, from netip.AddrPort, came time.Time) {
 	a.counts.heardUnix.Store(came.Unix())
 	if d.Kind != semtech.PushData {

@@ -27,6 +27,7 @@ type outboxCounters struct {
 	spoolBytes atomic.Int64 // at present
 	stalled    atomic.Bool  // some reports have not been answered in time
 	noSpool    atomic.Bool  // it cannot be opened
+	stuck      holdup       // the outbox takes nothing from its inlet
 }
 
 // spooled is the size of both spools.

@@ -134,10 +134,12 @@ func (o *outbox) run(in <-chan heard) (err error) {
 	tasks.Go(func() { each(o.wake, stop, func() { o.write(time.Now()) }) })
 	tasks.Go(func() { o.keep(&o.tidying, stop, o.tidyAndSync) })
 	tasks.Go(func() { o.keep(&o.stepping, stop, func() { o.step(time.Now()) }) })
+	var disk holdup
 	for more := true; more && err == nil; {
 		var h heard
 		select {
 		case h, more = <-in:
+			disk.await(diskNaps, func() bool { return o.hasRoomFor(h) })
 			o.add(h)
 		case err = <-o.fatal:
 		}
@@ -181,6 +183,17 @@ func each[T any](signals <-chan T, stop <-chan struct{}, work func()) {
 	}
 }
 
+// hasRoomFor reports whether all its reports would reach the disk. If not, it has the disk catch up.
+func (o *outbox) hasRoomFor(h heard) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.unwritten)+len(h.reports) <= maxUnwritten {
+		return true
+	}
+	o.nudge()
+	return false
+}
+
 func (o *outbox) add(h heard) {
 	if h.position != nil {
 		o.uplink.SetPosition(h.position)
@@ -214,7 +227,7 @@ func (o *outbox) add(h heard) {
 
 // isWriteDue needs mu. No report may be parked before it is written.
 func (o *outbox) isWriteDue(now time.Time) bool {
-	if o.writeAfter == 0 {
+	if o.writeAfter == 0 || len(o.unwritten) > maxUnwritten/2 {
 		return true
 	}
 	unanswered := func(p *pending) bool { return !p.answered }
