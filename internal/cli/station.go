@@ -21,7 +21,7 @@ import (
 
 // triageFlags are shared, so that inspect shows what station would do.
 type triageFlags struct {
-	ReadingBytes []int            `default:"40" help:"Lengths of the readings, to mark chunks by. An agent uses them only until it reaches the cluster."`
+	ReadingBytes []int            `default:"40" help:"Lengths of the readings, to mark chunks by. An agent uses them only until it first reaches the cluster."`
 	Prefix       []station.Prefix `placeholder:"ADDR/BITS" help:"Report only plain frames from these addresses, such as 26000000/7. Default: all."`
 }
 
@@ -31,7 +31,7 @@ func (f *triageFlags) triage() (station.Triage, error) {
 			return station.Triage{}, fmt.Errorf("a reading must be 1 to %d bytes, not %d", frame.MaxReadingLen, n)
 		}
 	}
-	return station.Triage{Lengths: f.ReadingBytes, Learned: new(station.Learned), Prefixes: f.Prefix}, nil
+	return station.Triage{Lengths: f.ReadingBytes, Prefixes: f.Prefix}, nil
 }
 
 // AgentFlags are those of an agent for one gateway and of a shared one.
@@ -61,6 +61,7 @@ func (c *AgentFlags) Open(role pki.Role, listen string) (config station.Config, 
 	if config.Triage, err = c.triage(); err != nil {
 		return config, nil, err
 	}
+	config.Triage.Learned = new(station.Learned)
 	address, err := net.ResolveUDPAddr("udp", listen)
 	if err != nil {
 		return config, nil, fmt.Errorf("--listen: %w", err)

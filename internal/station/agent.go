@@ -86,12 +86,12 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(qua
 		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
 		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
 		tasks.Go(func() error {
-			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(1), 0, a.thrift, nil, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
+			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(1), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
 		})
 	}
 	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
 	tasks.Go(func() error {
-		return a.toCluster.serve(a.SpoolDir, forCluster, maxLive, a.thrift, a.Memory, a.Connect, a.Log)
+		return a.toCluster.serve(a.SpoolDir, forCluster, maxLive, a.thrift, a.Memory, a.Triage.Learned, a.Connect, a.Log)
 	})
 }
 
@@ -102,13 +102,13 @@ func (a *agent) close() {
 }
 
 // serve runs an outbox until the inlet's queue is closed.
-func (in inlet) serve(dir string, size allowance, liveRoom int, thrift thrift, memory *recall.Memory, connect Connect, log *slog.Logger) error {
+func (in inlet) serve(dir string, size allowance, liveRoom int, thrift thrift, memory *recall.Memory, learned *Learned, connect Connect, log *slog.Logger) error {
 	acked := newRemembered(memory, dir, log) // before any node can ask for them
 	out, err := connectOutbox(dir, size, liveRoom, connect, in.counts, log)
 	if err != nil {
 		return err
 	}
-	out.acked, out.thrift = acked, thrift
+	out.acked, out.learned, out.thrift = acked, learned, thrift
 	return out.run(in.queue)
 }
 

@@ -74,7 +74,7 @@ type outbox struct {
 	log                    *slog.Logger
 	diskTrouble, lost, bad *complaint
 
-	disk     sync.Mutex                                // guards the next eight and handles, and is taken before mu
+	disk     sync.Mutex                                // guards the next nine and handles, and is taken before mu
 	open     func(now time.Time) (*spool.Spool, error) // which may give a spool despite an error
 	spool    *spool.Spool                              // nil until it has been opened
 	openAt   time.Time
@@ -83,6 +83,7 @@ type outbox struct {
 	slept    time.Duration // as of then
 	capacity capacity
 	acked    *remembered
+	learned  *Learned      // may be nil
 	wake     chan struct{} // there is work for write
 	fatal    chan error
 
@@ -154,7 +155,7 @@ func (o *outbox) run(in <-chan heard) (err error) {
 	if o.write(time.Now()); o.spool == nil {
 		return err
 	}
-	o.complainOfDisk(o.acked.close(o.spool))
+	o.complainOfDisk(errors.Join(o.learned.save(time.Now()), o.acked.close(o.spool)))
 	return errors.Join(err, o.spool.Close(time.Now()))
 }
 
@@ -325,6 +326,9 @@ func (o *outbox) openSpool(now time.Time) {
 	} else {
 		o.complainOfDisk(errors.Join(err, o.acked.open(o.spool != nil, now)))
 	}
+	if o.spool != nil {
+		o.complainOfDisk(o.learned.load(o.spool.Dir()))
+	}
 }
 
 // write brings the spool up to date.
@@ -373,7 +377,7 @@ func (o *outbox) tidy(now time.Time) []string {
 		return nil
 	}
 	toSync, err := o.spool.Tidy(now)
-	o.complainOfDisk(errors.Join(err, o.acked.tidy(o.spool, o.counts.stalled.Load(), now)))
+	o.complainOfDisk(errors.Join(err, o.acked.tidy(o.spool, o.counts.stalled.Load(), now), o.learned.save(now)))
 	o.counts.spoolBytes.Store(o.spool.Used())
 	o.mu.Lock()
 	runningLow := o.wantsBacklog(now)

@@ -40,7 +40,7 @@ func (p Prefix) contains(addr frame.DevAddr) bool { return (addr^p.addr)>>(32-p.
 type Triage struct {
 	// Lengths are those of the meters' readings, until Learned has the cluster's.
 	Lengths frame.Lengths
-	Learned *Learned // may be nil
+	Learned *Learned // or nil, if Lengths are known to be all
 	// Prefixes limits which plain uplinks are also reported. With none, all are.
 	Prefixes []Prefix
 }
@@ -134,12 +134,19 @@ func (t Triage) ours(r *api.Report) bool {
 		return true
 	}
 	// A plain frame with a bad CRC may have a damaged header too, so only its length can show that it is a meter's.
-	const mostFOpts = 15
 	plain := frame.Default().Layout(frame.Plain)
-	beyondHeader := len(r.Frame) - plain.Size() + plain.ReadingLen()
-	if r.Crc == api.RadioCRC_RADIO_CRC_BAD && slices.ContainsFunc(t.lengths(), func(n int) bool { return n <= beyondHeader && beyondHeader <= n+mostFOpts }) {
+	if r.Crc == api.RadioCRC_RADIO_CRC_BAD && t.mayBeReading(len(r.Frame)-plain.Size()+plain.ReadingLen()) {
 		return true
 	}
 	return plain.Intact(r.Frame) && (len(t.Prefixes) == 0 ||
 		slices.ContainsFunc(t.Prefixes, func(p Prefix) bool { return p.contains(plain.Addr(r.Frame)) }))
+}
+
+// mayBeReading reports whether a meter's reading, with or without MAC commands, can have so many bytes. A flag's guess rules out none.
+func (t Triage) mayBeReading(bytes int) bool {
+	const mostFOpts = 15
+	if t.Learned.awaited() {
+		return 1 <= bytes && bytes <= frame.MaxReadingLen+mostFOpts
+	}
+	return slices.ContainsFunc(t.lengths(), func(n int) bool { return n <= bytes && bytes <= n+mostFOpts })
 }

@@ -12,18 +12,6 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-// Learned is what the cluster has told the agent. The zero value is ready for Cluster.
-type Learned struct {
-	from atomic.Pointer[client.Station]
-}
-
-func (l *Learned) lengths() frame.Lengths {
-	if l == nil || l.from.Load() == nil {
-		return nil
-	}
-	return l.from.Load().Lengths()
-}
-
 // Cluster connects to a cluster with a station's credential. The servers, if
 // any, replace the credential's. The memory, if any, must be the agent's Config.Memory.
 func Cluster(credential *client.Credential, servers []string, learned *Learned, memory *client.Memory, log *slog.Logger) Connect {
@@ -60,7 +48,9 @@ func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []st
 		}
 		connect := func() (*client.Station, error) {
 			station, err := client.NewStation(credential, options)
-			learned.from.Store(station)
+			if err == nil {
+				learned.told.Store(new(station.Lengths))
+			}
 			return station, err
 		}
 		if time.Now().After(credential.Certificate().NotAfter) {

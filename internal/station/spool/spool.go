@@ -132,6 +132,9 @@ func (s *Spool) segmentPath(number uint64) string {
 	return filepath.Join(s.dir, fmt.Sprintf("%016x%s", number, segmentSuffix))
 }
 
+// Dir is the directory, whose lock covers the caller's own files in it too.
+func (s *Spool) Dir() string { return s.dir }
+
 // Used is the disk space that the segments take.
 func (s *Spool) Used() int64 { return s.used }
 
