@@ -25,6 +25,8 @@ const (
 	totalsEvery = 5 * time.Minute
 	// serverSpool is the directory, within the spool's, for the network server's frames.
 	serverSpool = "network-server"
+	// serverQuarters of the room are for that.
+	serverQuarters = 1
 )
 
 // Config is what an agent needs.
@@ -82,11 +84,11 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(qua
 	forCluster := allow(4)
 	if a.NetworkServer != "" {
 		log := a.Log.With("for", "network server")
-		forCluster = allow(3)
+		forCluster = allow(4 - serverQuarters)
 		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
 		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
 		tasks.Go(func() error {
-			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(1), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
+			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(serverQuarters), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
 		})
 	}
 	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}

@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -75,7 +76,9 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 
 	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load()}, float64(usualReportBytes)
 	if s != nil {
-		err = c.resize(s)
+		if err = c.resize(s); errors.Is(err, errUndivided) {
+			return nil, nil
+		}
 		state.UsedBytes, state.LimitBytes, reportBytes = uint64(s.Used()), uint64(s.Limit()), cmp.Or(s.BytesPerReport(), reportBytes)
 	}
 	if c.seconds >= rateKnownAfter.Seconds() && c.reports > 0 {

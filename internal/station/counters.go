@@ -25,6 +25,8 @@ type outboxCounters struct {
 	turnedAway atomic.Uint64 // lost, since the spool could not take them or has given them up
 	spoolLimit atomic.Int64
 	spoolBytes atomic.Int64 // at present
+	spoolClaim atomic.Int64 // as Spool.Claimed
+	opened     atomic.Bool  // so those two are known
 	stalled    atomic.Bool  // some reports have not been answered in time
 	noSpool    atomic.Bool  // it cannot be opened
 	stuck      holdup       // the outbox takes nothing from its inlet

@@ -328,7 +328,15 @@ func (o *outbox) openSpool(now time.Time) {
 	}
 	if o.spool != nil {
 		o.complainOfDisk(o.learned.load(o.spool.Dir()))
+		o.noteSize()
+		o.counts.opened.Store(true)
 	}
+}
+
+// noteSize needs disk.
+func (o *outbox) noteSize() {
+	o.counts.spoolBytes.Store(o.spool.Used())
+	o.counts.spoolClaim.Store(o.spool.Claimed())
 }
 
 // write brings the spool up to date.
@@ -378,7 +386,7 @@ func (o *outbox) tidy(now time.Time) []string {
 	}
 	toSync, err := o.spool.Tidy(now)
 	o.complainOfDisk(errors.Join(err, o.acked.tidy(o.spool, o.counts.stalled.Load(), now), o.learned.save(now)))
-	o.counts.spoolBytes.Store(o.spool.Used())
+	o.noteSize()
 	o.mu.Lock()
 	runningLow := o.wantsBacklog(now)
 	o.mu.Unlock()

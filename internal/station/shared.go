@@ -87,7 +87,7 @@ func (r refusal) note(log *slog.Logger, message string, args ...any) {
 func newShared(config SharedConfig) *shared {
 	s := &shared{SharedConfig: config, registry: prometheus.NewRegistry(), badList: newComplaint(), noRoom: newComplaint()}
 	s.members.Store(&map[frame.EUI64]member{})
-	s.room.dir, s.room.fixed = s.SpoolDir, s.SpoolBytes
+	s.room.dir, s.room.fixed, s.room.relays = s.SpoolDir, s.SpoolBytes, s.NetworkServer != ""
 	refused := promauto.With(s.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "reweave_agent_refused_datagrams_total", Help: "Datagrams that a shared agent has dropped unanswered.",
 	}, []string{"reason"})
@@ -209,9 +209,6 @@ func (s *shared) follow(ctx context.Context, list GatewayList) {
 			a := s.agentFor(eui)
 			members[eui], fresh[a] = member{a, from}, s.room.add(&a.counts)
 		}
-	}
-	if len(fresh) > 0 {
-		s.divide()
 	}
 	var starting sync.WaitGroup // each looks the network server up
 	for a, share := range fresh {

@@ -2,76 +2,125 @@ package station
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// sharedRoom divides a shared agent's disk. Half goes to the gateways in equal parts, so that no flood takes
-// another's place. The rest goes by what each has lately heard, so that all last about equally long.
+// sharedRoom divides a shared agent's disk. Half is set aside for the gateways in equal parts, so that no flood takes another's
+// place. Each spool may keep what it has beyond that, and grow into a part of what nobody has. So none is full while any of that is left,
+// and a restart, which forgets the gateways' rates, changes nothing that is kept.
+//
+// Only add may be called beside another call.
 type sharedRoom struct {
 	dir       string
 	fixed     int64 // or 0 to go by the free space
+	relays    bool  // so each gateway has a spool for the network server too
 	last      int64
-	shares    []*share
 	dividedAt time.Time
+
+	mu     sync.Mutex
+	shares []*share // only ever appended to
 }
 
 // share is one gateway's.
 type share struct {
-	counts *counters
-	bytes  atomic.Int64
-	frames uint64  // as last seen
-	weight float64 // of frames, fading over a day
+	counts  *counters
+	most    int64
+	portion // of its spool for the cluster
+	server  portion
+	frames  uint64  // as last seen
+	weight  float64 // of frames, fading over a day
 }
 
+// portion is one spool's.
+type portion struct {
+	bytes atomic.Int64
+	known atomic.Bool // bytes takes into account what an earlier run left
+}
+
+var errUndivided = errors.New("the room has yet to be divided")
+
 func (r *sharedRoom) add(counts *counters) *share {
-	s := &share{counts: counts}
+	s := &share{counts: counts, most: cmp.Or(r.fixed, mostSpoolBytes)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.shares = append(r.shares, s)
 	return s
 }
 
 func (s *share) allow(quarters int64) allowance {
-	return allowance{s.bytes.Load() / 4 * quarters, func() (int64, error) { return s.bytes.Load() / 4 * quarters, nil }}
+	p := &s.portion
+	if quarters == serverQuarters {
+		p = &s.server
+	}
+	return allowance{s.most / 4 * quarters, func() (int64, error) {
+		if !p.known.Load() {
+			return 0, errUndivided
+		}
+		return p.bytes.Load(), nil
+	}}
 }
 
 // divide goes by the last room that it knew, if the disk cannot be measured.
 func (r *sharedRoom) divide(now time.Time) error {
-	kept, used, weights := math.Exp(-now.Sub(cmp.Or(r.dividedAt, now)).Hours()/24), int64(0), 0.0
-	for _, s := range r.shares {
+	r.mu.Lock()
+	shares := r.shares
+	r.mu.Unlock()
+	kept, used := math.Exp(-now.Sub(cmp.Or(r.dividedAt, now)).Hours()/24), int64(0)
+	for _, s := range shares {
 		frames := s.counts.reported.Load() + s.counts.passed.Load()
 		s.weight, s.frames = s.weight*kept+float64(frames-s.frames), frames
-		used, weights = used+s.counts.spooled(), weights+s.weight
+		used += s.counts.spooled()
 	}
 	r.dividedAt = now
-	room, err := r.measure(used)
-	// Some may still hold more than has since become their share. So nobody grows into what another has or is due equally.
-	equal, spare := room/2/int64(max(len(r.shares), 1)), room
-	for _, s := range r.shares {
-		spare -= max(s.counts.spooled(), equal)
+	room, err := r.measure(used, len(shares))
+	if r.relays {
+		apportion(room/4*serverQuarters, shares, func(s *share) (*portion, *outboxCounters) { return &s.server, &s.counts.server })
+		room -= room / 4 * serverQuarters
 	}
-	for _, s := range r.shares {
-		part := 1 / float64(len(r.shares))
-		if weights > 0 {
-			part = (part + s.weight/weights) / 2
-		}
-		has := s.counts.spooled()
-		s.bytes.Store(min(int64(part*float64(room)), max(has, equal)+max(spare, 0), has+max(room-used, 0)))
-	}
+	apportion(room, shares, func(s *share) (*portion, *outboxCounters) { return &s.portion, &s.counts.cluster })
 	return err
 }
 
-func (r *sharedRoom) measure(used int64) (int64, error) {
+// apportion divides some room among the gateways' spools of one kind.
+func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCounters)) {
+	type claim struct {
+		opened bool
+		has    int64
+		weight float64
+	}
+	claims, equal := make([]claim, len(shares)), room/2/int64(max(len(shares), 1))
+	spare, free, weights := room, room, 0.0
+	for i, s := range shares {
+		_, counts := of(s)
+		c := claim{opened: counts.opened.Load()} // first, since it is set last
+		c.has = max(counts.spoolBytes.Load(), counts.spoolClaim.Load())
+		// What a spool holds shows how busy its gateway was before this run.
+		c.weight = max(s.weight, float64(c.has)/usualReportBytes, 1)
+		claims[i], spare, free, weights = c, spare-max(c.has, equal), free-c.has, weights+c.weight
+	}
+	for i, c := range claims {
+		p, _ := of(shares[i])
+		// After the room has shrunk, even the equal parts may not be there.
+		p.bytes.Store(min(max(c.has, equal)+int64(float64(max(spare, 0))*c.weight/weights), c.has+max(free, 0)))
+		p.known.Store(c.opened)
+	}
+}
+
+func (r *sharedRoom) measure(used int64, gateways int) (int64, error) {
 	if r.fixed > 0 {
 		return r.fixed, nil
 	}
 	_ = os.MkdirAll(r.dir, 0o700) // or else Space fails
 	free, _, err := vfs.System.Space(r.dir)
 	if err == nil {
-		r.last = min(lessReserve(int64(free)+used), mostSpoolBytes*int64(len(r.shares)))
+		r.last = min(lessReserve(int64(free)+used), mostSpoolBytes*int64(gateways))
 	}
 	return r.last, err
 }
