@@ -64,9 +64,11 @@ type shared struct {
 	tasks    *errgroup.Group
 	registry *prometheus.Registry
 	members  atomic.Pointer[map[frame.EUI64]member] // never changed in place
+	changing sync.Mutex                             // members
 	room     sharedRoom
 	intake   *intake
 	thrift   thrift
+	spooled  func(spoolDir string) []frame.EUI64
 
 	unlisted, misplaced, malformed refusal
 	badList, noRoom                *complaint
@@ -85,7 +87,7 @@ func (r refusal) note(log *slog.Logger, message string, args ...any) {
 }
 
 func newShared(config SharedConfig) *shared {
-	s := &shared{SharedConfig: config, registry: prometheus.NewRegistry(), badList: newComplaint(), noRoom: newComplaint()}
+	s := &shared{SharedConfig: config, spooled: spooledGateways, registry: prometheus.NewRegistry(), badList: newComplaint(), noRoom: newComplaint()}
 	s.members.Store(&map[frame.EUI64]member{})
 	s.room.dir, s.room.fixed, s.room.relays = s.SpoolDir, s.SpoolBytes, s.NetworkServer != ""
 	refused := promauto.With(s.registry).NewCounterVec(prometheus.CounterOpts{
@@ -107,8 +109,9 @@ func newShared(config SharedConfig) *shared {
 }
 
 // RunShared is Run for many gateways.
-func RunShared(ctx context.Context, config SharedConfig) error {
-	s := newShared(config)
+func RunShared(ctx context.Context, config SharedConfig) error { return newShared(config).run(ctx) }
+
+func (s *shared) run(ctx context.Context) error {
 	list, err := s.List()
 	if err != nil {
 		return errors.Join(err, s.Forwarder.Close())
@@ -121,13 +124,17 @@ func RunShared(ctx context.Context, config SharedConfig) error {
 	sockets := openPort(ctx, s.Forwarder, s.Log)
 	s.tasks, ctx = errgroup.WithContext(ctx)
 	s.read = list
-	s.follow(ctx, withSpooled(list, s.SpoolDir))
+	s.follow(ctx, list)
 	s.Log.Info("listening for packet forwarders", "address", s.Forwarder.LocalAddr(), "gateways", len(list), "network_server", s.NetworkServer)
 
-	var takers sync.WaitGroup
+	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
-		takers.Go(s.intake.serve)
+		workers.Go(s.intake.serve)
 	}
+	workers.Go(func() { // apart from all else, since the disk may hang
+		s.adopt(ctx, s.spooled(s.SpoolDir))
+		each(time.Tick(measureEvery), ctx.Done(), s.divide)
+	})
 	s.tasks.Go(func() error {
 		return s.intake.readAll(sockets, s.accept, func(err error) { s.malformed.note(s.Log, "a malformed datagram", "error", err) })
 	})
@@ -136,7 +143,7 @@ func RunShared(ctx context.Context, config SharedConfig) error {
 		return sockets.close()
 	})
 	each(time.Tick(listEvery), ctx.Done(), func() { s.refresh(ctx) })
-	takers.Wait()
+	workers.Wait()
 	for _, m := range *s.members.Load() {
 		m.close()
 	}
@@ -148,17 +155,30 @@ func RunShared(ctx context.Context, config SharedConfig) error {
 	return err
 }
 
-// withSpooled adds the gateways that have left the list with reports still in their spools, or that a restore may ask for.
-func withSpooled(list GatewayList, spoolDir string) GatewayList {
-	list = maps.Clone(list)
+// spooledGateways are those with reports still in their spools, or that a restore may ask for. Some may have left the list.
+func spooledGateways(spoolDir string) (gateways []frame.EUI64) {
 	dirs, _ := os.ReadDir(filepath.Join(spoolDir, gatewaysDir)) // each listed gateway complains of such a disk
 	for _, d := range dirs {
 		dir := filepath.Join(spoolDir, gatewaysDir, d.Name())
-		if eui, err := frame.ParseEUI64(d.Name()); err == nil && list[eui] == nil && (spool.HasSegments(dir) || spool.HasSegments(filepath.Join(dir, serverSpool)) || mayBeRecalled(dir)) {
-			list[eui] = nil
+		if eui, err := frame.ParseEUI64(d.Name()); err == nil && (spool.HasSegments(dir) || spool.HasSegments(filepath.Join(dir, serverSpool)) || mayBeRecalled(dir)) {
+			gateways = append(gateways, eui)
 		}
 	}
-	return list
+	return gateways
+}
+
+// adopt starts those of some gateways that are not yet members, with no addresses.
+func (s *shared) adopt(ctx context.Context, gateways []frame.EUI64) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	list := GatewayList{}
+	for _, eui := range gateways {
+		list[eui] = nil
+	}
+	for eui, m := range *s.members.Load() {
+		list[eui] = m.from
+	}
+	s.bind(ctx, list)
 }
 
 // accept returns the agent of a datagram's gateway, or nil if the list does not allow it.
@@ -185,7 +205,6 @@ func (s *shared) refresh(ctx context.Context) {
 		s.follow(ctx, list)
 	}
 	s.read = list
-	s.divide()
 }
 
 func (s *shared) divide() {
@@ -194,10 +213,19 @@ func (s *shared) divide() {
 	}
 }
 
-// follow starts the gateways that are new in a list, and binds all to its addresses.
 func (s *shared) follow(ctx context.Context, list GatewayList) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	isFirst := len(*s.members.Load()) == 0
+	if started, changed := s.bind(ctx, list); !isFirst && started+changed > 0 {
+		s.Log.Info("the list of gateways has changed", "gateways", len(list), "new", started, "changed", changed)
+	}
+}
+
+// bind starts the gateways that are new in a list, and binds all to its addresses. It needs changing.
+func (s *shared) bind(ctx context.Context, list GatewayList) (started, changed int) {
 	before := *s.members.Load()
-	members, changed := make(map[frame.EUI64]member, len(before)), 0
+	members := make(map[frame.EUI64]member, len(before))
 	for eui, m := range before {
 		if members[eui] = (member{m.agent, list[eui]}); !slices.Equal(m.from, list[eui]) {
 			changed++
@@ -219,9 +247,7 @@ func (s *shared) follow(ctx context.Context, list GatewayList) {
 	for _, m := range members {
 		m.relay.confine(m.from)
 	}
-	if len(before) > 0 && changed+len(fresh) > 0 {
-		s.Log.Info("the list of gateways has changed", "gateways", len(list), "new", len(fresh), "changed", changed)
-	}
+	return len(fresh), changed
 }
 
 func (s *shared) agentFor(eui frame.EUI64) *agent {

@@ -306,3 +306,28 @@ func TestFloodsInTurnLeaveAQuietGatewayItsEqualPart(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedAgentServesAndFollowsItsListWhileItsDiskHangs(t *testing.T) {
+	t.Parallel()
+	server, hang, done := semtechtest.NewNetworkServer(t), make(chan struct{}), make(chan error)
+	config := Config{SpoolDir: t.TempDir(), NetworkServer: server.Address(), Forwarder: semtechtest.Listen(t), Log: slog.New(slog.DiscardHandler)}
+	r := &sharedRig{t: t, address: config.Forwarder.LocalAddr().String(), list: GatewayList{1: at("127.0.0.1")}, uplinks: map[frame.EUI64]*fakeUplink{}}
+	s := newShared(SharedConfig{config, r.readList, r.complete})
+	s.spooled = func(string) []frame.EUI64 { <-hang; return []frame.EUI64{1, 3} }
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { done <- s.run(ctx) }()
+	r.gateway(1, "127.0.0.1").Push(confirmed(t, 1))
+	r.setList(GatewayList{1: at("127.0.0.1"), 2: at("127.0.0.1")})
+	r.gateway(2, "127.0.0.1").Push(confirmed(t, 2))
+	r.wantReports(1, 1)
+	r.wantReports(2, 2)
+	await.Until(t, "both at the server", func() bool { return len(server.Record().Uplinks) >= 2 })
+	close(hang)
+	r.uplink(3)
+	r.gateway(1, "127.0.0.1").Push(confirmed(t, 3))
+	r.wantReports(1, 1, 3)
+	cancel()
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
