@@ -29,10 +29,11 @@ type Shelf struct {
 	dir    string
 	boot   func() Boot
 
-	opened bool
-	files  map[uint64]bool
-	last   uint64 // the highest number of a file
-	stored state
+	opened  bool
+	files   map[uint64]int64 // their sizes, by number
+	last    uint64           // the highest number of a file
+	stored  state
+	leftOut int
 }
 
 // state is in stateFile, as JSON.
@@ -48,7 +49,7 @@ func NewShelf(m *Memory, dir string, boot func() Boot) *Shelf {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.loading = true
-	return &Shelf{memory: m, dir: dir, boot: boot, files: map[uint64]bool{}}
+	return &Shelf{memory: m, dir: dir, boot: boot, files: map[uint64]int64{}}
 }
 
 // SavedSince reports whether a shelf's directory has any reports that were written after some time. It takes no lock.
@@ -124,7 +125,7 @@ func (s *Shelf) read(now time.Time) (pages []*page, failed error) {
 		for _, p := range sound {
 			p.file = number
 		}
-		pages, s.files[number] = append(pages, sound...), true
+		pages, s.files[number] = append(pages, sound...), int64(len(file))
 	}
 	text, err := os.ReadFile(filepath.Join(s.dir, stateFile))
 	if err == nil {
@@ -140,7 +141,8 @@ func (s *Shelf) read(now time.Time) (pages []*page, failed error) {
 type plan struct {
 	state
 	unsaved []*page
-	unused  map[uint64]bool // files
+	unused  map[uint64]int64 // files
+	leftOut int              // reports that have no room
 }
 
 // plan keeps the newest pages that have room, among those that are saved, or among all if the rest are to be.
@@ -154,7 +156,9 @@ func (s *Shelf) plan(room int64, saving bool) plan {
 		if p.file != 0 || saving {
 			room -= int64(headBytes + len(p.data))
 		}
-		if inKeptFile := s.files[p.file] && !next.unused[p.file]; room < 0 && !inKeptFile {
+		_, exists := s.files[p.file]
+		_, unused := next.unused[p.file]
+		if inKeptFile := exists && !unused; room < 0 && !inKeptFile {
 			break
 		} else if delete(next.unused, p.file); p.file == 0 {
 			p.sealed, next.unsaved = p.sealed || saving, append(next.unsaved, p)
@@ -163,6 +167,7 @@ func (s *Shelf) plan(room int64, saving bool) plan {
 	slices.Reverse(next.unsaved)
 	forgot := m.forgot
 	for _, p := range m.pages[:from] {
+		next.leftOut += p.count
 		if p.file = 0; !p.beforeGap {
 			forgot = new(forgot.orLater(p.Stamp))
 		}
@@ -196,10 +201,24 @@ func (s *Shelf) Save(room int64) (more bool, _ error) {
 		return false, nil
 	}
 	next := s.plan(room, true)
+	s.leftOut = next.leftOut
 	if err := s.follow(next); err != nil || len(next.unsaved) == 0 {
 		return false, err
 	}
-	return true, s.write(next.unsaved[:min(len(next.unsaved), pagesPerFile)])
+	// A file is kept or deleted whole, so it is a small part of the room.
+	perFile := int(min(max(room/8/pageBytes, 1), pagesPerFile))
+	return true, s.write(next.unsaved[:min(len(next.unsaved), perFile)])
+}
+
+// LeftOut is how many reports the last Save had no room for.
+func (s *Shelf) LeftOut() int { return s.leftOut }
+
+// Bytes is the size of its files.
+func (s *Shelf) Bytes() (sum int64) {
+	for _, size := range s.files {
+		sum += size
+	}
+	return sum
 }
 
 // follow stores the state first, so that it never claims what a deleted file had.
@@ -231,7 +250,7 @@ func (s *Shelf) write(pages []*page) error {
 		return err
 	}
 	s.last++
-	s.files[s.last] = true
+	s.files[s.last] = int64(len(file))
 	for _, p := range pages {
 		p.file = s.last
 	}

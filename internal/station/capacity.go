@@ -36,7 +36,7 @@ func (a *agent) allow(quarters int64) allowance {
 	}
 	return allowance{mostSpoolBytes / 4 * quarters, func() (int64, error) {
 		free, _, err := vfs.System.Space(a.SpoolDir)
-		return spoolRoom(int64(free), a.counts.spooled()) / 4 * quarters, err
+		return spoolRoom(int64(free), a.counts.onDisk()) / 4 * quarters, err
 	}}
 }
 

@@ -26,7 +26,8 @@ type outboxCounters struct {
 	spoolLimit atomic.Int64
 	spoolBytes atomic.Int64 // at present
 	spoolClaim atomic.Int64 // as Spool.Claimed
-	opened     atomic.Bool  // so those two are known
+	shelfBytes atomic.Int64 // of acknowledged reports, which give way to the spool
+	opened     atomic.Bool  // so those three are known
 	stalled    atomic.Bool  // some reports have not been answered in time
 	noSpool    atomic.Bool  // it cannot be opened
 	stuck      holdup       // the outbox takes nothing from its inlet
@@ -34,6 +35,9 @@ type outboxCounters struct {
 
 // spooled is the size of both spools.
 func (c *counters) spooled() int64 { return c.cluster.spoolBytes.Load() + c.server.spoolBytes.Load() }
+
+// onDisk is all that the gateway has there, which is part of its room as the free space is.
+func (c *counters) onDisk() int64 { return c.spooled() + c.cluster.shelfBytes.Load() }
 
 // totals names them as the log does.
 func (c *counters) totals() []slog.Attr {

@@ -337,6 +337,7 @@ func (o *outbox) openSpool(now time.Time) {
 func (o *outbox) noteSize() {
 	o.counts.spoolBytes.Store(o.spool.Used())
 	o.counts.spoolClaim.Store(o.spool.Claimed())
+	o.counts.shelfBytes.Store(o.acked.bytes())
 }
 
 // write brings the spool up to date.

@@ -61,8 +61,16 @@ func (r *remembered) open(locked bool, now time.Time) error {
 	return r.shelf.Open(now)
 }
 
-// shelfRoom lets the shelf have a quarter as much as the spool may. It gives way as that fills, since an unacknowledged report has no other copy.
-func shelfRoom(s *spool.Spool) int64 { return min(s.Limit()/4, s.Limit()-s.Used()) }
+// shelfRoom is all that the spool has not taken. The shelf gives way as that fills, since an unacknowledged report has no other copy.
+func shelfRoom(s *spool.Spool) int64 { return s.Limit() - s.Used() }
+
+// bytes is how much of the disk they take.
+func (r *remembered) bytes() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.shelf.Bytes()
+}
 
 // tidy saves them once the whole cluster seems lost: reports are waiting, and no node has acknowledged any for a while.
 // A restored cluster's request proves it too.
@@ -100,8 +108,14 @@ func (r *remembered) logProgress() {
 
 // close saves them for the next run.
 func (r *remembered) close(beside *spool.Spool) (err error) {
-	for more := r != nil; more && err == nil; {
+	if r == nil {
+		return nil
+	}
+	for more := true; more && err == nil; {
 		more, err = r.shelf.Save(shelfRoom(beside))
+	}
+	if reports := r.shelf.LeftOut(); reports > 0 {
+		r.log.Warn("the disk has no room for the oldest acknowledged reports, so a restore cannot ask for them", "reports", reports)
 	}
 	return err
 }

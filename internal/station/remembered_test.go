@@ -1,7 +1,10 @@
 package station
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,5 +51,59 @@ func TestReportsThatARestoreAsksForOutliveAKill(t *testing.T) {
 	acknowledge(3, recall.Stamp{Restore: 7, ClockS: 300})
 	if stored := owedByTheNextRun(&api.Recall{Restore: 8}); stored > 2 {
 		t.Errorf("it has stored %d reports, though the cluster answers", stored)
+	}
+}
+
+// stopWith has an agent remember some reports beside a spool of 1 MiB, and stop. It returns the next run's, and the log.
+func stopWith(t *testing.T, reports int) (_ *remembered, beside *spool.Spool, log string) {
+	dir, now, lines := t.TempDir(), time.Now(), new(strings.Builder)
+	beside, err := spool.Open(dir, 1<<20, now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { beside.Close(now) })
+	start := func() *remembered {
+		r := newRemembered(recall.NewMemory(recall.NewBudget(8<<20)), dir, slog.New(slog.NewTextHandler(lines, nil)))
+		if err := errors.Join(r.open(true, now), r.tidy(beside, false, now)); err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	r := start()
+	for id := range uint64(reports) {
+		r.memory.Remember(recall.Report{ID: id, Wire: make([]byte, 80), Heard: now}, recall.Stamp{ClockS: 200}, now)
+	}
+	if err := errors.Join(r.close(beside), start().close(beside)); err != nil {
+		t.Fatal(err)
+	}
+	r = start()
+	r.memory.Ask(&api.Recall{Restore: 7, SinceS: 100})
+	return r, beside, lines.String()
+}
+
+func TestAnOrderlyStopKeepsAllThatTheSpoolLeavesRoomFor(t *testing.T) {
+	t.Parallel()
+	const fit = 11_000
+	if r, _, log := stopWith(t, fit); r.memory.Answer().Left != fit || log != "" {
+		t.Errorf("%d of %d are left: %s", r.memory.Answer().Left, fit, log)
+	}
+	r, _, log := stopWith(t, 2*fit)
+	if left := r.memory.Answer().Left; left < fit || !strings.Contains(log, fmt.Sprintf("reports=%d\n", 2*fit-left)) {
+		t.Errorf("%d of %d are left: %s", left, 2*fit, log)
+	}
+}
+
+func TestAcknowledgedReportsGiveWayToTheSpoolLittleByLittle(t *testing.T) {
+	t.Parallel()
+	r, beside, _ := stopWith(t, 11_000)
+	for id, now := uint64(1), time.Now(); beside.Used() < beside.Limit()*9/10; id++ {
+		now = now.Add(shelfEvery / 10)
+		_, err := beside.Append(&api.Report{Id: id, Frame: make([]byte, 200)}, now)
+		if err = errors.Join(err, r.tidy(beside, true, now)); err != nil {
+			t.Fatal(err)
+		}
+		if both := beside.Used() + r.bytes(); both > beside.Limit()*5/4 || both < beside.Limit()*3/4 {
+			t.Fatalf("the spool has %d bytes, and they %d", beside.Used(), r.bytes())
+		}
 	}
 }

@@ -76,7 +76,7 @@ func (r *sharedRoom) divide(now time.Time) error {
 	for _, s := range shares {
 		frames := s.counts.reported.Load() + s.counts.passed.Load()
 		s.weight, s.frames = s.weight*kept+float64(frames-s.frames), frames
-		used += s.counts.spooled()
+		used += s.counts.onDisk()
 	}
 	r.dividedAt = now
 	room, err := r.measure(used, len(shares))
@@ -102,7 +102,7 @@ func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCo
 		c := claim{opened: counts.opened.Load()} // first, since it is set last
 		c.has = max(counts.spoolBytes.Load(), counts.spoolClaim.Load())
 		// What a spool holds shows how busy its gateway was before this run.
-		c.weight = max(s.weight, float64(c.has)/usualReportBytes, 1)
+		c.weight = max(s.weight, float64(c.has+counts.shelfBytes.Load())/usualReportBytes, 1)
 		claims[i], spare, free, weights = c, spare-max(c.has, equal), free-c.has, weights+c.weight
 	}
 	for i, c := range claims {
