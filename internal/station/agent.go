@@ -85,6 +85,7 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(qua
 	if a.NetworkServer != "" {
 		log := a.Log.With("for", "network server")
 		forCluster = allow(4 - serverQuarters)
+		forCluster.beside = &serverLoad{counts: &a.counts}
 		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
 		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
 		tasks.Go(func() error {
@@ -186,6 +187,7 @@ func (a *agent) push(d semtech.Datagram, came time.Time) {
 	a.counts.received.Add(uint64(len(push.Uplinks)))
 	a.counts.reported.Add(uint64(len(sorted.Reports)))
 	a.counts.passed.Add(uint64(len(sorted.Passed)))
+	a.counts.passedBytes.Add(bytesToResend(sorted.Passed))
 	a.counts.noise.Add(uint64(sorted.Noise))
 	if time.Since(came) >= semtech.LongestRoundTrip { // after a pause, or in a shared agent's queue; toResend says why no join may come late
 		sorted.Passed, push.Unclassed = withoutJoins(sorted.Passed), withoutJoins(push.Unclassed)

@@ -27,6 +27,8 @@ func lessReserve(room int64) int64 { return room - min(room/4, mostReserve) }
 type allowance struct {
 	most    int64
 	measure func() (int64, error) // may be nil
+	// beside is for the gateway's other spool. That fills in the same outage, and the cluster is told of both as one.
+	beside *serverLoad
 }
 
 // allow gives a spool so many quarters of the agent's room.
@@ -34,7 +36,7 @@ func (a *agent) allow(quarters int64) allowance {
 	if a.SpoolBytes > 0 {
 		return allowance{most: a.SpoolBytes / 4 * quarters}
 	}
-	return allowance{mostSpoolBytes / 4 * quarters, func() (int64, error) {
+	return allowance{most: mostSpoolBytes / 4 * quarters, measure: func() (int64, error) {
 		free, _, err := vfs.System.Space(a.SpoolDir)
 		return spoolRoom(int64(free), a.counts.onDisk()) / 4 * quarters, err
 	}}
@@ -59,8 +61,6 @@ const (
 	rateKnownAfter = 30 * time.Second
 	// The cluster is told of a spool this often, and sooner of its first figures, its losses and each hundredth that it fills or frees.
 	tellEvery = time.Minute
-	// usualReportBytes stands in until a report has been stored.
-	usualReportBytes = 70
 )
 
 // update is given how many reports the outbox has heard. It returns what to tell the cluster, or nil.
@@ -73,16 +73,20 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 	kept := math.Exp(-elapsed.Hours() / 24)
 	c.reports, c.seconds = c.reports*kept+float64(heard-c.heard), c.seconds*kept+elapsed.Seconds()
 	c.measuredAt, c.heard = now, heard
+	holds := c.beside.holds(kept, c.seconds)
 
-	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load()}, float64(usualReportBytes)
+	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load() + c.beside.lost()}, float64(spool.UsualReportBytes)
 	if s != nil {
 		if err = c.resize(s); errors.Is(err, errUndivided) {
 			return nil, nil
 		}
 		state.UsedBytes, state.LimitBytes, reportBytes = uint64(s.Used()), uint64(s.Limit()), cmp.Or(s.BytesPerReport(), reportBytes)
 	}
-	if c.seconds >= rateKnownAfter.Seconds() && c.reports > 0 {
-		state.HoldsS = new(uint32(min(float64(state.LimitBytes)/reportBytes*c.seconds/c.reports, math.MaxInt32)))
+	if c.reports > 0 {
+		holds = min(holds, float64(state.LimitBytes)/reportBytes*c.seconds/c.reports)
+	}
+	if c.seconds >= rateKnownAfter.Seconds() && !math.IsInf(holds, 1) {
+		state.HoldsS = new(uint32(min(holds, math.MaxInt32)))
 	}
 	if state.LostReports > c.lost {
 		c.lost, c.lostAt = state.LostReports, now

@@ -1,8 +1,17 @@
 package station
 
 import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/station/semtech"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/station/spool"
 )
 
 func TestTheDefaultSpoolHoldsADayOfTheBusiestStationAndLeavesAReserve(t *testing.T) {
@@ -30,5 +39,55 @@ func TestASpoolFollowsTheFreeSpaceAndHoldsForAsLongAsItSays(t *testing.T) {
 	}
 	if b.pass(t, holds/5+liveFor, 0); b.link.spool.LostReports == 0 || b.spool.Used() > room {
 		t.Errorf("after the %v that it was to hold, the cluster is told %v", holds, b.link.spool)
+	}
+}
+
+func TestTheClusterIsToldOfReportsThatDamageHasCost(t *testing.T) {
+	b := newBench(t, 1<<20)
+	b.pass(t, time.Minute, 0)
+	files, _ := filepath.Glob(filepath.Join(b.dir, "*.spool2"))
+	b.spool.Close(b.now)
+	b.now = b.now.Add(time.Minute)
+	data, err := os.ReadFile(files[0])
+	clear(data[32<<10:][:64<<10])
+	if err := errors.Join(err, os.WriteFile(files[0], data, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	b.begin(t, func(now time.Time) (*spool.Spool, error) { return spool.Open(b.dir, 1<<20, now) })
+	b.pass(t, time.Minute, time.Hour)
+	if lost, told := len(b.heard)-len(b.acked), int(b.link.spool.LostReports); lost == 0 || told < lost*9/10 || told > lost*11/10 {
+		t.Errorf("%d are lost, and the cluster is told of %d", lost, told)
+	}
+}
+
+func TestTheHoursAreThoseOfTheSpoolThatFillsFirst(t *testing.T) {
+	const serverLimit, perSecond = 1 << 20, 50
+	b, counts := newBench(t, 3*serverLimit), new(counters)
+	b.capacity.beside = &serverLoad{counts: counts}
+	counts.server.spoolLimit.Store(serverLimit)
+	forServer, err := spool.Open(t.TempDir(), serverLimit, b.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer forServer.Close(b.now)
+	body, _ := json.Marshal(map[string]any{"rxpk": []semtechtest.Packet{confirmed(t, 1)}})
+	push, err := semtech.ParsePush(body)
+	var lasted uint32
+	for id := uint64(1); err == nil && forServer.GivenUp() == 0; lasted++ {
+		for range perSecond {
+			report := toResend(eui, push.Uplinks[0])
+			report.Id, id = id, id+1
+			binary.BigEndian.PutUint64(report.Frame[4:], id) // or they would be repeats
+			_, err = forServer.Append(report, b.now)
+			counts.passedBytes.Add(bytesToResend(push.Uplinks))
+		}
+		b.pass(t, time.Second, time.Second)
+	}
+	if told := b.link.spool.GetHoldsS(); told > lasted*21/20 || told < lasted*9/10 {
+		t.Errorf("the network server's spool lasted %d s, and the cluster is told %d", lasted, told)
+	}
+	counts.server.turnedAway.Add(7)
+	if b.pass(t, 2*measureEvery, time.Second); b.link.spool.LostReports != 7 {
+		t.Errorf("after that spool's loss it is told %v", b.link.spool)
 	}
 }

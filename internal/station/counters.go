@@ -11,6 +11,7 @@ type counters struct {
 	received        atomic.Uint64 // frames read
 	reported        atomic.Uint64
 	passed          atomic.Uint64
+	passedBytes     atomic.Uint64 // that those would take in the network server's spool
 	noise           atomic.Uint64
 	malformed       atomic.Uint64 // datagrams and rxpk objects
 	heardUnix       atomic.Int64  // when the packet forwarder last sent a datagram

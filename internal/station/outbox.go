@@ -396,6 +396,9 @@ func (o *outbox) tidy(now time.Time) []string {
 		entries, err = o.spool.Backlog(now)
 		o.complainOfDisk(err)
 	}
+	if reports := o.spool.Destroyed(); reports > 0 {
+		o.countLost(reports)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.loaded = append(o.loaded, entries...)

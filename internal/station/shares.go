@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/station/spool"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -59,7 +60,7 @@ func (s *share) allow(quarters int64) allowance {
 	if quarters == serverQuarters {
 		p = &s.server
 	}
-	return allowance{s.most / 4 * quarters, func() (int64, error) {
+	return allowance{most: s.most / 4 * quarters, measure: func() (int64, error) {
 		if !p.known.Load() {
 			return 0, errUndivided
 		}
@@ -102,7 +103,7 @@ func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCo
 		c := claim{opened: counts.opened.Load()} // first, since it is set last
 		c.has = max(counts.spoolBytes.Load(), counts.spoolClaim.Load())
 		// What a spool holds shows how busy its gateway was before this run.
-		c.weight = max(s.weight, float64(c.has+counts.shelfBytes.Load())/usualReportBytes, 1)
+		c.weight = max(s.weight, float64(c.has+counts.shelfBytes.Load())/spool.UsualReportBytes, 1)
 		claims[i], spare, free, weights = c, spare-max(c.has, equal), free-c.has, weights+c.weight
 	}
 	for i, c := range claims {

@@ -26,13 +26,14 @@ func (s *Spool) read(g *segment, chunk int) (records []record, done chunks, err 
 	if g.counted&this == 0 {
 		g.census.add(records...)
 	}
+	bytes := min(g.bytes-int64(chunk)*chunkBytes, chunkBytes)
 	if done = this; strings.HasSuffix(g.path, firstSuffix) {
-		done = allChunks
+		done, bytes = allChunks, g.bytes
 	} else if ends {
 		done = allChunks << chunk
 	}
 	if g.counted |= done; len(records) > 0 {
-		s.frameBytes = len(records[0].report.Frame)
+		s.recordBytes = max((bytes-int64(damaged))/int64(len(records)), 1)
 	}
 	if damaged == 0 {
 		return records, done, nil
@@ -56,9 +57,7 @@ func (s *Spool) countVanished(g *segment) {
 
 // reportsIn estimates how many there were in so many bytes, which is at least one.
 func (s *Spool) reportsIn(bytes int64) int {
-	const besideFrame = 10
-	each := int64(s.frameBytes + besideFrame)
-	return int(max((bytes+each/2)/each, 1))
+	return int(max((bytes+s.recordBytes/2)/s.recordBytes, 1))
 }
 
 // Destroyed estimates how many reports it has found to be damaged or gone since the last call.

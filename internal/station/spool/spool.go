@@ -69,7 +69,7 @@ type Spool struct {
 	thinnedFrom int64         // the size at which it gave up reports, less the segments deleted since
 	givenUp     uint64
 	destroyed   uint64
-	frameBytes  int // of a report that was lately read
+	recordBytes int64 // the mean in the chunk that was read last
 	// This run has appended so many reports, and written so many bytes for them.
 	appended, written int64
 	nextSegment       uint64
@@ -83,7 +83,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Spool{dir: dir, limit: limit, opened: now, frameBytes: usualFrameBytes, lock: flock.New(filepath.Join(dir, "lock"))}
+	s := &Spool{dir: dir, limit: limit, opened: now, recordBytes: UsualReportBytes, lock: flock.New(filepath.Join(dir, "lock"))}
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -177,8 +177,8 @@ func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 	return Handle{id: report.Id, seg: g, chunk: uint8((g.bytes - 1) / chunkBytes)}.hold(), nil
 }
 
-// usualRecordBytes is more than most records take, and usualFrameBytes is a frame with a reading of 40.
-const usualRecordBytes, usualFrameBytes = 100, 60
+// UsualReportBytes is what a report with a reading of 40 takes, and usualRecordBytes is more than most do.
+const UsualReportBytes, usualRecordBytes = 70, 100
 
 // BytesPerReport is the mean of those that this run has stored, or 0.
 func (s *Spool) BytesPerReport() float64 { return float64(s.written) / float64(max(s.appended, 1)) }
