@@ -16,7 +16,7 @@ var profiles = fleet{frame.Plain, frame.Lean, frame.Strong, frame.Spread, frame.
 // TestStoppedUpgrade kills a release's nodes, lets its agent spool, and starts this release on all that is left.
 func TestStoppedUpgrade(t *testing.T) {
 	for commit, f := range map[string]fleet{
-		"fec473c": profiles[:3], "c56e3ee": profiles[:3], "d3a9ffb": profiles[:3], "62d01fb": profiles[:3], "d50e014": profiles[:4], "94be405": profiles, "ca0658d6": profiles,
+		"fec473c": profiles[:3], "c56e3ee": profiles[:3], "d3a9ffb": profiles[:3], "62d01fb": profiles[:3], "d50e014": profiles[:4], "94be405": profiles, "ca0658d6": profiles, "db888d70": profiles,
 	} {
 		t.Run(commit, func(t *testing.T) {
 			s := newSite(t, commit)
@@ -93,7 +93,7 @@ func TestDraftsAreRefused(t *testing.T) {
 
 // underLoad starts the last release with all its forwarders. Each step is taken while meters send, and then every target is checked.
 func underLoad(t *testing.T) (_ *site, step func(name string, take func())) {
-	s, f := newSite(t, "ca0658d6"), profiles
+	s, f := newSite(t, "db888d70"), profiles
 	s.register(s.earlier, f)
 	s.forwardToPostgres()
 	s.forwardToKafka()

@@ -7,7 +7,7 @@ set -euo pipefail
 cd "$(git rev-parse --show-toplevel)"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-for commit in fec473c d3a9ffb c56e3ee 62d01fb 8d0579b 79bbf05 abef19f 6699bf9 d50e014 94be405 ca0658d6; do
+for commit in fec473c d3a9ffb c56e3ee 62d01fb 8d0579b 79bbf05 abef19f 6699bf9 d50e014 94be405 ca0658d6 db888d70; do
 	mkdir "$work/$commit"
 	git archive $commit | tar -x -C "$work/$commit"
 	go -C "$work/$commit" build ./cmd/reweave

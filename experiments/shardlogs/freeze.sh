@@ -14,6 +14,7 @@ git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$ro
 cd "$work/tree/$shard"
 go test -c -coverpkg ./...,../verify,../history -o "$work/replay.test"
 
+rm main_test.go # record_test.go has its own TestMain
 cp "$root/experiments/shardlogs/applied.go.txt" applied.go
 sed 's/entry\[0\] > 5/false/' "$root/experiments/shardlogs/record_test.go.txt" >record_test.go
 sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tif r.limits == (Limits{}) {\n\t\tnoteRig(r)\n\t}/' rig_test.go

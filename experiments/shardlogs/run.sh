@@ -1,26 +1,25 @@
 #!/usr/bin/env bash
 # Checks that this tree and an earlier commit make the same of a shard's logs, byte for byte: feeds,
 # archives, images, checkpoints and table files. Each tree's whole test suite writes logs, at the first
-# four levels. The earlier commit replays them all, and this tree must agree with it.
+# five levels. The earlier commit replays them all, and this tree must agree with it.
 #
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
 set -euo pipefail
-root=$(git rev-parse --show-toplevel) commit=${1:-ca0658d6} medleys=${2:-200}
+root=$(git rev-parse --show-toplevel) commit=${1:-db888d70} medleys=${2:-200}
 work=${WORK:-$(mktemp -d)} shard=internal/core/shard
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
-sed '/^\s*ChillInto(/d' "$root/$shard/replay_test.go" >"$work/earlier/$shard/replay_test.go"
+cp "$root/$shard/replay_test.go" "$work/earlier/$shard/replay_test.go"
 
 for tree in earlier this; do
   cd "$work/$tree/$shard"
+  rm main_test.go # record_test.go has its own TestMain
   cp "$root/experiments/shardlogs/record_test.go.txt" record_test.go
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go
-  # No shard passes the fourth level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
-  sed -i 's/levels\.Newest/levels.Fourth/; /SetLimits(/d' rig_test.go replicas_test.go
-  # A node marks no time as a guess at those levels, but some tests do.
-  sed -i 's/r\[1\] |= timeUncertain//' record/report.go
+  # No shard passes the fifth level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
+  sed -i 's/levels\.Newest/levels.Fifth/; /SetLimits(/d' rig_test.go replicas_test.go
   go test -c -o "$work/$tree.test"
   LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz|SecondPassStillExpects' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done

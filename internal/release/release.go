@@ -8,9 +8,9 @@ import (
 )
 
 // Number is in the source, since a build from an archive knows no tag. docs/releases.md lists them all.
-const Number = "0.6"
+const Number = "0.7"
 
-// Version returns Number, with the commit if the program was built in a clone, as in 0.6+1a2b3c4d.
+// Version returns Number, with the commit if the program was built in a clone, as in 0.7+1a2b3c4d.
 var Version = sync.OnceValue(func() string {
 	if build, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range build.Settings {

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -114,6 +115,11 @@ func freezeRestored(t *testing.T, path string) {
 	s, nodes := restoredSite(t, string(dir))
 	s.check(os.WriteFile(s.path("readings.jsonl"), []byte(strings.Join(s.allReadings(len(fleet)), "")), 0o600))
 	s.tail()
+	// A node whose file is older than its log would take the log's topology, with ports that moveToFreePorts cannot change.
+	newest := must(must(s.admin.Topology(s.ctx)).MarshalVT())
+	for _, file := range must(filepath.Glob(s.path("node*/data/topology"))) {
+		await.Until(s, "each node has stored the topology", func() bool { return bytes.HasSuffix(must(os.ReadFile(file)), newest) })
+	}
 	for _, n := range nodes {
 		n.Kill()
 	}

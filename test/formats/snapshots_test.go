@@ -22,6 +22,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/server/mesh"
 )
 
 // From v3 on, snapshots.zip has what the stored cluster's leaders sent to a node that was wiped, for each group.
@@ -71,7 +72,7 @@ func (s *site) relayTo(n *localcluster.Node, record func(stream []byte)) io.Clos
 			record(sent.Bytes())
 		}
 	}
-	listener := must(tls.Listen("tcp", n.Address, s.nodeCredential(n.ID).ServerTLS(snapshotProtocol, "reweave-peer/5", "h2")))
+	listener := must(tls.Listen("tcp", n.Address, s.nodeCredential(n.ID).ServerTLS(snapshotProtocol, mesh.Protocol, "h2")))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go relay(conn.(*tls.Conn))
@@ -151,11 +152,7 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		protocol := "reweave-peer/4"
-		if atLevel5(golden) { // which refuses a node of 0.5
-			protocol = "reweave-peer/5"
-		}
-		sender := s.replaceNode3(protocol)
+		sender := s.replaceNode3("reweave-peer/5")
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {

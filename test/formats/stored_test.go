@@ -150,7 +150,7 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 			}
 		}
 		if top, is := want.(*api.Topology); is {
-			if top = topology.Raise(top, levels.Previous); s.final {
+			if top = topology.Raise(top, levels.Lowest); s.final {
 				top = topology.Raise(top, levels.Newest)
 			}
 			want = top

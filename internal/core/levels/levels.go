@@ -23,11 +23,15 @@ const (
 	Third
 	Fourth
 	Fifth
+	Sixth
 
 	// Newest is that of a new cluster, and of one whose upgrade to this release is final.
-	Newest = Fifth
+	Newest = Sixth
 	// Previous is the newest that the release before this one knows. Only that release can run beside this one.
 	Previous = Newest - 1
+	// Lowest is the first at which this release takes reports. A cluster below it rises to it by itself.
+	// The last release does the same, so that closes no way back.
+	Lowest = Fourth
 )
 
 // Formats has the versions of what is written at one level.
@@ -46,6 +50,7 @@ var table = [Newest + 1]Formats{
 	Third:  {Entry: 4, Snapshot: 7, Checkpoint: 8, Mesh: "reweave-peer/3"},
 	Fourth: {Entry: 5, Snapshot: 9, Checkpoint: 10, Mesh: "reweave-peer/4"},
 	Fifth:  {Entry: 6, Snapshot: 11, Checkpoint: 12, Mesh: "reweave-peer/5"},
+	Sixth:  {Entry: 7, Snapshot: 13, Checkpoint: 14, Mesh: "reweave-peer/6"},
 }
 
 // Formats panics for a level that has no row, since any version that it chose would be misread.

@@ -153,7 +153,7 @@ func (r *rig) rebuildBeforeKeys() error {
 }
 
 func TestARebuiltFrameIsKeptBeforeTheUpgradeIsFinal(t *testing.T) {
-	r := (&rig{t: t, upTo: levels.Previous}).start()
+	r := (&rig{t: t, upTo: levels.Fourth}).start()
 	r.must(r.rebuildBeforeKeys())
 }
 

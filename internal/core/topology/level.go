@@ -53,7 +53,7 @@ func CheckRaise(cluster *api.ClusterStatus, level uint32) error {
 
 // TakesReports says whether this release does at a level. The earlier ones have rules that lose
 // readings, and no release that can run beside this one needs them, so a cluster leaves them by itself.
-func TakesReports(level uint32) bool { return level >= levels.Previous }
+func TakesReports(level uint32) bool { return level >= levels.Lowest }
 
 // Outdated returns the running nodes that keep a cluster at a level which takes no reports. One whose
 // release is unknown counts if any node hears it. One that is down does not: its release is checked when it returns.

@@ -15,7 +15,7 @@ func TestOnlyARunningNodeOfAnOldReleaseHoldsTheLevelBack(t *testing.T) {
 		want            []uint32
 	}{
 		"of the last release":           {&api.NodeStatus{Id: 3, Level: levels.Previous}, nil, nil},
-		"older":                         {&api.NodeStatus{Id: 3, Level: levels.Previous - 1}, nil, []uint32{3}},
+		"older":                         {&api.NodeStatus{Id: 3, Level: levels.Lowest - 1}, nil, []uint32{3}},
 		"too old to give its level":     {&api.NodeStatus{Id: 3}, nil, []uint32{3}},
 		"down":                          {&api.NodeStatus{Id: 3, Error: "no answer"}, []uint32{3}, nil},
 		"heard by the second node only": {&api.NodeStatus{Id: 3, Error: "no answer"}, nil, []uint32{3}},

@@ -72,6 +72,6 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	t.OtherReadingBytes, t.NewestEra, t.Histories = lost.OtherReadingBytes, lost.NewestEra, lost.Histories
 	t.Recoveries = slices.Collect(Recoveries(lost))
 	// Only the operator makes an upgrade final. But a lower level would fence the holders that began after the backup.
-	t.Level = max(LevelOf(lost), levels.Previous)
+	t.Level = max(LevelOf(lost), levels.Lowest)
 	return t, nil
 }

@@ -271,6 +271,9 @@ func (c *cluster) settle() {
 	c.fifth = c.topology().Level >= levels.Fifth
 }
 
+// startedAtFifth says that the cluster has never been below that level.
+func (c *cluster) startedAtFifth() bool { return c.level == 0 || c.level >= levels.Fifth }
+
 // raiseKeptBytes does what status advises, so that the frames which found no room are taken at last.
 func (c *cluster) raiseKeptBytes() {
 	if c.keptBytes == 0 {

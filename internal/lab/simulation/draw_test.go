@@ -94,6 +94,8 @@ func (c *cluster) vary() (warmUp time.Duration) {
 		c.level = levels.Third
 	} else if odds < 0.5 {
 		c.level = levels.Fourth
+	} else if odds < 0.6 {
+		c.level = levels.Fifth
 	}
 	// With so short a log, checkpoints come every few seconds, and a replica that has been away needs a snapshot.
 	sometimes(c, 0.7, &c.logSizedFor, 128<<10<<c.IntN(4))

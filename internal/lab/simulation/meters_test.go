@@ -94,7 +94,7 @@ func (c *cluster) newSession() frame.Session {
 		Addr: c.newAddr(), Profile: c.anyProfile(0), Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
 		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)), Version: 1,
 	}
-	if c.level == 0 {
+	if c.startedAtFifth() {
 		s.Version += s.NwkSKey[0] % 2
 	}
 	return s

@@ -430,7 +430,7 @@ func (c *cluster) reviewReason(v *api.Verdict) {
 	// A frame with one of the first counters, of which the shard knows no reading, may be old or from a meter that has restarted.
 	// Below level 5 the shard takes it for a restart, and says so of that meter's old frames until its next reading. At level 2 it guesses more often.
 	const firstCounters = 16
-	if n := c.names[v.Session]; n != nil && c.level != 0 && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
+	if n := c.names[v.Session]; n != nil && !c.startedAtFifth() && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
 		if c.level == levels.Second || n.first < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
 			c.history.Restarted(n.eui)
 		}

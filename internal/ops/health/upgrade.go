@@ -11,7 +11,7 @@ import (
 
 // awaitsRaise reports whether a node of one level refuses reports in a cluster of another.
 func awaitsRaise(node, cluster uint32) bool {
-	return node > levels.Previous && !topology.TakesReports(cluster)
+	return node > levels.Lowest && !topology.TakesReports(cluster)
 }
 
 // levelProblems must come first, since a node that is too old also looks like a broken link, or one that is down.
@@ -21,7 +21,7 @@ func levelProblems(r Report, status *api.ClusterStatus) []Problem {
 	}
 	p := Problem{Kind: "level_too_old", State: Degraded, Risk: AtRisk, Data: spooled,
 		What: fmt.Sprintf("The cluster is still at level %d of formats, so the upgraded nodes take no reports for the shards that they lead.", r.Level),
-		Do:   fmt.Sprintf("The cluster takes up level %d by itself, once the metadata group has a leader, and no node runs a release of a lower level.", levels.Previous)}
+		Do:   fmt.Sprintf("The cluster takes up level %d by itself, once the metadata group has a leader, and no node runs a release of a lower level.", levels.Lowest)}
 	if old := topology.Outdated(status.Nodes); len(old) > 0 {
 		p.Do = fmt.Sprintf("Upgrade or stop %s, to which the upgraded nodes do not connect. ", nameNumbers("node", old)) + p.Do
 	}

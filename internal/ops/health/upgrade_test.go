@@ -8,7 +8,7 @@ import (
 )
 
 func TestStatusFollowsAnUpgrade(t *testing.T) {
-	const last, this = levels.Previous, levels.Newest
+	const older, last, this = levels.Lowest, levels.Previous, levels.Newest
 	for _, c := range []struct {
 		cluster          uint32
 		nodes            [3]uint32
@@ -17,9 +17,9 @@ func TestStatusFollowsAnUpgrade(t *testing.T) {
 	}{
 		{levels.Previous, [3]uint32{last, last, last}, Healthy, Healthy, "healthy"},
 		{levels.Previous, [3]uint32{last, this, last}, Degraded, Healthy, "still runs on nodes 1, 3"},
-		{levels.Second, [3]uint32{this, last, last}, Unavailable, Unavailable, "0 of 4 shards take reports"},
-		{levels.Second, [3]uint32{last, this, last}, Degraded, Degraded, "take no reports"},
-		{levels.Second, [3]uint32{last, last, last}, Degraded, Healthy, levels.Level(levels.Second).Lacks()[0]},
+		{levels.Second, [3]uint32{this, older, older}, Unavailable, Unavailable, "0 of 4 shards take reports"},
+		{levels.Second, [3]uint32{older, this, older}, Degraded, Degraded, "take no reports"},
+		{levels.Second, [3]uint32{older, older, older}, Degraded, Healthy, levels.Level(levels.Second).Lacks()[0]},
 		{levels.Previous, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
 		{this, [3]uint32{this, this, this}, Healthy, Healthy, "healthy"},
 	} {

@@ -36,8 +36,8 @@ func (n *Node) commandMetadata(ctx context.Context, command *control.Command) er
 	return err
 }
 
-// LeaveOldLevels returns once the cluster is at a level that takes reports. That is the last release's own,
-// so the way back stays open. Every node tries, since the metadata group's leader may run that release.
+// LeaveOldLevels returns once the cluster is at a level that takes reports. The last release knows that level,
+// so the way back stays open. Every node tries, since any of them may be the first to reach the metadata group.
 func (s Service) LeaveOldLevels(ctx context.Context) {
 	for !topology.TakesReports(s.Layout.Level()) && loop.Sleep(ctx, s.Process, timing.Place) {
 		leader := s.Router.Leader(topology.MetadataGroup(s.Layout.Get())).Node
@@ -48,8 +48,8 @@ func (s Service) LeaveOldLevels(ctx context.Context) {
 		// To a node that has only just started, all others seem to be down.
 		informed := slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool { return n.Id == leader && n.Error == "" })
 		if informed && len(topology.Outdated(cluster.Nodes)) == 0 {
-			err := s.commandMetadata(ctx, &control.Command{Op: &control.Command_Raise{Raise: levels.Previous}})
-			s.Logger.Info("taking up the last release's formats", "formats", levels.Previous, "error", err)
+			err := s.commandMetadata(ctx, &control.Command{Op: &control.Command_Raise{Raise: levels.Lowest}})
+			s.Logger.Info("taking up the lowest formats that take reports", "formats", levels.Lowest, "error", err)
 		}
 	}
 }

@@ -12,7 +12,7 @@ func TestNoReportIsAcknowledgedBelowTheLastReleasesLevel(t *testing.T) {
 	for level, want := range map[uint32]api.RefusalReason{
 		levels.Second:   api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE,
 		levels.Third:    api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE,
-		levels.Previous: api.RefusalReason_REFUSAL_REASON_UNSPECIFIED,
+		levels.Lowest: api.RefusalReason_REFUSAL_REASON_UNSPECIFIED,
 	} {
 		top, cfg := loneCluster(t)
 		top.Level = level
