@@ -4,11 +4,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"log"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sys/unix"
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/release"
@@ -19,12 +21,22 @@ import (
 func Main(grammar any, name, description string) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	outliveTheLogsReader()
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
 	cmd := kong.Parse(grammar, kong.Name(name), kong.Description(description),
 		kong.Vars{"version": release.Version()}, kong.BindTo(ctx, (*context.Context)(nil)))
 	cmd.FatalIfErrorf(cmd.Run())
+}
+
+// outliveTheLogsReader has the log drop its lines once its pipe is closed. Go ends a program whose
+// write to a broken pipe goes through descriptor 1 or 2, which is right only for a command's own output.
+func outliveTheLogsReader() {
+	const pastStderr = 3
+	if fd, err := unix.FcntlInt(uintptr(syscall.Stderr), unix.F_DUPFD_CLOEXEC, pastStderr); err == nil {
+		log.SetOutput(os.NewFile(uintptr(fd), "log")) // through which slog's default logger writes
+	}
 }
 
 // Access holds the flags of every command that talks to a cluster.
