@@ -10,8 +10,8 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-// A shard keeps or replaces a meter's header as a whole, and sees only its own sessions. So where a
-// caller gives a part of the settings that depend on one another, the rest are looked up first.
+// A shard keeps or replaces a meter's header as a whole, and sees only its own live sessions. So where a
+// caller leaves out any setting, the meter's sessions are looked up first.
 
 // knownMeters has the sessions of some meters, oldest first.
 type knownMeters map[uint64][]*api.SessionInfo
@@ -53,11 +53,20 @@ func (known knownMeters) leaveOutRemoved(meters []*api.Meter) (rest []*api.Meter
 
 // fillOmitted completes partial meters, and refuses one whose formats would then clash.
 func (known knownMeters) fillOmitted(meters []*api.Meter) error {
+	returned := knownMeters{} // the removed meters that an earlier session of this call brings back, with its settings
 	for _, m := range meters {
-		if all := known[m.DevEui]; len(all) > 0 && isPartial(m) {
+		all, has := returned[m.DevEui]
+		if !has {
+			all = known[m.DevEui]
+		}
+		if len(all) > 0 && isPartial(m) {
 			if err := fill(m, all); err != nil {
 				return invalid(m, err)
 			}
+		}
+		if len(all) > 0 && !m.Pending && !slices.ContainsFunc(all, isLive) {
+			settings := settingsOf(m)
+			settings.State, returned[m.DevEui] = api.SessionState_SESSION_STATE_ENDED, []*api.SessionInfo{settings}
 		}
 		m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats = false, false, false, false
 		for _, f := range m.OtherFormats {
@@ -69,19 +78,17 @@ func (known knownMeters) fillOmitted(meters []*api.Meter) error {
 
 func hasProfile(m *api.Meter) bool { return m.Profile != api.Profile_PROFILE_UNSPECIFIED }
 
-// isPartial counts any meter that is in use, since it may have been disabled.
+// isPartial reports whether a meter leaves out any setting. One that is in use always counts, since it may have been disabled.
 func isPartial(m *api.Meter) bool {
-	if !hasProfile(m) {
-		return m.InUse || m.ReadingBytes > 0
-	}
-	return m.InUse || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats || len(m.OtherFormats) > 0 && m.ReadingBytes == 0
+	return m.InUse || !hasProfile(m) || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats ||
+		m.Type == nil || m.ReadingBytes == 0 || m.IntervalS == nil || m.FrameVersion == 0
 }
 
-// modelFor returns the session whose settings a meter goes on with, of all that it has, oldest first. It may return nil.
+// modelFor returns the session whose settings a meter goes on with, of all that it has, oldest first. A removal changes none of them.
 func modelFor(m *api.Meter, all []*api.SessionInfo) (model *api.SessionInfo) {
 	best, own := 0, record.SessionID(m)
 	for _, s := range all {
-		rank := 0
+		rank := 1
 		switch {
 		case isLive(s) && s.Session == own:
 			return s
@@ -89,10 +96,8 @@ func modelFor(m *api.Meter, all []*api.SessionInfo) (model *api.SessionInfo) {
 			rank = 3
 		case isLive(s):
 			rank = 2
-		case m.InUse:
-			rank = 1
 		}
-		if rank > 0 && rank >= best {
+		if rank >= best {
 			model, best = s, rank
 		}
 	}
@@ -101,9 +106,6 @@ func modelFor(m *api.Meter, all []*api.SessionInfo) (model *api.SessionInfo) {
 
 func fill(m *api.Meter, all []*api.SessionInfo) error {
 	was := modelFor(m, all)
-	if was == nil {
-		return nil
-	}
 	if hasProfile(m) {
 		fillHeader(m, was)
 	}

@@ -126,3 +126,24 @@ func TestTwinsThatAreBothInUseAreNeverStoredSingly(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedMeterComesBackWithItsSettings(t *testing.T) {
+	for name, c := range map[string]struct {
+		sessions []*api.Meter
+		want     string
+	}{
+		"the same session": {[]*api.Meter{joined(1, 1)}, fullSettings},
+		"new keys":         {[]*api.Meter{joined(1, 2)}, fullSettings},
+		"a header alone":   {[]*api.Meter{with(joined(1, 2), &api.Meter{Profile: api.Profile_PROFILE_LEAN, Fport: 5})}, "PROFILE_LEAN 5 false false 32 900 w2"},
+		"two sessions":     {[]*api.Meter{with(joined(1, 2), &api.Meter{Profile: api.Profile_PROFILE_LEAN, Fport: 5}), joined(1, 3)}, "PROFILE_LEAN 5 false false 32 900 w2"},
+	} {
+		_, g := newCluster(3)
+		mustPut(t, g, fullMeter(1))
+		if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+			t.Fatal(err)
+		}
+		if mustPut(t, g, c.sessions...); newestSettings(t, g) != c.want {
+			t.Errorf("with %s it has %s", name, newestSettings(t, g))
+		}
+	}
+}
