@@ -2,7 +2,10 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +147,44 @@ func TestARemovedMeterComesBackWithItsSettings(t *testing.T) {
 		}
 		if mustPut(t, g, c.sessions...); newestSettings(t, g) != c.want {
 			t.Errorf("with %s it has %s", name, newestSettings(t, g))
+		}
+	}
+}
+
+// A put is held up before any one of its commands, while a whole call sets the port. Either call may have the earlier ticket.
+func TestAPutResetsNoSettingThatWasSetMeanwhile(t *testing.T) {
+	for variant := range 4 * 12 {
+		join, setIsEarlier, pauseAt := uint32(1+variant%2), variant/2%2 == 0, int32(variant/4)
+		c, g := newCluster(16)
+		mustPut(t, g, fullMeter(1))
+		putTicket, setTicket := c.ticket(), c.ticket()
+		if setIsEarlier {
+			putTicket, setTicket = setTicket, putTicket
+		}
+		set := func(ticket *control.Ticket) error {
+			port := &api.Meter{DevEui: 1, Profile: api.Profile_PROFILE_PLAIN, KeepProfile: true, Fport: 9, KeepConfirmed: true, KeepAdr: true, KeepOtherFormats: true}
+			_, err := Registry{Shards: g.Shards.Under(ticket, time.Time{})}.ConfigureMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{port}})
+			return err
+		}
+		keys := func() *api.Meter {
+			return with(joined(1, join), &api.Meter{Profile: api.Profile_PROFILE_FULL, KeepFport: true, KeepConfirmed: true, KeepAdr: true, KeepOtherFormats: true})
+		}
+		var commands atomic.Int32
+		setErr := errors.New("not tried")
+		slow := control.Shards{Map: g.Shards.Map, Execute: func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+			if commands.Add(1) == pauseAt+1 {
+				setErr = set(setTicket)
+			}
+			return c.execute(ctx, number, command)
+		}}
+		if _, err := put(t, Registry{Shards: slow.Under(putTicket, time.Time{})}, keys()); err != nil {
+			mustPut(t, g, keys())
+		}
+		if setErr != nil {
+			setErr = set(c.ticket())
+		}
+		if got := newestSettings(t, g); setErr != nil || got != strings.Replace(fullSettings, " 2 ", " 9 ", 1) {
+			t.Errorf("join %d, set first %t, pause at %d: %v, and it has %s", join, setIsEarlier, pauseAt, setErr, got)
 		}
 	}
 }

@@ -65,6 +65,11 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 	if command.Ticket != nil { // not every command needs one
 		reading = command.Ticket.Clocks[o.node]
 	}
+	// A call writes back the settings that it has read, so no other may change them in between.
+	// A leader's search for removed meters writes none, and its ticket has no other node's reading.
+	if command.GetTicket().GetClocks()[o.node] > 0 {
+		meters = append(meters, euisOf(command.GetDescribe().GetRefs())...)
+	}
 	if len(meters) == 0 {
 		return o.names.admit(now, reading, &command)
 	}
