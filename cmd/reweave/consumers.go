@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/tail"
 )
@@ -225,6 +226,15 @@ func (c *consumersSkipCmd) Run(ctx context.Context) error {
 			if owed.Shard == lost.Shard && owed.From < lost.From {
 				return fmt.Errorf("%s has confirmed shard %d only up to %d: let it come to %d first", c.Name, owed.Shard, owed.From, lost.From)
 			}
+			if owed.Shard == lost.Shard && owed.From < lost.To { // what it has passed may have been mended
+				lost.From = owed.From
+			}
+		}
+		lost, err = forward.Source{Client: cluster}.UnreadablePart(ctx, lost)
+		if err != nil {
+			return fmt.Errorf("nothing was skipped, since the shard does not answer for what follows %s: %w", c.Span, err)
+		} else if lost.From == lost.To {
+			return fmt.Errorf("nothing was skipped, since reading %d of shard %d is not lost", lost.From, lost.Shard)
 		}
 		top, err := cluster.Topology(ctx)
 		if err != nil {
@@ -237,7 +247,7 @@ func (c *consumersSkipCmd) Run(ctx context.Context) error {
 			err = cluster.Settle(ctx, c.Name, lost)
 		}
 		if err == nil {
-			fmt.Printf("%s is past %s. If it is 'forward postgres' or 'forward kafka', start it with --skip %[2]s.\n", c.Name, c.Span)
+			fmt.Printf("%s is past %s. If it is 'forward postgres' or 'forward kafka', start it with --skip %[2]s.\n", c.Name, tail.FormatSpan(lost))
 		}
 		return err
 	})

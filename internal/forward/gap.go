@@ -84,7 +84,7 @@ func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cu
 		return err
 	}
 	if cursorsOf(consumer)[lost.Shard] < lost.To { // or else the operator has given it to `consumers skip` too
-		if lost, err = f.unreadablePart(ctx, &api.Span{Shard: lost.Shard, From: cursors[lost.Shard], To: lost.To}); err != nil {
+		if lost, err = f.UnreadablePart(ctx, &api.Span{Shard: lost.Shard, From: cursors[lost.Shard], To: lost.To}); err != nil {
 			return fmt.Errorf("cannot skip that span: %w", err)
 		} else if lost.From == lost.To {
 			f.Log.Warn("nothing is skipped, since the next reading is not lost", "shard", lost.Shard, "offset", lost.From)
@@ -117,20 +117,20 @@ func (a *approach) reached(committed []*api.ReadingBatch) bool {
 	return a.lost.From <= a.cursor && a.cursor < a.lost.To && !a.movedAt.IsZero() && time.Since(a.movedAt) >= lostAfter
 }
 
-// unreadablePart cuts a span short where the cluster has its readings again, so that a mistyped one drops no sound ones. No node calls a reading
+// UnreadablePart cuts a span short where the cluster has its readings again, so that a mistyped one drops no sound ones. No node calls a reading
 // lost, since its last holder may only be away. So one counts as lost if it does not come, while the shard answers for what follows the span.
-func (f *storer) unreadablePart(ctx context.Context, span *api.Span) (*api.Span, error) {
+func (s Source) UnreadablePart(ctx context.Context, span *api.Span) (*api.Span, error) {
 	var failure error
 	comes := func(i int) bool {
 		trying, cancel := context.WithTimeout(ctx, lostAfter)
 		defer cancel()
 		one := &api.Span{Shard: span.Shard, From: span.From + uint64(i), To: span.From + uint64(i) + 1}
-		if failure != nil || f.Client.Replay(trying, one, func(*api.ReadingBatch) error { return nil }) == nil {
+		if failure != nil || s.Client.Replay(trying, one, func(*api.ReadingBatch) error { return nil }) == nil {
 			return true
 		}
 		asking, cancel := context.WithTimeout(ctx, lostAfter)
 		defer cancel()
-		if _, failure = f.FirstBatch(asking, span.Shard, client.Cursors{span.Shard: span.To}); failure != nil && asking.Err() != nil {
+		if _, failure = s.FirstBatch(asking, span.Shard, client.Cursors{span.Shard: span.To}); failure != nil && asking.Err() != nil {
 			failure = storeError{failure}
 		}
 		return false

@@ -118,9 +118,13 @@ func TestATableAndATopicGoOnPastLostReadings(t *testing.T) {
 	expect(2*meters - before)
 	kill()
 
+	named := must(tail.ParseSpan(span))
+	for _, target := range targets { // the nodes may still have the last of those readings, so it can pass fewer
+		span = regexp.MustCompile(`--skip (\S+)\.`).FindStringSubmatch(c.reweave("consumers", "skip", consumerName+"/"+target[0], span))[1]
+	}
 	lost := must(tail.ParseSpan(span))
-	for _, target := range targets {
-		c.reweave("consumers", "skip", consumerName+"/"+target[0], span)
+	if lost.To > named.To {
+		t.Fatalf("%v is lost, and %v was skipped", named, lost)
 	}
 	kill = forwardBoth("--skip", span)
 	stored := 2*meters + busy - (int(lost.To) - before)

@@ -92,8 +92,10 @@ func TestTheSameDamageToEveryFeedErasesNoShard(t *testing.T) {
 	})
 	lost := must(tail.ParseSpan(named[1]))
 	s.refused(fmt.Sprintf("consumers skip billing %d:%d-%d", number, lost.To, readings), "only up to 0")
-	s.run("consumers skip billing " + named[1])
-	next := lost.To
+	next := s.skip(named[1]).To // the nodes may still have the last of them in memory
+	if next == 0 || next > lost.To {
+		t.Fatalf("of %v, it skipped up to %d", lost, next)
+	}
 	subscribing, done := context.WithCancel(s.ctx)
 	defer done()
 	err = s.admin.NewSubscription("billing", client.SubscribeOptions{}).Run(subscribing, func(b *api.ReadingBatch) error {
