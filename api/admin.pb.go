@@ -135,7 +135,7 @@ type Meter struct {
 	// The operator's own name for the meter, such as its serial number: one line of up to 64 bytes. It stays until the
 	// meter is erased. If absent, the meter keeps its own, and the empty one takes that away. It needs format level 5.
 	ExternalId *string `protobuf:"bytes,200,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"`
-	// In ConfigureMeters, with any profile: the meter keeps its own, and takes the header that is given.
+	// A known meter keeps its own profile, and takes the header that is given. In PutMeters, a node of release 0.6 ignores this.
 	KeepProfile bool `protobuf:"varint,201,opt,name=keep_profile,json=keepProfile,proto3" json:"keep_profile,omitempty"`
 	// The operator does not hold the AppSKey, so app_s_key is empty, and readings are delivered as ciphertext. It needs format level 5.
 	NoAppSKey bool `protobuf:"varint,202,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"iter"
 	"maps"
 	"os"
@@ -59,7 +57,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 		return err
 	}
 	defaults.NewMeters, defaults.Handover, defaults.IDColumn, defaults.NoAppSKey = c.NewMeters, c.Handover, c.IDColumn, c.NoAppSKey
-	list, second, err := checkList(ctx, c.File, defaults)
+	list, second, err := checkList(ctx, admin, c.File, defaults)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)
 	}
@@ -176,42 +174,6 @@ func nameTwins(conflicts []*api.KeyConflict) {
 	}
 }
 
-// checkList also returns the reader for the list's Meters.
-func checkList(ctx context.Context, f *os.File, d meterlist.Defaults) (_ *meterlist.List, again io.Reader, _ error) {
-	context.AfterFunc(ctx, func() { f.Close() }) // Ctrl-C ends the reading
-	first, again, size := twice(f)
-	bar := progressBar("checking", size)
-	list, err := meterlist.Check(io.TeeReader(first, bar), d)
-	_ = bar.Finish()
-	return list, again, cmp.Or(ctx.Err(), err)
-}
-
-func refuseBadRows(list *meterlist.List, skip bool) error {
-	if list.Bad == 0 || skip {
-		return nil
-	}
-	return fmt.Errorf("%s: mend the file, or add --skip-bad-rows", english.Plural(list.Bad, "bad row", ""))
-}
-
-// twice returns two readers of a file, to be used in turn, and its size or -1. What the first
-// reads of a pipe is held in memory, since a temporary file would put keys on a disk.
-func twice(f *os.File) (first, second io.Reader, size int64) {
-	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-		return io.NewSectionReader(f, 0, info.Size()), io.NewSectionReader(f, 0, info.Size()), info.Size()
-	}
-	held := new(bytes.Buffer)
-	return io.TeeReader(f, held), held, -1
-}
-
-func nameProblems(list *meterlist.List) {
-	for _, problem := range list.Problems {
-		fmt.Fprintln(os.Stderr, problem.Error())
-	}
-	if more := list.Bad - len(list.Problems); more > 0 {
-		fmt.Fprintf(os.Stderr, "and %d more\n", more)
-	}
-}
-
 func (c *metersImportCmd) describe(list *meterlist.List, d meterlist.Defaults) {
 	nameProblems(list)
 	for _, eui := range list.Restarting {
@@ -231,6 +193,7 @@ func (c *metersImportCmd) describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_STRONG], "strong"},
 		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
 		{list.ByProfile[api.Profile_PROFILE_FULL], "full"},
+		{list.NoRule, "with no rule for their type"},
 		{list.NoAppSKey, "with no AppSKey, whose readings are delivered as ciphertext"},
 		{list.Pending, "with a pending session"},
 		{list.Unsupported[meterlist.RestartsCounter], "that may restart their counters, which is not supported"},

@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/meterlist"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 type externalIDFlag struct {
@@ -54,6 +55,8 @@ func (c *metersSetCmd) Run(ctx context.Context) error {
 		return errors.New("name some meters, or else give --list")
 	case c.ExternalID != "" && len(c.Meters) != 1:
 		return errors.New("--external-id is for one meter: for more, give a --list with the column external_id")
+	case c.List == nil && c.IDColumn != "":
+		return errors.New("--id-column needs --list")
 	case c.List == nil && c.ExternalID == "" && c.ruleFlags == ruleFlags{}:
 		return errors.New("give a setting, such as --interval 15m")
 	}
@@ -70,11 +73,14 @@ func (c *metersSetCmd) Run(ctx context.Context) error {
 			}
 			return c.set(ctx, admin, slices.Values(meters))
 		}
-		list, again, err := checkList(ctx, c.List, defaults)
+		list, again, err := checkList(ctx, admin, c.List, defaults)
 		if err == nil {
 			nameProblems(list)
 			err = cmp.Or(refuseBadRows(list, c.SkipBadRows),
 				refuse(!list.HasSettings && c.ruleFlags == ruleFlags{}, "no row has a setting or an external_id, and no flag gives one. If another column has the ids, name it with --id-column"))
+		}
+		if err == nil && !list.HasSettings {
+			err = c.checkRuled(list.NoRule, list.Good)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was set from %s: %w", c.List.Name(), err)
@@ -88,14 +94,31 @@ func (c *metersSetCmd) named(ctx context.Context, admin *client.Client, defaults
 	if err != nil {
 		return nil, err
 	}
-	for _, eui := range slices.Compact(slices.Sorted(slices.Values(euis))) {
+	euis = slices.Compact(slices.Sorted(slices.Values(euis)))
+	if c.Rules != "" && c.Type == nil {
+		if defaults.Types, err = report.Types(ctx, admin, numbersOf(euis)); err != nil {
+			return nil, err
+		}
+	}
+	noRule := 0
+	for _, eui := range euis {
 		settings, err := meterlist.Device{EUI: eui.String(), ExternalID: c.ExternalID}.Sessions(defaults)
 		if err != nil {
 			return nil, err
 		}
-		meters = append(meters, settings...)
+		if meters = append(meters, settings...); defaults.LacksRule(settings[0]) {
+			noRule++
+		}
 	}
-	return meters, nil
+	return meters, c.checkRuled(noRule, len(euis))
+}
+
+// checkRuled refuses a command whose only settings are rules, if some of its meters would get none.
+func (c *metersSetCmd) checkRuled(noRule, all int) error {
+	if noRule == 0 || c.ExternalID != "" || c.profileFlags != (profileFlags{}) {
+		return nil
+	}
+	return fmt.Errorf("%s has no rule for the type of %d of %s: leave those out, or give them a --type", c.Rules, noRule, english.Plural(all, "meter", ""))
 }
 
 func (c *metersSetCmd) set(ctx context.Context, admin *client.Client, meters iter.Seq[*api.Meter]) error {

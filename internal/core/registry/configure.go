@@ -107,9 +107,6 @@ func changesOf(m *api.Meter, current, pending *api.SessionInfo) (changes []*cont
 	if m.FrameVersion > 1 && lacksFingerprint(current) {
 		return nil, errNeedsFingerprint
 	}
-	if m.KeepProfile {
-		m.Profile = current.Profile
-	}
 	if err := fill(m, []*api.SessionInfo{current}); err != nil {
 		return nil, err
 	}

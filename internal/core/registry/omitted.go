@@ -68,7 +68,7 @@ func (known knownMeters) fillOmitted(meters []*api.Meter) error {
 			settings := settingsOf(m)
 			settings.State, returned[m.DevEui] = api.SessionState_SESSION_STATE_ENDED, []*api.SessionInfo{settings}
 		}
-		m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats = false, false, false, false
+		m.KeepProfile, m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats = false, false, false, false, false
 		for _, f := range m.OtherFormats {
 			f.UsualConfirmed, f.UsualAdr = false, false
 		}
@@ -80,7 +80,7 @@ func hasProfile(m *api.Meter) bool { return m.Profile != api.Profile_PROFILE_UNS
 
 // isPartial reports whether a meter leaves out any setting. One that is in use always counts, since it may have been disabled.
 func isPartial(m *api.Meter) bool {
-	return m.InUse || !hasProfile(m) || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats ||
+	return m.InUse || !hasProfile(m) || m.KeepProfile || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats ||
 		m.Type == nil || m.ReadingBytes == 0 || m.IntervalS == nil || m.FrameVersion == 0
 }
 
@@ -106,6 +106,9 @@ func modelFor(m *api.Meter, all []*api.SessionInfo) (model *api.SessionInfo) {
 
 func fill(m *api.Meter, all []*api.SessionInfo) error {
 	was := modelFor(m, all)
+	if m.KeepProfile {
+		m.Profile = was.Profile
+	}
 	if hasProfile(m) {
 		fillHeader(m, was)
 	}

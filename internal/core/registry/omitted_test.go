@@ -188,3 +188,20 @@ func TestAPutResetsNoSettingThatWasSetMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeaderIsTakenWithoutAProfile(t *testing.T) {
+	port := func(join uint32) *api.Meter {
+		return with(joined(1, join), &api.Meter{KeepProfile: true, Fport: 9, KeepConfirmed: true, KeepAdr: true, KeepOtherFormats: true})
+	}
+	for join := uint32(1); join <= 2; join++ {
+		_, g := newCluster(3)
+		mustPut(t, g, fullMeter(1))
+		if mustPut(t, g, port(join)); newestSettings(t, g) != "PROFILE_FULL 9 true true 32 900 w2 96@3 false" {
+			t.Errorf("join %d has %s", join, newestSettings(t, g))
+		}
+	}
+	_, g := newCluster(3)
+	if mustPut(t, g, port(1)); newestSettings(t, g) != "PROFILE_PLAIN 9 false false 0 0 " {
+		t.Errorf("a new meter has %s", newestSettings(t, g))
+	}
+}

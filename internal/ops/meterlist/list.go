@@ -49,6 +49,11 @@ type List struct {
 	Kerlink bool
 	// HasIDs says that some row gives an external id. With SettingsOnly, HasSettings says that some row gives anything.
 	HasIDs, HasSettings bool
+	// HasBareHeader says that some row has a part of the header, and no profile.
+	HasBareHeader bool
+	// With Rules, NoRule counts the good meters that get none, and Untyped has the meters whose rows give no type.
+	NoRule  int
+	Untyped []uint64
 	// Repeats are rows that say the same as an earlier one.
 	Repeats int
 	// NoSession counts devices with no address and no keys, which have not joined.
@@ -121,13 +126,13 @@ type sighting struct {
 	eui     uint64
 	sender  uint64 // a hash of the address and network key
 	line    uint32
-	content uint32 // a hash, under the profile and the four flags
+	content uint32 // a hash, under the profile and the five flags
 }
 
-const profileShift, hasPending, lacksCounter, mayRestart, lacksAppSKey = 29, 1 << 28, 1 << 27, 1 << 26, 1 << 25
+const profileShift, hasPending, lacksCounter, mayRestart, lacksAppSKey, lacksRule = 29, 1 << 28, 1 << 27, 1 << 26, 1 << 25, 1 << 24
 
 // sightingOf also returns the whole hash of a row's content.
-func sightingOf(r row) (_ sighting, sum uint64) {
+func sightingOf(r row, d *Defaults) (_ sighting, sum uint64) {
 	m := r.sessions[0]
 	content := uint32(m.Profile) << profileShift
 	for _, session := range r.sessions {
@@ -145,7 +150,10 @@ func sightingOf(r row) (_ sighting, sum uint64) {
 	if m.NoAppSKey {
 		content |= lacksAppSKey
 	}
-	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%lacksAppSKey}, sum
+	if d.LacksRule(m) {
+		content |= lacksRule
+	}
+	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%lacksRule}, sum
 }
 
 // count adds a meter to the good ones.
@@ -160,6 +168,9 @@ func (l *List) count(s sighting) {
 	}
 	if s.content&lacksAppSKey != 0 {
 		l.NoAppSKey++
+	}
+	if s.content&lacksRule != 0 {
+		l.NoRule++
 	}
 	if s.content&mayRestart != 0 {
 		l.Unsupported[RestartsCounter]++
@@ -223,14 +234,19 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 			l.leaveOut(r.line, r.err)
 			return true
 		}
-		s, sum := sightingOf(r)
+		s, sum := sightingOf(r, &d)
+		m := r.sessions[0]
+		if d.Rules != nil && m.Type == nil {
+			l.Untyped = append(l.Untyped, m.DevEui)
+		}
+		l.HasBareHeader = l.HasBareHeader || m.KeepProfile && !d.SettingsOnly
 		l.digest += sum
 		ids.note(r)
-		l.HasIDs, l.HasSettings = l.HasIDs || r.sessions[0].ExternalId != nil, l.HasSettings || r.hasSettings
+		l.HasIDs, l.HasSettings = l.HasIDs || m.ExternalId != nil, l.HasSettings || r.hasSettings
 		if len(r.sessions) > 1 {
 			pending[s.line] = senderOf(r.sessions[1])
 		}
-		l.Lengths = r.sessions[0].AppendNewLengths(l.Lengths)
+		l.Lengths = m.AppendNewLengths(l.Lengths)
 		bucket := &seen[maphash.Comparable(seed, s.eui)%uint64(len(seen))]
 		*bucket = append(*bucket, s)
 		return true

@@ -13,7 +13,7 @@ import (
 )
 
 // Defaults stands in for absent columns and empty cells. With no profile, a
-// known meter keeps its own, with its usual header, and a new one is plain.
+// known meter keeps its own, and a new one is plain.
 // Likewise it keeps its type, its length, its other formats, its interval and its frame version.
 type Defaults struct {
 	Profile        api.Profile
@@ -38,6 +38,8 @@ type Defaults struct {
 	SettingsOnly bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
 	Rules Rules
+	// Types are those that meters are registered with, by EUI. They choose the rule where a row gives no type.
+	Types map[uint64]string
 }
 
 var (
@@ -211,7 +213,7 @@ func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err err
 		return h.blame(deviceType, err)
 	}
 	formatsFrom, settingsOnly := "--other-formats", d.SettingsOnly
-	if rule := d.Rules.of(m.GetType()); rule != nil {
+	if rule := d.ruleFor(m); rule != nil {
 		d, formatsFrom = rule, "its rule's other_formats"
 	}
 	m.Profile, m.Fport, m.Confirmed, m.Adr = d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
@@ -227,6 +229,9 @@ func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err err
 				return h.blame(c, err)
 			}
 		}
+	}
+	if m.Profile == api.Profile_PROFILE_UNSPECIFIED { // without this, a known meter would ignore the header
+		m.KeepProfile = !m.KeepFport || !m.KeepConfirmed || !m.KeepAdr
 	}
 	if d.OtherFormats != "" && h.cell(row, otherFormats) == "" {
 		m.OtherFormats, err = parseOtherFormats(d.OtherFormats, m)

@@ -21,6 +21,16 @@ func (r Rules) of(deviceType string) *Defaults {
 	return r[strings.ToLower(deviceType)]
 }
 
+func (d *Defaults) ruleFor(m *api.Meter) *Defaults {
+	if m.Type == nil {
+		return d.Rules.of(d.Types[m.DevEui])
+	}
+	return d.Rules.of(*m.Type)
+}
+
+// LacksRule reports whether there are rules, and none is for a meter.
+func (d *Defaults) LacksRule(m *api.Meter) bool { return d.Rules != nil && d.ruleFor(m) == nil }
+
 // Has reports whether a type has a rule.
 func (r Rules) Has(deviceType string) bool { return r.of(deviceType) != nil }
 
