@@ -20,7 +20,7 @@ func (s *site) skip(span string) *api.Span {
 
 func TestSkipPassesOnlyLostReadings(t *testing.T) {
 	s := newSite(t)
-	const readings = 12000 // enough for the first blocks to leave memory
+	const readings = 12100 // enough for the first blocks to leave memory
 	m := s.register(1)[0]
 	s.run("consumers register billing")
 	number, paths := s.fillFeed(m, readings)

@@ -17,8 +17,8 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 )
 
-func fullMeter(join uint32) *api.Meter {
-	return with(joined(1, join), &api.Meter{
+func fullMeter() *api.Meter {
+	return with(joined(1, 1), &api.Meter{
 		Profile: api.Profile_PROFILE_FULL, Fport: 2, Confirmed: true, Adr: true, ReadingBytes: 32, IntervalS: new(uint32(900)), Type: new("w2"),
 		OtherFormats: []*api.UplinkFormat{{ReadingBytes: 96, Fport: 3}},
 	})
@@ -43,7 +43,7 @@ func TestAHeaderKeepsThePartsThatNobodyGave(t *testing.T) {
 	}
 	for join := uint32(1); join <= 2; join++ {
 		_, g := newCluster(3)
-		mustPut(t, g, fullMeter(1))
+		mustPut(t, g, fullMeter())
 		if mustPut(t, g, bare(join)); newestSettings(t, g) != fullSettings {
 			t.Errorf("join %d has %s", join, newestSettings(t, g))
 		}
@@ -66,7 +66,7 @@ func TestTwoFormatsOfOneLengthAreRefusedInTwoStepsToo(t *testing.T) {
 			{Profile: api.Profile_PROFILE_LEAN, Fport: 2, OtherFormats: []*api.UplinkFormat{{ReadingBytes: 32, Fport: 3}}},
 		} {
 			_, g := newCluster(3)
-			mustPut(t, g, fullMeter(1))
+			mustPut(t, g, fullMeter())
 			_, err := put(t, g, with(joined(1, join), given))
 			if status.Code(err) != codes.InvalidArgument || len(sessionsOf(t, g, 1)) != 1 || newestSettings(t, g) != fullSettings {
 				t.Errorf("join %d with %v gave %v, and left %s", join, given, err, newestSettings(t, g))
@@ -100,7 +100,7 @@ func TestADisabledMeterComesBackWithItsSettings(t *testing.T) {
 	for join := uint32(1); join <= 2; join++ {
 		for _, removedToo := range []bool{false, true} {
 			c, g := newCluster(3)
-			mustPut(t, g, fullMeter(1))
+			mustPut(t, g, fullMeter())
 			for _, keep := range []bool{true, !removedToo} {
 				if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: keep}); err != nil {
 					t.Fatal(err)
@@ -141,7 +141,7 @@ func TestARemovedMeterComesBackWithItsSettings(t *testing.T) {
 		"two sessions":     {[]*api.Meter{with(joined(1, 2), &api.Meter{Profile: api.Profile_PROFILE_LEAN, Fport: 5}), joined(1, 3)}, "PROFILE_LEAN 5 false false 32 900 w2"},
 	} {
 		_, g := newCluster(3)
-		mustPut(t, g, fullMeter(1))
+		mustPut(t, g, fullMeter())
 		if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
 			t.Fatal(err)
 		}
@@ -156,7 +156,7 @@ func TestAPutResetsNoSettingThatWasSetMeanwhile(t *testing.T) {
 	for variant := range 4 * 12 {
 		join, setIsEarlier, pauseAt := uint32(1+variant%2), variant/2%2 == 0, int32(variant/4)
 		c, g := newCluster(16)
-		mustPut(t, g, fullMeter(1))
+		mustPut(t, g, fullMeter())
 		putTicket, setTicket := c.ticket(), c.ticket()
 		if setIsEarlier {
 			putTicket, setTicket = setTicket, putTicket
@@ -195,7 +195,7 @@ func TestAHeaderIsTakenWithoutAProfile(t *testing.T) {
 	}
 	for join := uint32(1); join <= 2; join++ {
 		_, g := newCluster(3)
-		mustPut(t, g, fullMeter(1))
+		mustPut(t, g, fullMeter())
 		if mustPut(t, g, port(join)); newestSettings(t, g) != "PROFILE_FULL 9 true true 32 900 w2 96@3 false" {
 			t.Errorf("join %d has %s", join, newestSettings(t, g))
 		}
