@@ -86,17 +86,26 @@ func New(config Config) (*Receiver, error) {
 	return r, nil
 }
 
-// Reach sees whether the receiver takes a new connection promptly, and then an empty batch.
-func (r *Receiver) Reach(ctx context.Context) error { return r.anew.postNothing(ctx) }
-
-// postNothing comes before any readings, so that a receiver which is down, or has another secret, puts none in doubt.
-func (r *Receiver) postNothing(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, reachWithin)
-	defer cancel()
-	if a := r.post(ctx, nil); a.err != nil {
-		return fmt.Errorf("the receiver at %s does not take an empty batch: %w", r.host, a.err)
+// Reach sees whether the receiver takes a new connection promptly, and then an empty batch. One that says "not now" is within reach.
+func (r *Receiver) Reach(ctx context.Context) error {
+	if time.Now().UnixNano() < r.quietTill.Load() {
+		return nil
+	}
+	if a := r.anew.postNothing(ctx); a.busyFor == 0 {
+		return a.err
 	}
 	return nil
+}
+
+// postNothing comes before any readings, so that a receiver which is down, or has another secret, puts none in doubt.
+func (r *Receiver) postNothing(ctx context.Context) answer {
+	ctx, cancel := context.WithTimeout(ctx, reachWithin)
+	defer cancel()
+	a := r.post(ctx, nil)
+	if a.err != nil {
+		a.err = fmt.Errorf("the receiver at %s does not take an empty batch: %w", r.host, a.err)
+	}
+	return a
 }
 
 // Connect implements forward.Target.
@@ -104,7 +113,7 @@ func (r *Receiver) Connect(ctx context.Context) (forward.Conn, error) {
 	if err := sleep(ctx, time.Until(time.Unix(0, r.quietTill.Load()))); err != nil {
 		return nil, err
 	}
-	if err := r.postNothing(ctx); err != nil {
+	if err := r.postNothing(ctx).err; err != nil {
 		return nil, err
 	}
 	return &conn{Receiver: r}, nil

@@ -150,3 +150,24 @@ func TestBadSettingsAreRefusedWithoutTheirSecrets(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiverThatSaysNotNowIsWithinReach(t *testing.T) {
+	for _, c := range []struct {
+		status     int
+		retryAfter string
+		reached    bool
+	}{{429, "", true}, {503, "1", true}, {503, "", false}, {401, "", false}} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Retry-After", c.retryAfter)
+			w.WriteHeader(c.status)
+		}))
+		receiver, err := New(Config{URL: server.URL, Secret: secret})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := receiver.Reach(t.Context()); (err == nil) != c.reached {
+			t.Errorf("%+v: got %v", c, err)
+		}
+		server.Close()
+	}
+}
