@@ -164,7 +164,7 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 		}
 		return forward.TakeTurns(ctx, from, func() (forward.Job, error) {
 			broker, err := mqtt.New(config)
-			return forward.Job{Reach: broker.Reach, Run: func(ctx context.Context, from forward.Source) error {
+			return forward.Job{Reach: broker.Reach, Knock: broker.Knock, SoleLogin: broker.SoleLogin, Run: func(ctx context.Context, from forward.Source) error {
 				return (&forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}).Run(ctx)
 			}}, err
 		})

@@ -3,7 +3,9 @@ package forward
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +24,14 @@ type scout struct {
 	reach     func(context.Context) error
 	asked     chan struct{}
 	reachedAt atomic.Pointer[time.Time] // when the last look began, or nil if that failed
+
+	mu         sync.Mutex
+	challenges []uint64 // the next look answers them
+	endRound   context.CancelFunc
 }
 
 func newScout(from Source, reach func(context.Context) error) *scout {
-	return &scout{Source: from, reach: reach, asked: make(chan struct{}, 1)}
+	return &scout{Source: from, reach: reach, asked: make(chan struct{}, 1), endRound: func() {}}
 }
 
 func (s *scout) ask() {
@@ -35,40 +41,76 @@ func (s *scout) ask() {
 	}
 }
 
+// hurry has a new look begin at once.
+func (s *scout) hurry() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endRound()
+	s.ask()
+}
+
+// answer takes the standbys' challenges, and looks afresh if one is new.
+func (s *scout) answer(challenges []uint64) {
+	s.mu.Lock()
+	known := s.challenges
+	s.challenges = challenges
+	s.mu.Unlock()
+	if slices.ContainsFunc(challenges, func(c uint64) bool { return !slices.Contains(known, c) }) {
+		s.hurry()
+	}
+}
+
 func (s *scout) reachedSince(t time.Time) bool {
 	at := s.reachedAt.Load()
 	return at != nil && !at.Before(t)
 }
 
+// run goes in rounds, each of which is a look and a pause.
 func (s *scout) run(ctx context.Context) {
-	for {
+	for ctx.Err() == nil {
 		select {
 		case <-s.asked:
-			s.look(ctx)
 		case <-ctx.Done():
 			return
 		}
+		round, end := context.WithCancel(ctx)
+		s.mu.Lock()
+		challenges := s.challenges
+		s.endRound = end
+		s.mu.Unlock()
+		s.look(round, challenges)
 		select {
 		case <-time.After(reachEvery):
-		case <-ctx.Done():
-			return
+		case <-round.Done():
 		}
+		end()
 	}
 }
 
-func (s *scout) look(ctx context.Context) {
-	began, problem := new(time.Now()), ""
-	if err := s.reach(ctx); ctx.Err() != nil {
-		return
-	} else if err != nil {
-		began, problem = nil, strings.ToValidUTF8(fmt.Sprintf("%.256s", err), "?")
-		s.ask()
+// look counts a target that has taken readings meanwhile as reached, though it may have had no time or room for the look itself.
+func (s *scout) look(ctx context.Context, challenges []uint64) {
+	began, forwarded := time.Now(), s.Counts.forwarded.Load()
+	switch err := s.reach(ctx); {
+	case ctx.Err() != nil:
+	case err == nil || s.Counts.forwarded.Load() > forwarded:
+		s.clear()
+		s.reachedAt.Store(&began)
+	default:
 		if s.Post.get().Problem == "" {
 			s.Log.Warn("the target is out of reach", "error", err)
 		}
+		problem := strings.ToValidUTF8(fmt.Sprintf("%.256s", err), "?")
+		s.Post.set(func(f *api.Forwarder) { f.Problem, f.FailedChallenges = problem, challenges })
+		s.reachedAt.Store(nil)
+		s.ask()
 	}
-	s.Post.set(func(f *api.Forwarder) { f.Problem = problem })
-	s.reachedAt.Store(began)
+}
+
+// clear says that the target is within reach.
+func (s *scout) clear() {
+	if s.Post.get().Problem != "" {
+		s.Post.set(func(f *api.Forwarder) { f.Problem, f.FailedChallenges = "", nil })
+	}
 }
 
 // stallWatch notices that a target fails, or has been given readings and takes none.
@@ -78,12 +120,16 @@ type stallWatch struct {
 	movedAt             time.Time
 }
 
-func (w *stallWatch) look(now time.Time) (stalled bool) {
+func newStallWatch(counts *Counts) stallWatch {
+	return stallWatch{counts, counts.forwarded.Load(), counts.failures.Load(), time.Now()}
+}
+
+func (w *stallWatch) look(now time.Time) (moved, stalled bool) {
 	forwarded, failures := w.counts.forwarded.Load(), w.counts.failures.Load()
-	if forwarded > w.forwarded || !w.counts.awaitsTarget() {
+	if moved = forwarded > w.forwarded; moved || !w.counts.awaitsTarget() {
 		w.movedAt = now
 	}
 	stalled = failures > w.failures || now.Sub(w.movedAt) >= stalledAfter
 	w.forwarded, w.failures = forwarded, failures
-	return stalled
+	return moved, stalled
 }

@@ -23,6 +23,8 @@ const (
 	// A stopping forwarder waits for the target's answers, unless it gets nowhere
 	// for stopGrace.
 	stopGrace = 5 * time.Second
+	// relievedGrace is far shorter, since a standby waits.
+	relievedGrace = 250 * time.Millisecond
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
 	// A shard that has not been read for unreadFor may have any backlog.
@@ -128,11 +130,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
 	defer context.AfterFunc(ctx, func() {
-		for moving := true; moving; {
-			before := s.Counts.forwarded.Load()
-			time.Sleep(stopGrace)
-			moving = s.Counts.forwarded.Load() > before
-		}
+		s.linger(context.Cause(ctx))
 		abandon()
 	})()
 	s.abandon = abandon
@@ -161,6 +159,18 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.settler.settle(context.WithoutCancel(ctx))
 	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
 	return s.reportDrops(ctx, err)
+}
+
+// linger gives the target time to answer for the readings in hand, once the forwarder has cause to stop.
+func (s *Subscriber) linger(cause error) {
+	if errors.Is(cause, errRelieved) {
+		time.Sleep(relievedGrace)
+	}
+	for moving := !errors.Is(cause, client.ErrFenced); moving; {
+		before := s.Counts.forwarded.Load()
+		time.Sleep(stopGrace)
+		moving = s.Counts.forwarded.Load() > before
+	}
 }
 
 func (s *Subscriber) disconnect() {
@@ -204,6 +214,10 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	for b := range received {
 		s.review(b)
 		book.add(b, time.Now())
+	}
+	if s.DropsOvertaken && errors.Is(context.Cause(ctx), errRelieved) { // it would have sent them again, and a replay would come too late
+		s.disconnect()
+		book.recallUnanswered()
 	}
 	unsentFrom := book.dropUnsent()
 	failure = s.resend(ctx, work, book, unsentFrom, failure)

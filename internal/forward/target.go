@@ -40,7 +40,8 @@ type Item struct {
 	Family  uint32 // the first shard from which Shard descends, or 0 in a replay
 	Replay  bool   // it was in doubt, and the target may have it already
 	fate    atomic.Int32
-	readAt  time.Time // or earlier
+	left    atomic.Bool // it has been Sent, whereas one that the target does not need is Delivered at once
+	readAt  time.Time   // or earlier
 	from    *Subscriber
 }
 
@@ -51,7 +52,12 @@ func (p *Item) ReadAt(now time.Time) time.Time { return cmp.Or(p.readAt, now) }
 func (p *Item) Fate() Fate { return Fate(p.fate.Load()) }
 
 // SetFate may be called on any goroutine.
-func (p *Item) SetFate(f Fate) { p.fate.Store(int32(f)) }
+func (p *Item) SetFate(f Fate) {
+	if f == Sent {
+		p.left.Store(true)
+	}
+	p.fate.Store(int32(f))
+}
 
 // Fate is what is known of an item.
 type Fate int32

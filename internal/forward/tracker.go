@@ -103,6 +103,25 @@ func (l *tracker) underWay() bool {
 	return false
 }
 
+// recallUnanswered counts as unsent all that follows the last reading for which the target has answered, in each shard.
+// Their fates must have stopped changing.
+func (l *tracker) recallUnanswered() {
+	for _, a := range l.shards {
+		a.recallUnanswered()
+	}
+}
+
+func (a *account) recallUnanswered() {
+	for _, b := range slices.Backward(a.batches) {
+		for _, p := range slices.Backward(b.items[b.done:]) {
+			if fate := p.Fate(); fate == Unsure || fate == Delivered && p.left.Load() {
+				return
+			}
+			p.SetFate(Unsent)
+		}
+	}
+}
+
 // dropUnsent forgets the unsent readings at the end of each shard, and returns where those begin, or would.
 // No confirmation may cover them afterwards, so their batches are cut short.
 func (l *tracker) dropUnsent() (from client.Cursors) {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -16,19 +14,23 @@ import (
 
 const (
 	reviewEvery = 50 * time.Millisecond
-	// After a break, a running forwarder has acquaintFor to find the nodes again.
-	acquaintFor = 2 * time.Second
-	// A vacancy must outlast a broken connection's renewal. Each standby then has a turn, which is long enough for the next to hear of its start.
-	vacantFor, turnLasts = 2 * client.AttendEvery, 3 * client.AttendEvery
+	// A forwarder says that it is cut off once it has missed most of the nodes for so long.
+	cutOffAfter = time.Second
 )
+
+// errRelieved ends a job that still holds its name, and so can give back what it has in hand.
+var errRelieved = fmt.Errorf("%w", client.ErrFenced)
 
 // Job is one turn's work for one target.
 type Job struct {
 	// Run forwards until ctx ends, or fails with client.ErrFenced if another forwarder takes over.
 	Run func(context.Context, Source) error
-	// Reach sees whether the target answers. It may be called before and beside Run.
+	// Reach sees whether the target answers. It may be called before and beside Run, and must not disturb that.
 	Reach func(context.Context) error
-	// Close, if set, follows both.
+	// SoleLogin, if set, reports whether another process's Reach could cut Run off. That process then calls Knock, which makes no login.
+	SoleLogin func() bool
+	Knock     func(context.Context) error
+	// Close, if set, follows all of those.
 	Close func()
 }
 
@@ -42,125 +44,132 @@ func TakeTurns(ctx context.Context, from Source, newJob func() (Job, error)) err
 	if err != nil {
 		return err
 	}
-	for standby := from.Post.get().Standby; ; {
+	families := shardmap.Of(topology).First()
+	if from.Post.get().Standby { // what is refused must not wait for the day when it is needed
+		if len(from.Share.Of(families)) == 0 {
+			return fmt.Errorf("the %d shards that the cluster began with have no share %d/%d", families, from.Share.Index+1, from.Share.Count)
+		} else if _, err := from.Client.IsRegistered(ctx, from.Name); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return (&member{Source: from, present: attendance.Present, families: families}).takeTurns(ctx, newJob)
+}
+
+// member is a process among the others of its name.
+type member struct {
+	Source
+	present  func() (client.Present, error)
+	families int
+
+	missedSince time.Time // most of the nodes, or zero while it hears them
+}
+
+func (m *member) takeTurns(ctx context.Context, newJob func() (Job, error)) error {
+	for {
 		job, err := newJob()
 		if err != nil {
 			return err
 		}
-		t := &turn{Source: from, attendance: attendance, families: shardmap.Of(topology).First(), scout: newScout(from, job.Reach)}
-		if err := t.run(ctx, job); !standby || !errors.Is(err, client.ErrFenced) {
+		t := &turn{member: m, job: job, standby: m.Post.get().Standby}
+		if err := t.run(ctx); !t.standby || !errors.Is(err, client.ErrFenced) {
 			return err
 		}
-		from.Log.Info("another forwarder has taken over")
-		from.Post.set(func(f *api.Forwarder) { f.Holder, f.Waiting, f.Standby = 0, true, true })
+		m.Log.Info("another forwarder has taken over")
+		m.Post.set(func(f *api.Forwarder) { f.Holder, f.Waiting, f.Standby, f.SoleLogin = 0, true, true, false })
 	}
 }
 
-// TakesOver reports whether the forwarder is a standby, and so has begun only because no other was doing its work.
-func (s Source) TakesOver() bool { return s.Post.get().GetStandby() }
+// review returns what the nodes say, and posts whether enough of them do.
+func (m *member) review() (client.Present, company, error) {
+	present, err := m.present()
+	if !present.Since.IsZero() {
+		m.missedSince = time.Time{}
+	} else if m.missedSince.IsZero() {
+		m.missedSince = time.Now()
+	}
+	if cutOff := m.missedFor() >= cutOffAfter; cutOff != m.Post.get().CutOff {
+		m.Post.set(func(f *api.Forwarder) { f.CutOff = cutOff })
+	}
+	return present, company{m.Post.get(), present.Others, m.families}, err
+}
+
+func (m *member) missedFor() time.Duration {
+	if m.missedSince.IsZero() {
+		return 0
+	}
+	return time.Since(m.missedSince)
+}
 
 // turn is one wait, and the job that follows it.
 type turn struct {
-	Source
-	attendance *client.Attendance
-	families   int
-	scout      *scout
+	*member
+	job     Job
+	scout   *scout
+	standby bool // it stands by when it is replaced
 }
 
-func (t *turn) run(ctx context.Context, job Job) error {
-	if job.Close != nil {
-		defer job.Close()
+func (t *turn) run(ctx context.Context) error {
+	if t.job.Close != nil {
+		defer t.job.Close()
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
 	running, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	t.scout = newScout(t.Source, t.reach)
 	background.Go(func() { t.scout.run(running) })
-	if t.TakesOver() {
+	if t.standby {
 		if err := t.standBy(ctx); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		t.Log.Info("taking over", "consumer", t.Name)
-		t.Post.set(func(f *api.Forwarder) { f.Waiting = false })
+		t.Post.set(func(f *api.Forwarder) { f.Waiting, f.Challenge, f.Relieves = false, 0, 0 })
 	}
 	background.Go(func() { end(t.awaitReplacement(running)) })
-	err := job.Run(running, t.Source)
+	err := t.job.Run(running, t.Source)
 	if errors.Is(context.Cause(running), client.ErrFenced) && !errors.As(err, new(*DroppedError)) {
 		return client.ErrFenced
 	}
 	return err
 }
 
-func (t *turn) company(present client.Present) company {
-	return company{t.Post.get(), present.Others, t.families}
+// reach makes no login that could end another forwarder's.
+func (t *turn) reach(ctx context.Context) error {
+	present, _ := t.present() // review meets the refusal too
+	if c := (company{t.Post.get(), present.Others, t.families}); t.job.Knock != nil && c.self.Waiting && c.hasSoleLogin() {
+		return t.job.Knock(ctx)
+	}
+	return t.job.Reach(ctx)
 }
 
-// standBy returns nil once this forwarder is needed.
-func (t *turn) standBy(ctx context.Context) error {
-	if len(t.Share.Of(t.families)) == 0 {
-		return fmt.Errorf("the %d shards that the cluster began with have no share %d/%d", t.families, t.Share.Index+1, t.Share.Count)
-	} else if _, err := t.Client.IsRegistered(ctx, t.Name); err != nil { // a name that is refused must not wait for the day when it is needed
-		return err
-	}
-	t.Log.Info("standing by", "consumer", t.Name)
-	t.scout.ask()
-	var watch vacancyWatch
-	heardAt, complaint := time.Now(), rate.Sometimes{Interval: time.Minute}
-	for ticks := time.Tick(reviewEvery); ctx.Err() == nil; <-ticks {
-		present, err := t.attendance.Present()
-		if err != nil {
-			return err
-		}
-		if !present.Since.IsZero() {
-			heardAt = time.Now()
-		} else if time.Since(heardAt) > lookEvery {
-			complaint.Do(func() {
-				t.Log.Warn("a standby takes over only while most of the nodes answer, and run a release that has standbys")
-			})
-		}
-		switch due, displaces := watch.look(time.Now(), present.Since, t.company(present)); {
-		case due && (!displaces || t.scout.reachedSince(watch.vacantSince)):
-			return nil
-		case displaces:
-			t.scout.ask()
-		}
-	}
-	return ctx.Err()
-}
-
-// vacancyWatch times a standby's decision.
-type vacancyWatch struct{ servedAt, vacantSince time.Time }
-
-// look takes client.Present's Since, and reports whether the standby's turn has come, and whether a vacancy has a forwarder to displace.
-func (w *vacancyWatch) look(now, since time.Time, c company) (due, displaces bool) {
-	vacant, displaces := c.vacancy()
-	if !vacant {
-		w.servedAt = now
-	}
-	if informed := !since.IsZero() && (w.servedAt.After(since) || now.Sub(since) >= acquaintFor); !vacant || !informed {
-		w.vacantSince = time.Time{}
-		return false, false
-	}
-	if w.vacantSince.IsZero() {
-		w.vacantSince = now
-	}
-	return now.Sub(w.vacantSince) >= vacantFor+time.Duration(c.ahead())*turnLasts, displaces
-}
-
-// awaitReplacement also has the scout look for the target when readings stall, if a standby could do better.
+// awaitReplacement also has the scout look for the target when readings stall, or a standby asks.
 func (t *turn) awaitReplacement(ctx context.Context) error {
-	stall := stallWatch{counts: t.Counts, failures: t.Counts.failures.Load(), movedAt: time.Now()}
+	stall := newStallWatch(t.Counts)
 	for ticks := time.Tick(reviewEvery); ctx.Err() == nil; <-ticks {
-		present, _ := t.attendance.Present() // the job meets the refusal too
-		c := t.company(present)
+		_, c, _ := t.review() // the job meets the refusal too
 		if c.replaced() {
 			return client.ErrFenced
+		} else if c.relieved() {
+			return errRelieved
 		}
-		if stall.look(time.Now()) && c.hasStandby() {
+		if t.job.SoleLogin != nil && t.job.SoleLogin() != c.self.SoleLogin {
+			t.Post.set(func(f *api.Forwarder) { f.SoleLogin = !f.SoleLogin })
+		}
+		moved, stalled := stall.look(time.Now())
+		if moved {
+			t.scout.clear()
+		}
+		if stalled {
 			t.scout.ask()
 		}
+		t.scout.answer(c.challenges())
 	}
 	return nil
 }
+
+// TakesOver reports whether the forwarder is a standby, and so has begun only because no other was doing its work.
+func (s Source) TakesOver() bool { return s.Post.get().GetStandby() }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -46,8 +47,8 @@ type Broker struct {
 	url     *url.URL
 	address string
 
-	limited bool        // it allowed too few connections last time
-	full    atomic.Bool // and this forwarder has all of those now
+	limited bool // it allowed too few connections last time
+	logins  logins
 
 	proved      atomic.Bool // by a probe, and no connection has failed since
 	disproof    error
@@ -75,25 +76,7 @@ func New(config Config) (*Broker, error) {
 		return nil, errors.New("other users can read a command line: put the password in REWEAVE_MQTT_PASSWORD, not in the URL")
 	}
 	port := cmp.Or(u.Port(), map[string]string{"mqtt": "1883", "mqtts": "8883"}[u.Scheme])
-	return &Broker{config: config, url: u, address: net.JoinHostPort(u.Hostname(), port)}, nil
-}
-
-// Reach sees whether the broker takes a login. If it has no room for one beside this forwarder's own, a connection must do.
-func (b *Broker) Reach(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, forward.ReachWithin)
-	defer cancel()
-	if b.full.Load() {
-		socket, err := b.dial(ctx)
-		if err == nil {
-			socket.Close()
-		}
-		return err
-	}
-	s, err := b.open(ctx, randomClientID(), func(*packets.Publish) {})
-	if err == nil {
-		s.close()
-	}
-	return err
+	return &Broker{config: config, url: u, address: net.JoinHostPort(u.Hostname(), port), logins: logins{underWay: semaphore.NewWeighted(allLogins)}}, nil
 }
 
 func (b *Broker) dial(ctx context.Context) (net.Conn, error) {
@@ -105,7 +88,7 @@ func (b *Broker) dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", b.address)
 }
 
-func (b *Broker) open(ctx context.Context, clientID string, received func(*packets.Publish)) (*session, error) {
+func (b *Broker) logIn(ctx context.Context, clientID string, received func(*packets.Publish)) (*session, error) {
 	socket, err := b.dial(ctx)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,7 @@ func (b *Broker) connect(ctx context.Context, places map[uint32]int, logIn func(
 		b.proved.Store(false)
 		return nil, fmt.Errorf("the broker at %s: %w", b.address, err)
 	}
-	b.full.Store(b.limited)
+	b.logins.roomy.Store(!b.limited && len(c.sessions) > 1)
 	for _, s := range c.sessions {
 		context.AfterFunc(s.alive, func() { c.lose(context.Cause(s.alive)) })
 	}
@@ -81,8 +81,8 @@ func (c *conn) Close() {
 	if slices.ContainsFunc(c.sessions, func(s *session) bool { return s.alive.Err() != nil }) {
 		c.proved.Store(false) // it may restart with other settings
 	}
+	c.logins.roomy.Store(false)
 	closeAll(c.sessions)
-	c.full.Store(false)
 }
 
 func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
