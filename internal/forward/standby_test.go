@@ -68,6 +68,12 @@ func (c *cluster) awaitCrew(want int, crew ...*localcluster.Process) (active []*
 	return active
 }
 
+func (c *cluster) awaitUnheard(p *localcluster.Process) {
+	await.Until(c.t, "the nodes to miss a forwarder", func() bool {
+		return !strings.Contains(health.Assess(must(c.admin.GetStatus(c.t.Context(), &api.StatusRequest{})), time.Now()).String(), fmt.Sprintf("[%d]", p.PID()))
+	})
+}
+
 func (s sink) awaitMore(t testing.TB) {
 	before := s.count()
 	await.Until(t, "more readings", func() bool { return s.count() > before+100 })
@@ -157,6 +163,24 @@ func TestAStandbyRelievesAForwarderThatCannotReachItsTarget(t *testing.T) {
 	awaitFenced(t, first)
 	c.backlog(100)
 	await.Until(t, "the readings", func() bool { return c.unconfirmed("mqtt") == 0 })
+}
+
+func TestAFrozenForwarderIsSentNothingMore(t *testing.T) {
+	t.Parallel()
+	c, to := startCluster(t), sinks["network-server"](t)
+	c.register(300)
+	active := c.forward(to.args...)
+	c.awaitCrew(1, active)
+	check(active.Pause())
+	c.awaitUnheard(active)
+	c.sendRound(300, 1)
+	c.readings(300)
+	time.Sleep(500 * time.Millisecond) // for a node that would send them
+	c.standBy(to.args...)
+	c.awaitAll(to, 300)
+	if doubtful := len(c.inDoubt("network-server")); doubtful > 0 {
+		t.Errorf("%d readings are in doubt", doubtful)
+	}
 }
 
 // BenchmarkTakeover reports the longest time from a fault until the target gets readings again.

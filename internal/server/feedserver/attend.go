@@ -12,11 +12,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
 )
 
 const (
 	// absentAfter is the silence at which a forwarder counts as frozen or cut off. It leaves a standby half of its 5 s.
 	absentAfter = 2500 * time.Millisecond
+	// silentAfter is the silence at which it is sent no more readings, since a takeover would leave them in doubt.
+	silentAfter = 400 * time.Millisecond
 	// Each answer lists all of a name's forwarders, so these bound its size.
 	maxOfOneName, maxForwarderBytes = 512, 2048
 )
@@ -85,6 +88,21 @@ func (a *attendance) present(name string, now time.Duration) (heard []*api.Forwa
 		}
 	}
 	return heard
+}
+
+// isSilent reports whether a subscription's holder attends here, and has stopped speaking. Its number's low bits rise with each round.
+func (a *attendance) isSilent(name string, holder uint64, now time.Duration) (silent bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, one := range a.byName[name] {
+		if one.said.Holder == 0 || one.said.Holder>>consumers.HolderTieBits != holder>>consumers.HolderTieBits {
+			continue
+		}
+		if silent = now-one.heardAt >= silentAfter; !silent { // any other stream is an old one of the same process
+			break
+		}
+	}
+	return silent
 }
 
 func (a *attendance) leave(caller *attendee) {

@@ -109,7 +109,7 @@ func (s *subscription) serve(ctx context.Context, f *follower) error {
 	if f.Carry != nil {
 		defer f.Carry(&Rider{
 			Command: func() *control.Command {
-				if ctx.Err() != nil { // what it is granted now would only be in doubt
+				if ctx.Err() != nil || s.isSilent(f) { // what it is granted now would only be in doubt
 					return nil
 				}
 				return s.advanceTo(granted.Load()+api.SubscriptionAhead, granted)
@@ -120,6 +120,10 @@ func (s *subscription) serve(ctx context.Context, f *follower) error {
 	tasks.Try(func() error { return s.advance(ctx, f, granted) })
 	tasks.Try(func() error { return f.pump(ctx, granted.Load, s.out) })
 	return tasks.Wait()
+}
+
+func (s *subscription) isSilent(f *follower) bool {
+	return f.server.attendance.isSilent(s.name, s.holder, f.server.now())
 }
 
 func (s *subscription) advanceTo(offset uint64, granted *grant) *control.Command {
@@ -138,6 +142,9 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *grant)
 		}
 		next = beat.next()
 		end, waited := f.feed.End(), f.server.now()-askedAt
+		if end > granted.Load() && s.isSilent(f) {
+			end = granted.Load()
+		}
 		if waited < pause || end <= granted.Load() && waited < idle {
 			continue
 		}
