@@ -44,6 +44,7 @@ func (t *turn) standBy(ctx context.Context) error {
 				t.Log.Warn("a standby takes over only while most of the nodes answer, and run a release that has standbys")
 			})
 		}
+		t.succeeds = t.succeeds || len(c.running()) > 0
 		if !looked && !present.Since.IsZero() && !c.hasStarter() { // by now it knows whether it may log in
 			looked = true
 			t.scout.ask()

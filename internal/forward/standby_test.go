@@ -3,11 +3,14 @@
 package forward_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -181,6 +184,42 @@ func TestAFrozenForwarderIsSentNothingMore(t *testing.T) {
 	if doubtful := len(c.inDoubt("network-server")); doubtful > 0 {
 		t.Errorf("%d readings are in doubt", doubtful)
 	}
+}
+
+// The active forwarder dies with its database.
+func TestAStandbyWaitsForVanishedTablesToBeRestored(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	args := []string{"postgres", db.url, "--name", consumerName + "/postgres"}
+	active := c.forward(args...)
+	standby := c.standBy(args...)
+	c.awaitCrew(1, active, standby)
+	c.backlog(100)
+	await.Until(t, "the readings", func() bool { return db.stored() == 100 && c.unconfirmed("postgres") == 0 })
+	exec := func(sql string) {
+		check(db.with(func(ctx context.Context, conn *pgx.Conn) error { _, err := conn.Exec(ctx, sql); return err }))
+	}
+	exec("ALTER SCHEMA public RENAME TO dump; CREATE SCHEMA public")
+	active.Kill()
+	awaitLogged(t, standby, "waits for them to be restored")
+	c.sendRound(100, 2)
+	exec("DROP SCHEMA public; ALTER SCHEMA dump RENAME TO public") // which fails if there are new tables
+	await.Until(t, "every reading", func() bool { return db.stored() == 200 })
+}
+
+func TestAStandbyWaitsForVanishedCursorsInKafkaUntilAllAreStartedAgain(t *testing.T) {
+	t.Parallel()
+	c, to := startCluster(t), sinks["kafka"](t)
+	args := append(to.args, "--name", consumerName+"/kafka")
+	active := c.forward(args...)
+	standby := c.standBy(append(args, "--topic", "vanished")...)
+	c.awaitCrew(1, active, standby)
+	c.backlog(100)
+	await.Until(t, "the readings", func() bool { return to.count() == 100 && c.unconfirmed("kafka") == 0 })
+	active.Kill()
+	awaitLogged(t, standby, "waits for them to be restored")
+	restart(standby)
+	awaitLogged(t, standby, "this table or topic is new")
 }
 
 // BenchmarkTakeover reports the longest time from a fault until the target gets readings again.

@@ -95,7 +95,7 @@ var ErrWrongStore = errors.New("these readings do not belong there")
 // CheckUnused must come before an empty store is given cursors. It keeps one from sharing the default name with
 // another by accident: each would confirm readings that the other lacks, and the cluster would delete them.
 func (s Source) CheckUnused(initial Initial) error {
-	used := !s.unused && slices.ContainsFunc(slices.Collect(maps.Values(initial.Lacking(nil))), func(offset uint64) bool { return offset > 0 })
+	used := s.hasConfirmed(initial)
 	if used && !s.Named {
 		return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
 			"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
@@ -106,12 +106,16 @@ func (s Source) CheckUnused(initial Initial) error {
 	return nil
 }
 
-// CheckNotBegun keeps a running forwarder from replacing cursors that have vanished. The store
+func (s Source) hasConfirmed(initial Initial) bool {
+	return !s.unused && slices.ContainsFunc(slices.Collect(maps.Values(initial.Lacking(nil))), func(offset uint64) bool { return offset > 0 })
+}
+
+// CheckNotBegun keeps a running forwarder, or the standby that follows it, from replacing cursors that have vanished. The store
 // may be in the middle of a restore, and new cursors would lie past the readings that it lacks.
 // It is only for a store whose Open commits the cursors.
 func (s Source) CheckNotBegun() error {
-	if s.begun {
-		return errors.New("the store's cursors are gone: the forwarder waits for them to be restored, and makes new ones only if you restart it")
+	if s.begun || s.inherits {
+		return errors.New("the store's cursors are gone: the forwarder waits for them to be restored, and makes new ones only if you stop it and its standbys, and then start them")
 	}
 	return nil
 }
@@ -205,7 +209,9 @@ func (f *storer) register(ctx context.Context, call func(context.Context, string
 	shards := shardmap.Of(topology)
 	f.first = f.Share.Of(shards.First())
 	f.shards = shardmap.Numbers(shards.All())
-	return initialOf(consumer, shards), nil
+	initial := initialOf(consumer, shards)
+	f.inherits = f.succeeds && (f.hasConfirmed(initial) || len(initial) < shards.First()) // a shard that has not answered may have had confirmations
+	return initial, nil
 }
 
 func cursorsOf(consumer *api.Consumer) client.Cursors {

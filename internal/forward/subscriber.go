@@ -42,9 +42,11 @@ type Source struct {
 	Counts  *Counts
 	Post    *Post // may be nil outside TakeTurns
 
-	unused bool     // the name has confirmed nothing, though it may begin where others have got to
-	begun  bool     // this process has had cursors in its store
-	first  []uint32 // the share's part of the shards that the cluster began with
+	unused bool // the name has confirmed nothing, though it may begin where others have got to
+	begun  bool // this process has had cursors in its store
+	// succeeds says that this standby has seen its name at work, in another process or in itself. inherits adds that the name has confirmed readings.
+	succeeds, inherits bool
+	first              []uint32 // the share's part of the shards that the cluster began with
 
 	shards   []uint32      // all that are live or sealed
 	topology *api.Topology // as of the last registration

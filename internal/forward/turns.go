@@ -77,6 +77,7 @@ func (m *member) takeTurns(ctx context.Context, newJob func() (Job, error)) erro
 			return err
 		}
 		m.Log.Info("another forwarder has taken over")
+		m.succeeds = true
 		m.Post.set(func(f *api.Forwarder) { f.Holder, f.Waiting, f.Standby, f.SoleLogin = 0, true, true, false })
 	}
 }
@@ -171,5 +172,5 @@ func (t *turn) awaitReplacement(ctx context.Context) error {
 	return nil
 }
 
-// TakesOver reports whether the forwarder is a standby, and so has begun only because no other was doing its work.
-func (s Source) TakesOver() bool { return s.Post.get().GetStandby() }
+// TakesOver reports whether the forwarder is a standby that has yet to open its store. It has begun only because no other was doing its work.
+func (s Source) TakesOver() bool { return s.Post.get().GetStandby() && !s.begun }

@@ -152,7 +152,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 		return nil, nil, err
 	}
 	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
-	c.takesOver = from.TakesOver() && from.CheckNotBegun() == nil
+	c.takesOver = from.TakesOver()
 	cursors, err := c.prepare(ctx, from, initial)
 	c.takesOver = false
 	if err == nil {
