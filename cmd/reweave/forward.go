@@ -176,7 +176,7 @@ type storeFlags struct {
 	Skip string `placeholder:"SPAN" help:"Give up these lost readings, as 'consumers skip' does, and move the stored cursor past them."`
 }
 
-func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store, reach func(context.Context) error) (err error) {
+func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store, job forward.Job) (err error) {
 	var lost *api.Span
 	if f.Skip != "" {
 		lost, err = tail.ParseSpan(f.Skip)
@@ -184,7 +184,7 @@ func (f *storeFlags) runStore(ctx context.Context, target string, store forward.
 	if err != nil {
 		return err
 	}
-	job := forward.Job{Reach: reach, Run: func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, store, lost) }}
+	job.Run = func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, store, lost) }
 	return f.run(ctx, target, func(ctx context.Context, from forward.Source) error {
 		return forward.TakeTurns(ctx, from, func() (forward.Job, error) { return job, nil })
 	})
@@ -201,5 +201,5 @@ func (c *forwardPostgresCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.runStore(ctx, "postgres", table, table.Reach)
+	return c.runStore(ctx, "postgres", table, forward.Job{Reach: table.Reach})
 }

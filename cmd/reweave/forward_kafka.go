@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/kafka"
 )
 
@@ -48,5 +49,5 @@ func (c *forwardKafkaCmd) Run(ctx context.Context) error {
 		return err
 	}
 	topic.Replicas = int(c.Replicas)
-	return c.runStore(ctx, "kafka", topic, topic.Reach)
+	return c.runStore(ctx, "kafka", topic, forward.Job{Reach: topic.Reach, OneAtATime: true})
 }

@@ -84,6 +84,11 @@ func (c company) replaced() bool {
 	})
 }
 
+// followed reports whether a later forwarder that is no standby has begun beside this one.
+func (c company) followed() bool {
+	return c.self.Holder != 0 && slices.ContainsFunc(c.rivals(), func(rival *api.Forwarder) bool { return !rival.Standby && rival.Holder > c.self.Holder })
+}
+
 // relieved reports whether a standby waits for this forwarder to stop.
 func (c company) relieved() bool {
 	return c.self.Holder != 0 && slices.ContainsFunc(c.rivals(), func(rival *api.Forwarder) bool { return rival.Relieves >= c.self.Holder })

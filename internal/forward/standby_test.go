@@ -222,6 +222,21 @@ func TestAStandbyWaitsForVanishedCursorsInKafkaUntilAllAreStartedAgain(t *testin
 	awaitLogged(t, standby, "this table or topic is new")
 }
 
+func TestTheEarlierOfTwoKafkaForwardersStandsBy(t *testing.T) {
+	t.Parallel()
+	c, to := startCluster(t), sinks["kafka"](t)
+	first := c.forward(to.args...)
+	stop := c.load(2000, 300)
+	second := c.forward(to.args...)
+	if c.awaitCrew(1, first, second)[0] != second {
+		t.Error("the earlier one is active")
+	}
+	to.awaitMore(t)
+	second.Kill()
+	c.awaitCrew(1, first)
+	c.awaitAll(to, stop())
+}
+
 // BenchmarkTakeover reports the longest time from a fault until the target gets readings again.
 func BenchmarkTakeover(b *testing.B) {
 	for name, open := range sinks {

@@ -30,6 +30,8 @@ type Job struct {
 	// SoleLogin, if set, reports whether another process's Reach could cut Run off. That process then calls Knock, which makes no login.
 	SoleLogin func() bool
 	Knock     func(context.Context) error
+	// OneAtATime says that two which run at once cut each other off. The earlier then stands by, even if it was not started as a standby.
+	OneAtATime bool
 	// Close, if set, follows all of those.
 	Close func()
 }
@@ -152,7 +154,10 @@ func (t *turn) awaitReplacement(ctx context.Context) error {
 	stall := newStallWatch(t.Counts)
 	for ticks := time.Tick(reviewEvery); ctx.Err() == nil; <-ticks {
 		_, c, _ := t.review() // the job meets the refusal too
-		if c.replaced() {
+		if t.job.OneAtATime && !t.standby && c.followed() {
+			t.standby = true
+			return client.ErrFenced
+		} else if c.replaced() {
 			return client.ErrFenced
 		} else if c.relieved() {
 			return errRelieved
