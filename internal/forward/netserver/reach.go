@@ -12,7 +12,10 @@ import (
 func (s *Server) Reach(ctx context.Context, from forward.Source) error {
 	if !s.pusher.AnsweredSince(time.Time{}) {
 		return s.checkAddress(ctx, from.Client.ReadVerdicts)
-	} else if !s.answers(ctx) {
+	}
+	ctx, cancel := context.WithTimeout(ctx, forward.ReachWithin) // a takeover takes two looks
+	defer cancel()
+	if !s.answers(ctx) {
 		return fmt.Errorf("the network server at %s has stopped answering", s.pusher.Address)
 	}
 	return nil
