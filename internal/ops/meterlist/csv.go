@@ -21,8 +21,6 @@ type table struct {
 	key       column // by which it was found
 }
 
-const maxTitleLines = 100
-
 var errNoHeader = errors.New("no header found")
 
 var errWorkbook = errors.New("this is a workbook or an archive: save the sheet as CSV")
@@ -31,38 +29,51 @@ func isWorkbook(start []byte) bool {
 	return bytes.HasPrefix(start, []byte("PK\x03\x04")) || bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0"))
 }
 
-// findHeader reads up to the first line that has the key column among others.
-// Whatever is above it is a title. That line also shows the separator.
+// findHeader reads up to the header, which has the key column among others, and also shows the separator.
 func findHeader(r *bufio.Reader, key column) (*table, error) {
-	if start, _ := r.Peek(4); isWorkbook(start) {
+	start, err := r.Peek(r.Size())
+	if isWorkbook(start) {
 		return nil, errWorkbook
+	} else if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
-	for line := 1; line <= maxTitleLines; line++ {
-		text, err := r.ReadSlice('\n')
-		if bytes.ContainsRune(bytes.TrimRight(text, "\r\n"), '\r') {
-			return nil, errors.New("lines end with a bare carriage return: save the file as CSV UTF-8, not as Macintosh CSV")
-		}
-		if errors.Is(err, bufio.ErrBufferFull) {
-			return nil, fmt.Errorf("line %d %w", line, errTooLong)
-		}
-		for _, separator := range ";,\t|" {
-			names, _ := newCSV(bytes.NewReader(text), separator).Read()
-			if len(names) > 1 && slices.ContainsFunc(names, key.isNamed) {
-				h, err := newHeader(names)
-				if err != nil {
-					return nil, fmt.Errorf("line %d: %w", line, err)
-				}
-				return &table{h, r, line, separator, key}, nil
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
+	text, goesOn := string(start), err == nil
+	if goesOn {
+		text = text[:strings.LastIndexByte(text, '\n')+1]
 	}
-	return nil, errNoHeader
+	const namesKey, namesMore = 1, 2
+	isOther := func(name string) bool {
+		meaning, known := meanings[bare(name)]
+		return known && meaning != key
+	}
+	top, found := headerSearch{separators: ";,\t|", sure: namesMore, rank: func(h heading) int {
+		switch {
+		case len(h.names) < 2 || !slices.ContainsFunc(h.names, key.isNamed):
+			return 0
+		case slices.ContainsFunc(h.names, isOther):
+			return namesMore
+		}
+		return namesKey
+	}}.in(text)
+	size := len(text) - len(top.rest)
+	switch lines := strings.Count(text, "\n"); {
+	case found && !slices.ContainsFunc(top.names, bareReturn.MatchString):
+	case found, bareReturn.Match(start):
+		return nil, errors.New("lines end with a bare carriage return: save the file as CSV UTF-8, not as Macintosh CSV")
+	case goesOn && lines < maxTitleLines:
+		return nil, fmt.Errorf("line %d %w", lines+1, errTooLong)
+	default:
+		return nil, errNoHeader
+	}
+	h, err := newHeader(top.names)
+	if err != nil {
+		return nil, fmt.Errorf("line %d: %w", top.line, err)
+	}
+	_, err = r.Discard(size)
+	return &table{h, r, top.line, top.separator, key}, err
 }
+
+var bareReturn = regexp.MustCompile(`\r[^\r\n]`)
 
 // rows calls visit for each row after the header, until it returns false.
 func (t *table) rows(visit func(line int, cells []string) bool) error {

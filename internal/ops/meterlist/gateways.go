@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
@@ -66,8 +67,7 @@ func readGateways(r io.Reader, need Addresses) (Gateways, error) {
 	case len(raw) > maxGatewayListBytes:
 		return nil, fmt.Errorf("over %d MiB is too much for a list of gateways", maxGatewayListBytes>>20)
 	}
-	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(raw)), "\n")
-	rows, err := gatewayRows(lines)
+	rows, err := gatewayRows(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(raw)))
 	if err != nil {
 		return nil, err
 	}
@@ -87,26 +87,11 @@ func readGateways(r io.Reader, need Addresses) (Gateways, error) {
 }
 
 // gatewayRows goes by the header, above which is only a title. Without one, each line is an EUI and its addresses.
-func gatewayRows(lines []string) (rows []gatewayRow, _ error) {
-	var header []string
-	var separator rune
-	var first int
-	for at, line := range lines[:min(len(lines), maxTitleLines)] {
-		if isComment(line) {
-			continue
-		} else if hasEUI(line) {
-			break
-		}
-		for _, tried := range ";,\t| " {
-			if names, _ := newCSV(strings.NewReader(line), tried).Read(); likeHeader(names, tried) > likeHeader(header, separator) {
-				header, separator, first = names, tried, at+1
-			}
-		}
+func gatewayRows(text string) (rows []gatewayRow, _ error) {
+	if header, found := (headerSearch{separators: ";,\t| ", rank: likeHeader, sure: math.MaxInt, optional: true}).in(text); found {
+		return rowsUnder(header)
 	}
-	if header != nil {
-		return rowsUnder(header, separator, lines, first)
-	}
-	for at, line := range lines {
+	for at, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if words := wordsOf(line); len(words) > 0 {
 			rows = append(rows, gatewayRow{at + 1, words[0], words[1:]})
@@ -117,17 +102,39 @@ func gatewayRows(lines []string) (rows []gatewayRow, _ error) {
 
 func isComment(line string) bool { return strings.HasPrefix(strings.TrimSpace(line), "#") }
 
-// likeHeader ranks a line, since a title may have a column's name too. It gives 0 for one that is no header.
-func likeHeader(names []string, separator rune) int {
-	switch {
-	case euiColumn(names) < 0:
-		return 0
-	case slices.ContainsFunc(names, isAddressColumn):
-		return 2
-	case separator == ' ': // as in "Gateway list"
+// likeHeader ranks a record by whether it fits the row below it, and then by whether it names the addresses.
+func likeHeader(h heading) int {
+	euiAt := euiColumn(h.names)
+	if euiAt < 0 {
 		return 0
 	}
-	return 1
+	rank, fits := 1, hasEUIBelow(h, euiAt)
+	switch {
+	case isComment(h.names[0]) && (euiAt == 0 || !fits): // or else it heads a column of numbers
+		return 0
+	case slices.ContainsFunc(h.names, isAddressColumn):
+		rank++
+	case h.separator == ' ': // as in "Gateway list"
+		return 0
+	}
+	if fits {
+		rank += 2
+	}
+	return rank
+}
+
+// hasEUIBelow looks in one column of the first row.
+func hasEUIBelow(h heading, at int) bool {
+	for rows := h.rows(); ; {
+		cells, err := rows.Read()
+		if err != nil {
+			return false
+		} else if at < len(cells) && decodeHex(make([]byte, 8), strings.TrimSpace(cells[at])) == nil {
+			return true
+		} else if !blank(cells) && !isComment(cells[0]) {
+			return false
+		}
+	}
 }
 
 func euiColumn(names []string) int {
@@ -144,14 +151,15 @@ func isAddressColumn(name string) bool {
 	return slices.Contains(addressColumns, bare(name)) || slices.Contains(addressColumns, strings.TrimRight(bare(name), "0123456789"))
 }
 
-// rowsUnder reads the lines from first on. A column "address" is left out if another names IP addresses, since it is then the street's.
-func rowsUnder(names []string, separator rune, lines []string, first int) (rows []gatewayRow, _ error) {
+// rowsUnder reads the rows. A column "address" is left out if another names IP addresses, since it is then the street's.
+func rowsUnder(header heading) (rows []gatewayRow, _ error) {
+	names := header.names
 	namesIP := func(name string) bool { return isAddressColumn(name) && strings.HasPrefix(bare(name), "ip") }
 	wanted, euiAt := isAddressColumn, euiColumn(names)
 	if slices.ContainsFunc(names, namesIP) {
 		wanted = namesIP
 	}
-	table := newCSV(strings.NewReader(strings.Join(lines[first:], "\n")), separator)
+	table := header.rows()
 	for {
 		cells, err := table.Read()
 		if errors.Is(err, io.EOF) {
@@ -160,10 +168,10 @@ func rowsUnder(names []string, separator rune, lines []string, first int) (rows 
 			return nil, err
 		}
 		line, _ := table.FieldPos(0)
-		row := gatewayRow{line: first + line}
+		row := gatewayRow{line: header.line + line}
 		for at, cell := range cells {
 			switch {
-			case slices.ContainsFunc(strings.Split(cell, "\n")[1:], hasEUI):
+			case hasEUIOnALaterLine(cell):
 				return nil, fmt.Errorf("line %d: a quote is not closed, and takes in the rows after it", row.line)
 			case at == euiAt:
 				row.eui = strings.TrimSpace(cell)
