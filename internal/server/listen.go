@@ -125,12 +125,13 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 
 func (s *server) newGRPCServer() *grpc.Server {
 	audit := &auditLog{log: s.Logger}
+	vigil := vigil{s.gate, s.node.Load().Router(), time.Now()}
 	unary := map[string]bool{}
 	services := grpc.NewServer(
 		grpc.InTapHandle(s.gate.screen(unary, audit)),
 		grpc.Creds(shaken{credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13})}),
 		grpc.ForceServerCodecV2(api.Codec{MaxFields: maxCallFields}),
-		grpc.ChainUnaryInterceptor(audit.unary, s.gate.unary), grpc.ChainStreamInterceptor(audit.stream, s.gate.stream),
+		grpc.ChainUnaryInterceptor(audit.unary, s.gate.unary, vigil.unary), grpc.ChainStreamInterceptor(audit.stream, s.gate.stream, vigil.stream),
 		grpc.MaxRecvMsgSize(maxCallBytes), grpc.MaxConcurrentStreams(4096),
 		// A fixed window turns off the pings that would estimate one, which
 		// cost as much as a station's own messages.

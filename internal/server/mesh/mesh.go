@@ -200,6 +200,15 @@ func (m *Mesh) RoundTrip(peer uint32) (time.Duration, bool) {
 	return max(time.Duration(l.trip.Load()), l.since(&l.echoed)-m.probeEvery()), true
 }
 
+// Echoed is how long ago the last probe that a peer has answered was sent. All that the peer
+// had sent on this connection by then has been delivered, even if this process was paused.
+func (m *Mesh) Echoed(peer uint32) time.Duration {
+	if l := m.link(peer); l != nil && l.echoed.Load() != 0 {
+		return l.since(&l.echoed)
+	}
+	return loop.Forever
+}
+
 // probeEvery is the longest time between two probes of a link. Each echo takes a write
 // of its own, so a node with many peers probes about eight of them with each round of pings.
 func (m *Mesh) probeEvery() time.Duration {

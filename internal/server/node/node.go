@@ -175,6 +175,10 @@ func (n *Node) openFront() {
 	n.router = routing.New(routing.Config{
 		Process: n.Process, Mesh: n.mesh, Self: n.ID, Topology: n.layout.Get, Rerouted: func() { n.pulse.Rerouted() },
 		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group, n.pulse.Idle()) },
+		SoleVoter: func(group int) bool {
+			g := n.replicas.Get(group)
+			return g != nil && slices.Equal(g.Reported().Voters, []replica.NodeID{replica.NodeID(n.ID)})
+		},
 	})
 	late := lateanswers.New(lateanswers.Node{Process: n.Process, Shards: n.router.Map, Execute: n.router.Execute,
 		Counts: func() bool { return topology.Has(n.layout.Get(), levels.CountedRetries) }})

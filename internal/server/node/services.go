@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
+	"fernmoor.example/reweave/internal/server/routing"
 )
 
 // Register adds the node's gRPC services to a server, which must check who calls.
@@ -40,6 +41,9 @@ func (n *Node) ServePeer(from uint32, protocol string, conn net.Conn) error {
 
 // Intake serves the stations that do not speak gRPC.
 func (n *Node) Intake() *intake.Intake { return n.intake }
+
+// Router carries the commands of clients to their groups.
+func (n *Node) Router() *routing.Router { return n.router }
 
 // Mustered is closed once a station's handshake is worth its cost.
 func (n *Node) Mustered() <-chan struct{} { return n.watcher.Mustered() }

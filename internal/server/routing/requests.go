@@ -63,6 +63,9 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
+	if err := r.vet(ctx, group); err != nil {
+		return nil, err
+	}
 	if command.GetErase() != nil { // a clock that is ahead must not make it cover later reports
 		earliest, _ := r.mesh.TimesOfDay()
 		command = &control.Command{Op: command.Op, Ticket: command.Ticket, UnixMs: min(command.UnixMs, earliest.UnixMilli())}
@@ -88,13 +91,17 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 		return nil, control.Moved(command)
 	}
 	if !served {
-		return nil, status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
+		return nil, errNoLeader(group)
 	}
 	result := &control.Result{}
 	if err := result.UnmarshalVT(reply); err != nil {
 		return nil, status.Error(codes.Internal, err.Error())
 	}
 	return result, status.Error(codes.Code(result.Code), result.Error)
+}
+
+func errNoLeader(group int) error {
+	return status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
 }
 
 // LatestUnixMs returns the latest time of day that any node shows.

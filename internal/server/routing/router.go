@@ -46,6 +46,8 @@ type Config struct {
 	Topology func() *api.Topology
 	// Accept gives a request to this node's replica of a group, and reports false if it cannot.
 	Accept func(r Request, group int) bool
+	// SoleVoter reports whether this node is a group's only voter, as after an accepted loss.
+	SoleVoter func(group int) bool
 	// Rerouted, if set, is told when some node gains or loses a group. It must not block.
 	Rerouted func()
 }

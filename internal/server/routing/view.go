@@ -30,6 +30,7 @@ type View struct {
 	mu      sync.Mutex
 	sealed  map[int]bool                   // shards that are known to be, whatever the topology says
 	beacons map[uint32]*control.Beacon     // of peers
+	heardIn map[uint32]uint32              // the epoch of each one's link when it came
 	leads   map[uint32]*control.Lead       // this node's, by group
 	leaders atomic.Pointer[[]route.Leader] // by group, up to the last that has one
 	// goBetween is a peer that reaches the leaders that this node does not; or 0.
@@ -41,7 +42,7 @@ type View struct {
 func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 	v := &View{
 		self: self, mesh: m, changed: make(chan struct{}, 1), topology: top,
-		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
+		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, heardIn: map[uint32]uint32{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
 	v.known.Store(&known{shards: shardmap.Even(0)})
@@ -133,7 +134,7 @@ func (v *View) Hear(from uint32, beacon *control.Beacon) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old := v.beacons[from]
-	v.beacons[from] = beacon
+	v.beacons[from], v.heardIn[from] = beacon, v.mesh.Epoch(from)
 	if !slices.EqualFunc(old.GetLeads(), beacon.Leads, sameLead) {
 		v.reroute()
 	}
