@@ -2,7 +2,7 @@
 
 **Found** by a model, as a tester of the operator's commands.
 
-**How it showed.** A node was stopped while an admin was revoked. Calls that waited for it were served when it started: a viewer got a newer reading, and the admin's changes were committed. A paused node did the same.
+**How it showed.** A node was stopped while an admin was revoked. Calls that waited for it were served when it started: a viewer got a newer reading, and the admin's changes were committed. By a reading of the code, a paused node could do the same.
 
 **Cause.** The gate goes by the node's own topology, which is old until a peer answers its first beacon. The node passes calls on under its own credential, so no leader checks the caller again.
 

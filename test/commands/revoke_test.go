@@ -7,10 +7,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
@@ -55,4 +60,46 @@ func TestARevocationHoldsOnANodeThatWasAwayFromItsFirstCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARevocationThatMatchesNobodySaysSo(t *testing.T) {
+	s := newSite(t)
+	s.run("credential issue admin Night.Shift")
+	s.run("report --credential admin-Night.Shift.pem")
+	var serial string
+	await.Until(s, "the holder is listed", func() bool {
+		_, row, listed := strings.Cut(s.run("credential list"), "admin:Night.Shift")
+		if listed {
+			serial = strings.Fields(row)[0]
+		}
+		return listed
+	})
+	for _, slip := range []string{"admin night.shift", "viewer Night.Shift", "--serial " + serial[:len(serial)-1], "--serial " + serial[1:]} {
+		s.refused("credential revoke "+slip, "admin:Night.Shift, with the serial number "+serial+", is still valid")
+	}
+	const unseen = "no credential that has connected"
+	if said := string(must(s.command("credential revoke consumer laptop").CombinedOutput())); !strings.Contains(said, unseen) {
+		t.Errorf("for a name that nobody has used, it said: %s", said)
+	}
+	if said := string(must(s.command("credential revoke admin Night.Shift").CombinedOutput())); said != "revoked admin:Night.Shift\n" {
+		t.Errorf("for the right name, it said: %s", said)
+	}
+}
+
+func TestARevocationBarsACredentialThatIsDatedLater(t *testing.T) {
+	s := newSite(t)
+	var early *client.Credential
+	ahead := time.Now().Add(time.Hour)
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(ahead))
+		early = s.credential("consumer:laptop")
+	})
+	laptop := s.client(early)
+	must(laptop.Topology(s.oneStep()))
+	await.Until(s, "the holder is listed", func() bool { return strings.Contains(s.run("credential list"), "consumer:laptop") })
+	s.run("credential revoke consumer laptop")
+	await.Until(s, "it is refused", func() bool {
+		_, err := laptop.Topology(s.oneStep())
+		return status.Code(err) == codes.Unauthenticated
+	})
 }

@@ -25,14 +25,24 @@ type Credentials struct {
 
 // Credential is one file's.
 type Credential struct {
-	Identity string `json:"identity"`
-	Serial   string `json:"serial"`
-	// State is valid, revoked, expired or unadmitted.
-	State     string    `json:"state"`
-	Expires   time.Time `json:"expires,omitzero"`
-	Connected bool      `json:"connected"`
-	LastSeen  time.Time `json:"last_seen"`
+	Identity  string          `json:"identity"`
+	Serial    string          `json:"serial"`
+	State     CredentialState `json:"state"`
+	Expires   time.Time       `json:"expires,omitzero"`
+	Connected bool            `json:"connected"`
+	LastSeen  time.Time       `json:"last_seen"`
 }
+
+// CredentialState says whether the nodes let a credential in.
+type CredentialState string
+
+// The states of a credential.
+const (
+	Valid       CredentialState = "valid"
+	Revoked     CredentialState = "revoked"
+	Expired     CredentialState = "expired"
+	NotAdmitted CredentialState = "unadmitted" // since a restore or an accepted loss
+)
 
 // Revocation names a serial number, or else all that were issued to an identity up to some time.
 type Revocation struct {
@@ -64,6 +74,24 @@ func ListCredentials(status *api.ClusterStatus, now time.Time) Credentials {
 	return list
 }
 
+// Match returns the credentials that a revocation names, whenever they were issued. near has those that can still
+// be used, and that it misses only by their role, by the case of their name, or by the ends of their serial number.
+func (l Credentials) Match(r *api.Revocation) (named, near []Credential) {
+	serial := strings.TrimLeft(strings.ToLower(r.Serial), "0")
+	_, name, _ := strings.Cut(r.Identity, ":")
+	for _, c := range l.Seen {
+		_, own, _ := strings.Cut(c.Identity, ":")
+		switch {
+		case c.Identity == r.Identity || c.Serial == serial:
+			named = append(named, c)
+		case c.State != Valid && c.State != NotAdmitted:
+		case strings.EqualFold(own, name), serial != "" && (strings.Contains(c.Serial, serial) || strings.Contains(serial, c.Serial)):
+			near = append(near, c)
+		}
+	}
+	return named, near
+}
+
 func timeOrZero(unix int64) time.Time {
 	if unix == 0 {
 		return time.Time{}
@@ -71,16 +99,16 @@ func timeOrZero(unix int64) time.Time {
 	return time.Unix(unix, 0).UTC()
 }
 
-func stateOf(top *api.Topology, h *api.Holder, now time.Time) string {
+func stateOf(top *api.Topology, h *api.Holder, now time.Time) CredentialState {
 	switch id, _ := pki.ParseIdentity(h.Identity); {
 	case pki.HolderRevoked(top.GetRevoked(), h):
-		return "revoked"
+		return Revoked
 	case h.ExpiresUnix != 0 && h.ExpiresUnix < now.Unix():
-		return "expired"
+		return Expired
 	case topology.Doubts(top, id, h.Serial):
-		return "unadmitted"
+		return NotAdmitted
 	}
-	return "valid"
+	return Valid
 }
 
 func (c Credential) cells(layout string) []string {
@@ -88,7 +116,7 @@ func (c Credential) cells(layout string) []string {
 	if !c.Expires.IsZero() {
 		expires = c.Expires.Format(layout)
 	}
-	return []string{c.Identity, c.Serial, c.State, expires, fmt.Sprint(c.Connected), c.LastSeen.Format(layout)}
+	return []string{c.Identity, c.Serial, string(c.State), expires, fmt.Sprint(c.Connected), c.LastSeen.Format(layout)}
 }
 
 // WriteCSV leaves out the revocations.
