@@ -50,6 +50,10 @@ func StepOf(cert *x509.Certificate) uint32 {
 	return 0
 }
 
+// Trusts reports whether a node of one step still trusts the key that signed a credential of another.
+// A rotation's new key signs from its second step on, and the old one is trusted until its third.
+func Trusts(node, holder uint32) bool { return (holder+1)/RotationSteps >= node/RotationSteps }
+
 // Step returns the step that the authority has reached.
 func (a *Authority) Step() uint32 {
 	switch {

@@ -41,6 +41,7 @@ const (
 	Valid       CredentialState = "valid"
 	Revoked     CredentialState = "revoked"
 	Expired     CredentialState = "expired"
+	Retired     CredentialState = "retired"    // by a rotation of the authority
 	NotAdmitted CredentialState = "unadmitted" // since a restore or an accepted loss
 )
 
@@ -57,7 +58,7 @@ func ListCredentials(status *api.ClusterStatus, now time.Time) Credentials {
 	for _, n := range status.Nodes {
 		for _, h := range n.Credentials.GetHolders() {
 			key := [2]string{h.Identity, h.Serial}
-			was, is := bySerial[key], Credential{h.Identity, h.Serial, stateOf(status.Topology, h, now), timeOrZero(h.ExpiresUnix), h.Connected, timeOrZero(h.LastSeenUnixMs / 1000)}
+			was, is := bySerial[key], Credential{h.Identity, h.Serial, stateOf(status, h, now), timeOrZero(h.ExpiresUnix), h.Connected, timeOrZero(h.LastSeenUnixMs / 1000)}
 			if is.Connected = is.Connected || was.Connected; was.LastSeen.After(is.LastSeen) {
 				is.LastSeen = was.LastSeen
 			}
@@ -99,12 +100,17 @@ func timeOrZero(unix int64) time.Time {
 	return time.Unix(unix, 0).UTC()
 }
 
-func stateOf(top *api.Topology, h *api.Holder, now time.Time) CredentialState {
+func stateOf(status *api.ClusterStatus, h *api.Holder, now time.Time) CredentialState {
+	top := status.Topology
+	// A node that does not answer may still be at any step.
+	letsIn := func(n *api.NodeStatus) bool { return pki.Trusts(n.Credentials.GetOwnStep(), h.Step) }
 	switch id, _ := pki.ParseIdentity(h.Identity); {
 	case pki.HolderRevoked(top.GetRevoked(), h):
 		return Revoked
 	case h.ExpiresUnix != 0 && h.ExpiresUnix < now.Unix():
 		return Expired
+	case !slices.ContainsFunc(status.Nodes, letsIn):
+		return Retired
 	case topology.Doubts(top, id, h.Serial):
 		return NotAdmitted
 	}
