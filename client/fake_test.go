@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -26,7 +27,7 @@ func TestMain(m *testing.M) {
 
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err)
+		failure.Raise(err)
 	}
 	return v
 }
@@ -69,6 +70,7 @@ func newFakeNode(t testing.TB) *fakeNode {
 	n.dead, n.kill = context.WithCancel(context.Background())
 	context.AfterFunc(n.dead, func() { n.Close() })
 	t.Cleanup(n.kill)
+	failure.Contain(t)
 	return n
 }
 

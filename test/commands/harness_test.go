@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/lab/long"
@@ -36,7 +37,7 @@ func TestMain(m *testing.M) {
 
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err)
+		failure.Raise(err)
 	}
 	return v
 }
@@ -83,6 +84,7 @@ func newSiteOf(t *testing.T, nodes int, serveFlags ...string) *site {
 		}
 		s.Close()
 	})
+	failure.Contain(t)
 	s.admin = s.client(s.Admin)
 	s.awaitLeaders()
 	return s

@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 )
@@ -49,7 +50,7 @@ func inEachVersion(t *testing.T, test func(t *testing.T, golden string)) {
 
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err)
+		failure.Raise(err)
 	}
 	return v
 }
@@ -136,6 +137,7 @@ func siteOf(t *testing.T, cluster *localcluster.Cluster) *site {
 	t.Cleanup(cancel)
 	s.ctx, s.admin = ctx, must(client.New(s.Admin, client.Options{}))
 	t.Cleanup(s.admin.Close)
+	failure.Contain(t)
 	return s
 }
 
