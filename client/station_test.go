@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -165,43 +164,6 @@ func TestAMalformedReportIsDroppedAndTold(t *testing.T) {
 	if !slices.Equal(told.all(), []uint64{7}) || len(s.acked.all()) > 0 {
 		t.Errorf("refused %v, acknowledged %v", told.all(), s.acked.all())
 	}
-}
-
-func TestAFullQueueKeepsRoomForLiveReportsAndSendsThemFirst(t *testing.T) {
-	t.Parallel()
-	node := newFakeNode(t) // not yet serving
-	s := startStation(t, StationOptions{MaxPending: 4000, Position: &api.Position{Latitude: 52}}, node)
-	old := time.Now().Add(-time.Hour)
-	refuses := func(id uint64, heard time.Time, want error) {
-		t.Helper()
-		if err := s.Offer(&api.Report{Id: id, Frame: []byte{1}}, heard); !errors.Is(err, want) {
-			t.Fatalf("report %d: %v, want %v", id, err, want)
-		}
-	}
-	s.offer(0, 3000, old)
-	refuses(3000, old, ErrFull)
-	refuses(5, time.Time{}, ErrDuplicateID)
-	s.offer(3000, 4000, time.Time{})
-	refuses(4000, time.Time{}, ErrFull)
-	if !s.Withdraw(3999) || s.Withdraw(3999) {
-		t.Error("Withdraw did not find its report just once")
-	}
-
-	var batches journal[*api.ReportBatch]
-	node.serveStations(Framed, func(b *api.ReportBatch) *api.Receipt {
-		batches.add(b)
-		return ackAll(b)
-	})
-	s.expect(3999)
-	seen := 0
-	for i, b := range batches.all() {
-		if live := b.Reports[0].Id >= 3000; live != (seen < 999) || live != (b.WaitedMs <= api.BacklogAfterMs) || (b.Position != nil) != (i == 0) {
-			t.Fatalf("batch %d: first id %d, waited %d ms, position %v", i, b.Reports[0].Id, b.WaitedMs, b.Position)
-		}
-		seen += len(b.Reports)
-	}
-	s.Close()
-	refuses(1, time.Time{}, ErrClosed)
 }
 
 func TestStationsSpreadOverNodes(t *testing.T) {

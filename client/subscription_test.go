@@ -42,7 +42,7 @@ func newOneShard(t *testing.T) (*oneShard, *Client) {
 	f.topology = must(topology.Genesis([]*api.Node{{Id: 1, Address: node.address()}, {Id: 2, Address: "127.0.0.1:1"}, {Id: 3, Address: "127.0.0.1:2"}}, 1, 40))
 	f.topology.Nodes, f.topology.Shards[0].Nodes = f.topology.Nodes[:1], []uint32{1}
 	node.serveGRPC(func(s *grpc.Server) { api.RegisterFeedServer(s, f) })
-	c := must(New(credentialFor("consumer:c", node), Options{Patience: time.Millisecond}))
+	c := must(New(credentialFor("consumer:c", node), Options{}))
 	t.Cleanup(c.Close)
 	return f, c
 }
@@ -154,7 +154,10 @@ func runUntilAReading(t *testing.T, s *Subscription, meanwhile func()) (next uin
 }
 
 func TestAPlannedStopGivesBackWhatIsOnItsWayOrSaysThatItCannot(t *testing.T) {
-	f, c := newOneShard(t)
+	f, patient := newOneShard(t)
+	c := must(New(patient.credential, Options{Patience: time.Millisecond})) // so that the stop gives up at once
+	t.Cleanup(c.Close)
+	must(c.AwaitRegistration(deadline(t), "c"))
 	s := c.NewSubscription("c", SubscribeOptions{Finish: true})
 	next, err := runUntilAReading(t, s, func() { f.lose.Store(1 << 20) }) // so nothing can be fetched again
 	if f.wantNextAt(t, next); !errors.Is(err, context.Canceled) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -39,7 +38,7 @@ func TestARefusedCallTriesEveryNodesTicket(t *testing.T) {
 	}
 	var retries atomic.Int32
 	for first := range nodes {
-		c := must(New(credentialFor("consumer:c", nodes...), Options{Patience: 10 * time.Second, OnRetry: func(error) { retries.Add(1) }}))
+		c := must(New(credentialFor("consumer:c", nodes...), Options{OnRetry: func(error) { retries.Add(1) }}))
 		t.Cleanup(c.Close)
 		c.firstTurn = first
 		_, err := c.Register(deadline(t), "c")

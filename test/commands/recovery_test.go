@@ -69,10 +69,11 @@ func (s *site) importFleet(file string, next uint32, fleet ...meter) {
 func (s *site) answerTo(credential *client.Credential) codes.Code {
 	c := must(client.New(credential, client.Options{Patience: time.Millisecond}))
 	defer c.Close()
-	_, err := c.Topology(s.ctx)
-	if status.Code(err) == codes.Unavailable && !strings.Contains(err.Error(), "credential admit --serial "+pki.Serial(credential.Certificate())) {
-		s.Fatal(err)
-	}
+	var err error
+	await.Until(s, "some node to answer", func() bool {
+		_, err = c.Topology(s.oneStep())
+		return status.Code(err) != codes.Unavailable || strings.Contains(err.Error(), "credential admit --serial "+pki.Serial(credential.Certificate()))
+	})
 	return status.Code(err)
 }
 

@@ -128,9 +128,9 @@ func TestTheCredentialOfANightlyJobRaisesAnAlertUntilItIsRenewed(t *testing.T) {
 
 func TestAWrongNetworkServerAddressIsRefused(t *testing.T) {
 	s := newSite(t)
-	closed, silent := semtechtest.Listen(t), "forward network-server "+semtechtest.Listen(t).LocalAddr().String()
-	closed.Close()
-	s.refused("forward network-server "+closed.LocalAddr().String(), "was not registered")
+	// No socket has had the closed address, since a parallel test's fork could keep one open.
+	closed, silent := must(localcluster.FreeAddress()), "forward network-server "+semtechtest.Listen(t).LocalAddr().String()
+	s.refused("forward network-server "+closed, "was not registered")
 
 	// Until a gateway has reported, The Things Stack is just as silent.
 	early := s.command(silent)

@@ -39,7 +39,7 @@ type nodeWatch struct {
 
 func watchNodes(ctx context.Context, admin *client.Client, local *localcluster.Cluster) (*nodeWatch, error) {
 	w := &nodeWatch{admin: admin, local: local, last: map[uint32]*api.NodeStatus{}, use: map[uint32]NodeUse{}, cpuBefore: map[uint32]time.Duration{}}
-	err := w.sample(ctx)
+	err := w.sampleWithin(ctx, client.DefaultPatience) // the run cannot start without it
 	for id := range w.use {
 		w.use[id] = NodeUse{ID: id}
 	}
@@ -56,8 +56,10 @@ func (w *nodeWatch) localNodes() []*localcluster.Node {
 	return w.local.Nodes()
 }
 
-func (w *nodeWatch) sample(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+func (w *nodeWatch) sample(ctx context.Context) error { return w.sampleWithin(ctx, 5*time.Second) }
+
+func (w *nodeWatch) sampleWithin(ctx context.Context, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	cluster, err := w.admin.GetStatus(ctx, &api.StatusRequest{})
 	w.mu.Lock()
