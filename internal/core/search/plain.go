@@ -40,14 +40,9 @@ func (c *Copy) usualOf(f *record.Finding) *frame.Header {
 	return nil
 }
 
-// mayJoin reports whether two copies seem to be of one transmission. Different meters' plain
-// frames have much the same header, so of that only the address and the counter count, and only together.
+// mayJoin reports whether two copies seem to be of one transmission.
 func (c *Copy) mayJoin(other *Copy) bool {
-	a, b := c.Report.Frame(), other.Report.Frame()
-	if !c.plain || !other.plain {
-		return c.plain == other.plain && repair.WorthJoining(a, b)
-	}
-	return repair.Similar(a, b) || c.addr == other.addr && len(a) == len(b) && trellis.ShowsSameCounter(a, b)
+	return trellis.MayJoin(trellis.Shown{Frame: c.Report.Frame(), Addr: c.addr, Plain: c.plain}, trellis.Shown{Frame: other.Report.Frame(), Addr: other.addr, Plain: other.plain})
 }
 
 func (g *group) plain() bool { return len(g.copies) > 0 && g.copies[0].plain }

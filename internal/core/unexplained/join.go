@@ -1,16 +1,20 @@
 package unexplained
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/trellis"
 )
 
 // Two damaged copies of one transmission nearly always share a band, which is four aligned
@@ -54,18 +58,34 @@ const (
 	// A report is compared with so many of the seeds that have one of its bands, those heard nearest to it. There are
 	// more only if the band is no sign of a transmission, such as what a receiver leaves when it loses its lock.
 	mostCompared = 2 * repair.MaxCopies
-	// mostSiblings bounds a Join's memory: so many are added for each seed, or for 1,024 of them if there are fewer.
-	mostSiblings = repair.MaxCopies
+	// MostInGroup bounds a group, which is offered to the search all at once. Likeness does not carry over from
+	// one pair to the next, so equal damage could otherwise chain any number of transmissions together.
+	MostInGroup = 2 * repair.MaxCopies
 )
 
 // Join finds the siblings of some reports, its seeds, among others.
 type Join struct {
-	reports []*control.Unexplained // the seeds in order of hearing, and then their siblings
-	seeds   int
-	bands   []uint64 // in order, each with its seed's place
-	// group has, by place, that of an earlier report of the same transmission, or its own.
-	group []int32
-	known map[name]bool
+	format *frame.Format
+	seeds  []seed   // in order of hearing
+	bands  []uint64 // in order, each with its seed's place
+	places map[name]int32
+}
+
+type seed struct {
+	*control.Unexplained
+	shown trellis.Shown
+	// siblings has the likeliest first. It keeps no more than a search uses, which bounds a Join's memory.
+	siblings []sibling
+}
+
+type sibling struct {
+	*control.Unexplained
+	unlike  int // bytes
+	apartMs int64
+}
+
+func likelier(a, b sibling) int {
+	return cmp.Or(cmp.Compare(a.unlike, b.unlike), cmp.Compare(a.apartMs, b.apartMs))
 }
 
 type name struct {
@@ -75,84 +95,144 @@ type name struct {
 
 func reportOf(u *control.Unexplained) record.Report { return u.Report }
 
-func (j *Join) isNew(u *control.Unexplained) bool {
-	n := name{reportOf(u).Station(), reportOf(u).ID(), string(reportOf(u).Frame())}
-	if j.known[n] {
-		return false
+func nameOf(u *control.Unexplained) name {
+	return name{reportOf(u).Station(), reportOf(u).ID(), string(reportOf(u).Frame())}
+}
+
+func same(a, b record.Report) bool {
+	return a.ID() == b.ID() && a.Station() == b.Station() && bytes.Equal(a.Frame(), b.Frame())
+}
+
+func (j *Join) shownBy(r record.Report) trellis.Shown {
+	shown := trellis.Shown{Frame: r.Frame()}
+	if layout := r.Layout(j.format); layout != nil {
+		shown.Addr, shown.Plain = layout.NwkAddr(r.Frame()), layout.IsStandard()
 	}
-	j.known[n] = true
-	return true
+	return shown
 }
 
 // NewJoin takes up to a million seeds, some perhaps twice.
-func NewJoin(seeds []*control.Unexplained) *Join {
-	j := &Join{known: make(map[name]bool, len(seeds))}
-	j.reports = slices.DeleteFunc(slices.Clone(seeds), func(u *control.Unexplained) bool { return !j.isNew(u) })
-	slices.SortStableFunc(j.reports, func(a, b *control.Unexplained) int { return cmp.Compare(reportOf(a).UnixMs(), reportOf(b).UnixMs()) })
-	for place, u := range j.reports {
-		j.group = append(j.group, int32(place))
-		for band := range bandsOf(reportOf(u).Frame()) {
-			j.bands = append(j.bands, band|uint64(place))
+func NewJoin(format *frame.Format, seeds []*control.Unexplained) *Join {
+	j := &Join{format: format, places: make(map[name]int32, len(seeds))}
+	for _, u := range slices.SortedStableFunc(slices.Values(seeds), func(a, b *control.Unexplained) int { return cmp.Compare(reportOf(a).UnixMs(), reportOf(b).UnixMs()) }) {
+		if _, known := j.places[nameOf(u)]; known {
+			continue
 		}
+		for band := range bandsOf(reportOf(u).Frame()) {
+			j.bands = append(j.bands, band|uint64(len(j.seeds)))
+		}
+		j.places[nameOf(u)], j.seeds = int32(len(j.seeds)), append(j.seeds, seed{Unexplained: u, shown: j.shownBy(u.Report)})
 	}
 	slices.Sort(j.bands)
-	j.seeds = len(j.reports)
-	for place, u := range j.reports {
-		for seed := range j.seedsLike(u.Report) {
-			j.unite(seed, int32(place))
-		}
+	for _, s := range j.seeds {
+		j.link(s.Unexplained)
 	}
 	return j
 }
 
-// seedsLike yields the places of those that a report may be a sibling of, some perhaps twice.
-func (j *Join) seedsLike(r record.Report) iter.Seq[int32] {
-	return func(yield func(int32) bool) {
-		nearest, _ := slices.BinarySearchFunc(j.reports[:j.seeds], r.UnixMs(), func(u *control.Unexplained, at int64) int { return cmp.Compare(reportOf(u).UnixMs(), at) })
-		for band := range bandsOf(r.Frame()) {
-			at, _ := slices.BinarySearch(j.bands, band|uint64(nearest))
-			for _, other := range j.bands[max(0, at-mostCompared/2):min(len(j.bands), at+mostCompared/2)] {
-				if other&^places == band && repair.WorthJoining(r.Frame(), reportOf(j.reports[other&places]).Frame()) && !yield(int32(other&places)) {
-					return
-				}
+// Add takes a report that a query has found, and keeps it if it may be a seed's sibling.
+func (j *Join) Add(u *control.Unexplained) {
+	if _, isSeed := j.places[nameOf(u)]; !isSeed {
+		j.link(u)
+	}
+}
+
+// link shows a report to the seeds that share a band with it.
+func (j *Join) link(u *control.Unexplained) {
+	r, shown := reportOf(u), j.shownBy(u.Report)
+	nearest, _ := slices.BinarySearchFunc(j.seeds, r.UnixMs(), func(s seed, at int64) int { return cmp.Compare(reportOf(s.Unexplained).UnixMs(), at) })
+	var near []uint64
+	for band := range bandsOf(r.Frame()) {
+		at, _ := slices.BinarySearch(j.bands, band|uint64(nearest))
+		for _, other := range j.bands[max(0, at-mostCompared/2):min(len(j.bands), at+mostCompared/2)] {
+			if other&^places == band {
+				near = append(near, other&places)
 			}
+		}
+	}
+	slices.Sort(near)
+	for _, place := range slices.Compact(near) {
+		if s := &j.seeds[place]; s.Unexplained != u && trellis.MayJoin(s.shown, shown) {
+			s.consider(u)
 		}
 	}
 }
 
-func (j *Join) first(place int32) int32 {
-	for j.group[place] != place {
-		j.group[place], place = j.group[j.group[place]], j.group[place]
+func (s *seed) consider(u *control.Unexplained) {
+	apart := reportOf(u).UnixMs() - reportOf(s.Unexplained).UnixMs()
+	one := sibling{Unexplained: u, apartMs: max(apart, -apart)}
+	for i, b := range reportOf(u).Frame() {
+		if b != s.shown.Frame[i] {
+			one.unlike++
+		}
+	}
+	at, _ := slices.BinarySearchFunc(s.siblings, one, likelier)
+	if at < repair.MaxCopies && !slices.ContainsFunc(s.siblings, func(known sibling) bool { return same(known.Report, u.Report) }) {
+		s.siblings = slices.Insert(s.siblings[:min(len(s.siblings), repair.MaxCopies-1)], at, one)
+	}
+}
+
+// Groups returns the reports by their transmissions, oldest first. Each group begins with a seed, and each seed is in one.
+// The likeliest pairs are joined first, so it is chance likenesses that a full group turns away.
+func (j *Join) Groups() []Group {
+	type pair struct {
+		seed int32
+		*sibling
+	}
+	var pairs []pair
+	var all forest
+	for place, s := range j.seeds {
+		all.plant(s.Unexplained)
+		for i := range s.siblings {
+			pairs = append(pairs, pair{int32(place), &s.siblings[i]})
+		}
+	}
+	slices.SortStableFunc(pairs, func(a, b pair) int { return likelier(*a.sibling, *b.sibling) })
+	known := maps.Clone(j.places)
+	for _, p := range pairs {
+		place, has := known[nameOf(p.Unexplained)]
+		if !has {
+			place = all.plant(p.Unexplained)
+			known[nameOf(p.Unexplained)] = place
+		}
+		all.unite(p.seed, place)
+	}
+	groups := make([]Group, len(j.seeds))
+	for place, t := range all {
+		if first := all.first(int32(place)); int(first) < len(groups) {
+			groups[first] = append(groups[first], t.report)
+		}
+	}
+	return slices.DeleteFunc(groups, func(g Group) bool { return g == nil })
+}
+
+// forest has reports in disjoint sets, each of which is known by its first.
+type forest []tree
+
+type tree struct {
+	report *control.Unexplained
+	parent int32
+	size   int32 // of the set, if it is the first
+}
+
+func (f *forest) plant(u *control.Unexplained) (place int32) {
+	place = int32(len(*f))
+	*f = append(*f, tree{u, place, 1})
+	return place
+}
+
+func (f forest) first(place int32) int32 {
+	for f[place].parent != place {
+		place = f[place].parent
 	}
 	return place
 }
 
-func (j *Join) unite(a, b int32) {
-	a, b = j.first(a), j.first(b)
-	j.group[max(a, b)] = min(a, b)
-}
-
-// Add takes a report that a query has found, and keeps it if it may be a seed's sibling.
-func (j *Join) Add(u *control.Unexplained) {
-	seeds := slices.Collect(j.seedsLike(u.Report))
-	if len(seeds) == 0 || len(j.reports)-j.seeds >= mostSiblings*max(j.seeds, 1024) || !j.isNew(u) {
-		return
+func (f forest) unite(a, b int32) {
+	a, b = f.first(a), f.first(b)
+	if size := f[a].size + f[b].size; a != b && size <= MostInGroup {
+		f[max(a, b)].parent, f[min(a, b)].size = min(a, b), size
 	}
-	place := int32(len(j.reports))
-	j.reports, j.group = append(j.reports, u), append(j.group, place)
-	for _, seed := range seeds {
-		j.unite(seed, place)
-	}
-}
-
-// Groups returns the reports by their transmissions, oldest first. Each group begins with a seed.
-func (j *Join) Groups() []Group {
-	groups := make([]Group, j.seeds)
-	for place, u := range j.reports {
-		first := j.first(int32(place))
-		groups[first] = append(groups[first], u)
-	}
-	return slices.DeleteFunc(groups, func(g Group) bool { return g == nil })
 }
 
 // Group is reports that seem to be of one transmission.

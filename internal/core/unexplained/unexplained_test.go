@@ -136,7 +136,7 @@ func TestSiblingsAreFoundAnywhereAndOtherTimesAreReadOnlyOnce(t *testing.T) {
 		}
 		seeds := []*control.Unexplained{{Report: record.AppendReport(nil, &api.Report{Frame: r.garbled(sent, 25, 40)}, 2, heard.Milliseconds())}}
 		for _, mostRead := range []int{len(r.verdicts), 250} {
-			join := NewJoin(seeds)
+			join := NewJoin(frame.Default(), seeds)
 			r.read = 0
 			for _, position := range r.all(SiblingsOf(seeds, skew), 0) {
 				report, _, _ := record.ParseVerdict(r.verdicts[position])
@@ -161,8 +161,75 @@ func TestAJoinKeepsTransmissionsApart(t *testing.T) {
 		}
 	}
 	r.Shuffle(len(seeds), func(a, b int) { seeds[a], seeds[b] = seeds[b], seeds[a] })
-	groups := NewJoin(slices.Concat(seeds, seeds[:100])).Groups()
+	groups := NewJoin(frame.Default(), slices.Concat(seeds, seeds[:100])).Groups()
 	if len(groups) != transmissions || slices.ContainsFunc(groups, func(g Group) bool { return len(g) != 3 }) {
 		t.Errorf("they are in %d groups", len(groups))
+	}
+}
+
+// pairsOf has two damaged copies of each of many frames, and requires each pair to end up in one group.
+func pairsOf(t *testing.T, crc api.RadioCRC, sent func(r *rig) []byte, damage func(r *rig, data []byte) []byte) (largest int) {
+	const transmissions = 3000
+	r := newRig(1)
+	var seeds, others []*control.Unexplained
+	for i := range uint64(transmissions) {
+		data := sent(r)
+		heard := func(station uint64, afterMs int64) *control.Unexplained {
+			return &control.Unexplained{Report: record.AppendReport(nil, &api.Report{Id: i, Frame: damage(r, data), Crc: crc}, station, int64(i)+afterMs)}
+		}
+		if seeds = append(seeds, heard(1, 0)); i%2 == 0 {
+			seeds = append(seeds, heard(2, 2000))
+		} else {
+			others = append(others, heard(2, 2000))
+		}
+	}
+	join := NewJoin(frame.Default(), seeds)
+	for _, u := range others {
+		join.Add(u)
+	}
+	whole := 0
+	for _, g := range join.Groups() {
+		copies := map[uint64]int{}
+		for _, u := range g {
+			if copies[reportOf(u).ID()]++; copies[reportOf(u).ID()] == 2 {
+				whole++
+			}
+		}
+		largest = max(largest, len(g))
+	}
+	if whole != transmissions {
+		t.Errorf("%d of %d transmissions have both their copies in one group", whole, transmissions)
+	}
+	return largest
+}
+
+// After a rejoin, a whole fleet's frames have the same counter.
+func TestAJoinKeepsThePlainFramesOfMetersInStepApart(t *testing.T) {
+	largest := pairsOf(t, api.RadioCRC_RADIO_CRC_BAD, func(r *rig) []byte {
+		data := make([]byte, frame.Default().Layout(frame.Plain).Size())
+		for i := range data {
+			data[i] = byte(r.Uint32())
+		}
+		data[0] = 0x80
+		copy(data[3:], []byte{0, 0x26, 0x80, 1, 0, 2})
+		return data
+	}, func(r *rig, data []byte) []byte {
+		data = slices.Clone(data)
+		data[10+r.IntN(40)] ^= 0xff
+		return data
+	})
+	if largest > 4 { // two meters may have one address
+		t.Errorf("a group has %d reports", largest)
+	}
+}
+
+func TestEqualDamageMakesNoGroupLargeAndPartsNoSiblings(t *testing.T) {
+	largest := pairsOf(t, api.RadioCRC_RADIO_CRC_ABSENT, (*rig).noise, func(r *rig, data []byte) []byte {
+		data = r.garbled(data, 8, 12)
+		clear(data[len(data)-16:])
+		return data
+	})
+	if largest > MostInGroup {
+		t.Errorf("a group has %d reports", largest)
 	}
 }

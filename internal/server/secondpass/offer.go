@@ -96,7 +96,8 @@ func (r *round) offer(ctx context.Context, groups []unexplained.Group) error {
 		if r.Decision().Level > admit.Calm {
 			most /= 4
 		}
-		for reports := 0; count < len(groups) && reports < most; count++ {
+		reports := 0
+		for ; count < len(groups) && reports < most; count++ {
 			reports += len(groups[count])
 		}
 		some := slices.Clone(groups[:count])
@@ -111,6 +112,9 @@ func (r *round) offer(ctx context.Context, groups []unexplained.Group) error {
 			return err
 		}
 		groups = groups[count:]
+		if over := reports - most; over > 0 { // no group is divided, so the next offer waits for the last one's excess
+			loop.Sleep(ctx, r.Process, offerEvery*time.Duration(over)/time.Duration(most))
+		}
 	}
 	return nil
 }

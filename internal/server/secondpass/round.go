@@ -194,7 +194,7 @@ func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
 	if len(seeds) == 0 {
 		return nil, nil
 	}
-	join := unexplained.NewJoin(seeds)
+	join := unexplained.NewJoin(r.Format, seeds)
 	if err := r.inAllShards(ctx, &control.UnexplainedQuery{Bands: unexplained.SiblingsOf(seeds, 0).Bands, Within: recent}, join.Add); err != nil {
 		return nil, err
 	}
