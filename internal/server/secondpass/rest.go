@@ -20,7 +20,7 @@ func (s *rests) after(r *round, err error) time.Duration {
 	factor := time.Duration(restFactor)
 	if err != nil {
 		factor, s.afterFailure = s.afterFailure, min(2*s.afterFailure+1, restFactor)
-	} else if s.afterFailure = 0; slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done }) {
+	} else if s.afterFailure = 0; slices.ContainsFunc(r.owed, func(o *owed) bool { return !o.done && !o.held }) {
 		return 0
 	}
 	return min(factor*r.worked, longestRest)

@@ -30,6 +30,8 @@ const (
 	fewAddrs = 1 << 12
 )
 
+var errHeld = errors.New("a replica that may have more of the reports does not answer")
+
 // round is one of a Worker's.
 type round struct {
 	*Worker
@@ -55,6 +57,9 @@ func (r *round) run(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(r.owed, func(o *owed) bool { return o.moved || !o.held }) {
+		return errHeld
 	}
 	for _, o := range r.owed {
 		if o.moved {
@@ -87,7 +92,7 @@ func (r *round) read(ctx context.Context) error {
 		if err := r.readPage(ctx, o); err != nil {
 			return err
 		}
-		if left = left[1:]; !o.done {
+		if left = left[1:]; !o.done && !o.held {
 			left = append(left, o)
 		}
 	}
@@ -107,7 +112,7 @@ func (r *round) readPage(ctx context.Context, o *owed) error {
 	for range o.Up {
 		source, _ = shards.Parent(source)
 	}
-	page, err := r.page(ctx, o.query(source))
+	page, more, err := r.page(ctx, o.query(source))
 	if err != nil {
 		return err
 	}
@@ -115,6 +120,9 @@ func (r *round) readPage(ctx context.Context, o *owed) error {
 		if _, addr := r.shownBy(u); o.Up == 0 || shards.OfAddr(addr) == o.shard.Number() {
 			r.addSeed(o, u)
 		}
+	}
+	if o.held = more; o.held { // what there is of the page is searched, and the pass stays before it
+		return nil
 	}
 	o.moved, o.To = true, page.From
 	if _, split := shards.Parent(source); page.Last && split && o.Cause != passes.LateCopies {
@@ -222,7 +230,7 @@ func (r *round) inAllShards(ctx context.Context, q *control.UnexplainedQuery, vi
 	for _, shard := range r.Router.Map().All() {
 		q.Shard, q.To, q.Within = uint32(shard), passes.End, within
 		for last := false; !last; {
-			page, err := r.page(ctx, q)
+			page, _, err := r.page(ctx, q)
 			if err != nil {
 				return err
 			}
@@ -236,10 +244,10 @@ func (r *round) inAllShards(ctx context.Context, q *control.UnexplainedQuery, vi
 }
 
 // page asks this node's replica first, and the others if that has not all of it. It waits while the node is busy.
-func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (best *control.UnexplainedPage, err error) {
+func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (_ *control.UnexplainedPage, more bool, _ error) {
 	for !r.hasTime() {
 		if !loop.Sleep(ctx, r.Process, lookEvery) {
-			return nil, ctx.Err()
+			return nil, false, ctx.Err()
 		}
 	}
 	defer r.workedSince(r.Process.Now())
@@ -247,21 +255,28 @@ func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (best *co
 	if placements := r.Layout.Get().Shards; int(q.Shard) < len(placements) { // an accepted loss may have taken its split back
 		others = slices.DeleteFunc(slices.Clone(placements[q.Shard].GetNodes()), func(id uint32) bool { return id == r.ID })
 	}
-	for _, id := range append([]uint32{r.ID}, others...) {
-		page, failure := peers.Ask(ctx, r.Peers, id, control.PeerClient.FindUnexplained, q)
+	return fullest(append([]uint32{r.ID}, others...), func(id uint32) (*control.UnexplainedPage, error) {
+		return peers.Ask(ctx, r.Peers, id, control.PeerClient.FindUnexplained, q)
+	})
+}
+
+// fullest returns the best page that some nodes give. more says that it lacks a part, which one that gave no answer may have.
+func fullest(nodes []uint32, ask func(node uint32) (*control.UnexplainedPage, error)) (best *control.UnexplainedPage, more bool, err error) {
+	for _, id := range nodes {
+		page, failure := ask(id)
 		switch {
 		case failure != nil:
 			err = failure
 		case !page.Partial:
-			return page, nil
+			return page, false, nil
 		case best == nil || page.From < best.From || page.From == best.From && len(page.Reports) > len(best.Reports):
 			best = page
 		}
 	}
 	if best == nil {
-		return nil, err
+		return nil, false, err
 	}
-	return best, nil
+	return best, err != nil, nil
 }
 
 // advance gives a pass's own leader the intact frames, and moves it on. All go into the log of one term,

@@ -97,6 +97,8 @@ type owed struct {
 	dropped []byte // the prefixes whose intact frames it looks for
 	// moved says that the round has read some of it, and done all.
 	moved, done bool
+	// held says that it has come to a page which only an absent replica may have whole.
+	held bool
 }
 
 // gather gives the passes that have only just begun the time to become ready, or they would wait out a round and its rest.

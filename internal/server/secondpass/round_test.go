@@ -1,0 +1,31 @@
+package secondpass
+
+import (
+	"errors"
+	"testing"
+
+	"fernmoor.example/reweave/internal/control"
+)
+
+func TestAPassWaitsAtAPageOnlyIfAnAbsentReplicaMayHaveMoreOfIt(t *testing.T) {
+	whole, short, shorter := &control.UnexplainedPage{}, &control.UnexplainedPage{From: 5, Partial: true}, &control.UnexplainedPage{From: 9, Partial: true}
+	for name, c := range map[string]struct {
+		pages []*control.UnexplainedPage // nil for a node that is down
+		want  *control.UnexplainedPage
+		more  bool
+	}{
+		"one has it whole":         {[]*control.UnexplainedPage{short, nil, whole}, whole, false},
+		"all have lost a part":     {[]*control.UnexplainedPage{shorter, short, shorter}, short, false},
+		"one that is down may not": {[]*control.UnexplainedPage{shorter, nil, short}, short, true},
+	} {
+		page, more, err := fullest([]uint32{0, 1, 2}, func(node uint32) (*control.UnexplainedPage, error) {
+			if c.pages[node] == nil {
+				return nil, errors.New("no answer")
+			}
+			return c.pages[node], nil
+		})
+		if page != c.want || more != c.more || err != nil {
+			t.Errorf("%s: got %v, with more to come: %t, and %v", name, page, more, err)
+		}
+	}
+}
