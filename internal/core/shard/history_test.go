@@ -264,9 +264,10 @@ func TestThePassForLiveCopiesWaitsForTheBacklogButNotForGood(t *testing.T) {
 		r.offer(r.heard(m, first, 0))
 		r.offer(r.heard(m, first+1, 0))
 		r.run(time.Second)
+		var halfway uint64
 		ready := func() []passes.Pass {
 			all, _ := r.leader.SecondPass().Ready(r.now)
-			return r.leader.SecondPass().NotAwaitingBacklog(r.now, c.reach, all)
+			return r.leader.SecondPass().NotAwaitingBacklog(r.now, c.reach, halfway, all)
 		}
 		for i := range uint32(c.drains / every) {
 			r.admit(r.heard(m, 1+i, 0))
@@ -293,6 +294,10 @@ func TestThePassForLiveCopiesWaitsForTheBacklogButNotForGood(t *testing.T) {
 		if isReady() != c.wantReady {
 			t.Errorf("%s: it is ready: %t", name, !c.wantReady)
 		}
+		if halfway = passes.End; isReady() != c.wantOwed {
+			t.Errorf("%s: with reports that are half of the reach old, it is ready: %t", name, !c.wantOwed)
+		}
+		halfway = 0
 		if r.elect(); isReady() != c.wantOwed {
 			t.Errorf("%s: a new leader has it: %t", name, !c.wantOwed)
 		}

@@ -102,6 +102,15 @@ func (k *past) waitedS(position uint64, r record.Report) uint32 {
 	return uint32(min(max(0, k.now-stored, time.UnixMilli(k.unixMs).Sub(time.UnixMilli(r.UnixMs()))), longest) / time.Second)
 }
 
+// Since returns a position before which all verdicts are older than some age.
+func (p *SecondPass) Since(ctx context.Context, age time.Duration) (uint64, error) {
+	known, err := p.past(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return known.since(age), nil
+}
+
 func (p *SecondPass) fullReach() time.Duration { return min(p.s.env.History, passes.Reach) }
 
 // Reach returns how far back this replica can read. That is less than usual if history has given way, or has not been fetched.

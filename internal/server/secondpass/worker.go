@@ -124,6 +124,11 @@ func (w *Worker) ready(ctx context.Context) (all []*owed) {
 		if s.SecondPass.Owed() == 0 || !w.hasTime() {
 			continue
 		}
+		reach := time.Duration(w.reach.Load())
+		halfway, err := s.SecondPass.Since(ctx, reach/2)
+		if err != nil {
+			continue
+		}
 		var ready []passes.Pass
 		var dropped []byte
 		term, err := s.SecondPass.Lead(ctx, hosted.Term{}, func(l leader.SecondPass) {
@@ -131,7 +136,7 @@ func (w *Worker) ready(ctx context.Context) (all []*owed) {
 				l.BeginSweep()
 			}
 			ready, dropped = l.Ready(w.Process.Now())
-			ready = l.NotAwaitingBacklog(w.Process.Now(), time.Duration(w.reach.Load()), ready)
+			ready = l.NotAwaitingBacklog(w.Process.Now(), reach, halfway, ready)
 		})
 		if err != nil {
 			continue

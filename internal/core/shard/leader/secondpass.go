@@ -36,12 +36,13 @@ func (s SecondPass) Ready(now time.Duration) (ready []passes.Pass, dropped []byt
 }
 
 // NotAwaitingBacklog leaves out the ready passes that should wait for the readings which are still in the spools.
-// They wait for half of the history's reach at most, so that their reports are still there.
-func (s SecondPass) NotAwaitingBacklog(now, reach time.Duration, ready []passes.Pass) []passes.Pass {
+// They wait for half of the history's reach at most, so that their reports are still there. Each leader times
+// that afresh, so a pass also goes if its first verdict is before halfway, the position that is half of the reach old.
+func (s SecondPass) NotAwaitingBacklog(now, reach time.Duration, halfway uint64, ready []passes.Pass) []passes.Pass {
 	if !s.l.aftermath.awaitsBacklog(now+s.l.skew, reach/2) {
 		return ready
 	}
-	return slices.DeleteFunc(ready, func(p passes.Pass) bool { return p.Cause == passes.LateCopies && p.ForAll })
+	return slices.DeleteFunc(ready, func(p passes.Pass) bool { return p.Cause == passes.LateCopies && p.ForAll && p.From >= halfway })
 }
 
 // OweSweep notes that keys have come for some addresses, or for all if none is given. It returns a mark for Stored.
