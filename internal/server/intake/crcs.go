@@ -3,6 +3,7 @@ package intake
 import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // crcCheck learns from a station's clean frames whether the CRCs that it passes on are the radio's. Values in the wrong byte
@@ -35,9 +36,7 @@ func (c *crcCheck) vet(r *api.Report) (kept bool) {
 	case r.Crc == api.RadioCRC_RADIO_CRC_GOOD:
 		c.right = 0
 	case fits || c.right < trustAfter: // a radio would have passed one that fits, so it was computed, and not received
-		radio := r.DecodeRadio()
-		radio.Crc = nil
-		r.Radio, _ = radio.MarshalVT()
+		record.DropReceivedCRC(r)
 		return false
 	}
 	return true
