@@ -21,7 +21,9 @@ import (
 
 // The calls wait for the node, so they are the first that it gets.
 func TestARevocationHoldsOnANodeThatWasAwayFromItsFirstCall(t *testing.T) {
-	for name, absence := range map[string]struct{ leave, comeBack func(*localcluster.Node) error }{
+	for name, absence := range map[string]struct {
+		leave, comeBack func(*localcluster.Node) error
+	}{
 		"stopped": {func(n *localcluster.Node) error { return n.Stop(context.Background()) }, (*localcluster.Node).Start},
 		"paused":  {(*localcluster.Node).Pause, (*localcluster.Node).Resume},
 	} {
