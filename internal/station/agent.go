@@ -89,7 +89,7 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(qua
 		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
 		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
 		tasks.Go(func() error {
-			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(serverQuarters), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
+			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(serverQuarters), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), a.thrift.toServer, log), log)
 		})
 	}
 	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}

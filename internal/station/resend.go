@@ -1,9 +1,12 @@
 package station
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -39,11 +42,14 @@ func withoutJoins(uplinks []semtech.Uplink) []semtech.Uplink {
 type resender struct {
 	*semtech.Pusher
 	answered func(ids []uint64, answer Answer)
+	latest   map[frame.DevAddr]*resent // of each meter. The outbox's mu guards it
 }
 
-func networkServer(address string, gateway uint64, log *slog.Logger) Connect {
+// networkServer takes the throttle that a shared agent's gateways have in common, or nil.
+func networkServer(address string, gateway uint64, throttle *semtech.Throttle, log *slog.Logger) Connect {
 	return func(answered func([]uint64, Answer)) (Uplink, error) {
-		return resender{semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: serverPatience, ProbeAs: gateway, Log: log}), answered}, nil
+		return resender{semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: serverPatience, ProbeAs: gateway,
+			GatewayRate: semtech.SpooledRate, Throttle: cmp.Or(throttle, semtech.NewThrottle()), Log: log}), answered, map[frame.DevAddr]*resent{}}, nil
 	}
 }
 
@@ -57,10 +63,18 @@ func (r resender) Offer(report *api.Report, _ time.Time) error {
 		return errServerSilent
 	}
 	d, err := semtech.Parse(report.Frame)
-	if err == nil {
-		r.Push(d.Gateway, resent{string(d.JSON), func(answer Answer) { r.answered([]uint64{report.Id}, answer) }})
+	if err != nil {
+		return err
 	}
-	return err
+	f := &resent{rxpk: string(d.JSON), answered: func(answer Answer) { r.answered([]uint64{report.Id}, answer) }}
+	if len(r.latest) >= 2*maxBacklog {
+		maps.DeleteFunc(r.latest, func(_ frame.DevAddr, last *resent) bool { return last.hasMadeWay(time.Now()) })
+	}
+	if sender, known := semtech.SenderOf(f.rxpk); known {
+		f.ahead, r.latest[sender] = r.latest[sender], f
+	}
+	r.Push(d.Gateway, f)
+	return nil
 }
 
 // OfferUncertain is no different, since the server is told no time but the gateway's own.
@@ -75,17 +89,36 @@ func (resender) SetSpool(*api.Spool)          {}
 func (resender) SetBacklog(client.Backlog)    {}
 func (resender) Turn() (time.Time, bool)      { return time.Time{}, false }
 
-// resent is a semtech.Outbound that is tried until the server takes or refuses it.
+// resent is a semtech.Outbound that is tried until the server takes or refuses it. A server drops a frame that
+// its meter's next one has overtaken, so each waits until the server has handled its meter's last.
 type resent struct {
-	rxpk     string
-	answered func(Answer)
+	rxpk      string
+	answered  func(Answer)
+	ahead     *resent // the pusher's goroutine owns it
+	handledAt atomic.Pointer[time.Time]
 }
 
-func (f resent) RXPK() string        { return f.rxpk }
-func (f resent) Acked()              { f.answered(Acked) }
-func (f resent) Refused()            { f.answered(Rejected) }
-func (resent) Wanted(time.Time) bool { return true }
-func (resent) Ready(time.Time) bool  { return true }
-func (resent) Sent(time.Time)        {}
-func (resent) Ignored()              {}
-func (resent) Delayed()              {}
+func (f *resent) hasMadeWay(now time.Time) bool {
+	at := f.handledAt.Load()
+	return at != nil && !now.Before(*at)
+}
+
+func (f *resent) Ready(now time.Time) bool {
+	if f.ahead != nil && f.ahead.hasMadeWay(now) {
+		f.ahead = nil
+	}
+	return f.ahead == nil
+}
+
+func (f *resent) end(answer Answer) {
+	f.handledAt.Store(new(time.Now().Add(semtech.MeterSpacing)))
+	f.answered(answer)
+}
+
+func (f *resent) RXPK() string        { return f.rxpk }
+func (f *resent) Acked()              { f.end(Acked) }
+func (f *resent) Refused()            { f.end(Rejected) }
+func (*resent) Wanted(time.Time) bool { return true }
+func (*resent) Sent(time.Time)        {}
+func (*resent) Ignored()              {}
+func (*resent) Delayed()              {}

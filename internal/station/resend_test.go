@@ -2,9 +2,12 @@ package station
 
 import (
 	"bytes"
+	"encoding/json"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -77,5 +80,75 @@ func TestStandardFramesPassWithNoRadioCRC(t *testing.T) {
 		return u.Stat == want.Stat && bytes.Equal(u.Data, want.Data)
 	}) {
 		t.Errorf("passed %v", got)
+	}
+}
+
+// offerSpooled gives a new uplink to a server some meters' frames, each with its place as its tmst. It returns how many have been acknowledged so far.
+func offerSpooled(t *testing.T, server *semtechtest.NetworkServer, throttle *semtech.Throttle, senders ...frame.DevAddr) (acked *atomic.Int32) {
+	acked = new(atomic.Int32)
+	uplink, _ := networkServer(server.Address(), eui, throttle, slog.New(slog.DiscardHandler))(func(ids []uint64, answer Answer) {
+		if answer == Acked {
+			acked.Add(int32(len(ids)))
+		}
+	})
+	t.Cleanup(uplink.Close)
+	for i, addr := range senders {
+		data := onAir(t, frame.Plain, addr)
+		rxpk, _ := json.Marshal(semtechtest.Heard(data, 1, uint32(i), 868.1))
+		report := toResend(eui, semtech.Uplink{Report: &api.Report{Frame: data}, RXPK: string(rxpk)})
+		await.Until(t, "a sign of life", func() bool { return uplink.Offer(report, time.Time{}) == nil })
+	}
+	return acked
+}
+
+func TestTheSpoolGoesAtAPaceThatTheThingsStackTakes(t *testing.T) {
+	t.Parallel()
+	const frames = 200
+	var senders []frame.DevAddr
+	for addr := range frame.DevAddr(frames) {
+		senders = append(senders, addr)
+	}
+	began := time.Now()
+	acked := offerSpooled(t, semtechtest.NewNetworkServer(t), nil, senders...)
+	await.Until(t, "every frame", func() bool { return acked.Load() == frames })
+	if took := time.Since(began); took < (frames-2)*time.Second/semtech.SpooledRate {
+		t.Errorf("it took only %v", took)
+	}
+}
+
+func TestASpooledFrameDoesNotOvertakeItsMetersLast(t *testing.T) {
+	t.Parallel()
+	first, second := &resent{answered: func(Answer) {}}, new(resent)
+	second.ahead = first
+	if second.Ready(time.Now().Add(time.Hour)) {
+		t.Error("it goes before the last is answered")
+	}
+	before := time.Now()
+	first.Acked()
+	if second.Ready(before.Add(semtech.MeterSpacing-1)) || !second.Ready(time.Now().Add(semtech.MeterSpacing)) {
+		t.Error("it does not go once the server has had its time")
+	}
+
+	server := semtechtest.NewNetworkServer(t)
+	server.SetDelay(200 * time.Millisecond)
+	acked := offerSpooled(t, server, nil, 1, 1)
+	await.Until(t, "the second frame", func() bool {
+		return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return u.Tmst == 1 })
+	})
+	if acked.Load() == 0 {
+		t.Error("it went before the first was answered")
+	}
+}
+
+func TestASharedAgentsGatewaysBeginSlowlyTogether(t *testing.T) {
+	t.Parallel()
+	const gateways = 20
+	server, throttle, began := semtechtest.NewNetworkServer(t), sharedThrift(nil).toServer, time.Now()
+	for range gateways {
+		offerSpooled(t, server, throttle, 1)
+	}
+	await.Until(t, "every frame", func() bool { return len(server.Record().Uplinks) >= gateways })
+	if took := time.Since(began); took < time.Second { // whereas each would send its first at once
+		t.Errorf("it took only %v", took)
 	}
 }

@@ -3,10 +3,11 @@ package station
 import (
 	"time"
 
+	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/spool"
 )
 
-// thrift is how the outboxes of a shared agent spare its CPU and its disk. The zero value is for one gateway.
+// thrift is how the outboxes of a shared agent spare its CPU, its disk and its network server. The zero value is for one gateway.
 type thrift struct {
 	// writeAfter is how long a live report may wait in memory alone.
 	writeAfter time.Duration
@@ -16,6 +17,8 @@ type thrift struct {
 	isBehind func() bool
 	// An outage gives all outboxes the same work at once. These keep that from crowding out the reading of the socket.
 	tidyTurns, syncTurns turns
+	// toServer is for the spooled frames of all gateways, which meet in one socket's buffer at the network server.
+	toServer *semtech.Throttle
 }
 
 // Nearly every report is acknowledged within sharedWriteAfter, and so costs no write. A killed agent
@@ -23,7 +26,7 @@ type thrift struct {
 const sharedWriteAfter, sharedLoadEvery = 500 * time.Millisecond, 2 * time.Second
 
 func sharedThrift(isBehind func() bool) thrift {
-	return thrift{sharedWriteAfter, sharedLoadEvery, isBehind, make(turns, 2), make(turns, 8)}
+	return thrift{sharedWriteAfter, sharedLoadEvery, isBehind, make(turns, 2), make(turns, 8), semtech.NewThrottle()}
 }
 
 // turns lets so many work at once, or any number if it is nil.

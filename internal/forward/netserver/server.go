@@ -67,7 +67,7 @@ func New(address string, largeBuffer bool, log *slog.Logger) (*Server, error) {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
 	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, sidings: sidings{}, withheld: map[uint32][]*delivery{},
-		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, LargeBuffer: largeBuffer, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
+		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, LargeBuffer: largeBuffer, GatewayRate: 1e6, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
 	s.rereadNote.Interval, s.rereaders = time.Minute, make(chan struct{}, maxRereaders)

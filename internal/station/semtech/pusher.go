@@ -29,7 +29,7 @@ const (
 	// reviewEvery is how often overdue datagrams are looked for.
 	reviewEvery = 25 * time.Millisecond
 	// A datagram gets a strike each time that the server passes over it, and answers a later one of
-	// its gateway. Loss does that too, so a frame has many tries before it is given up.
+	// its gateway. Loss does that too, so the strikes after stripAfter count only while the gateway loses nothing else.
 	splitAfter, stripAfter, giveUpAfter = 2, 5, 12
 	// Once oddAfter datagrams in a row were answered only when stripped, their gateway's
 	// next ones are stripped at once. One in each wholeEvery is not, to see if that is still needed.
@@ -72,9 +72,13 @@ type PusherConfig struct {
 	// ProbeAs is a gateway whose empty PUSH_DATA may show that the server is there.
 	ProbeAs uint64
 	// LargeBuffer says that the server's socket holds megabytes, so that the window may follow the path. That triples the rate at 5 ms. It is off
-	// because a default buffer then overflows, and the server drops the overtaken frames. See journal/runs/check-of-window-and-passes.md.
+	// because a default buffer then overflows, and loses the agents' joins too. See journal/runs/check-of-window-and-passes.md.
 	LargeBuffer bool
-	Log         *slog.Logger
+	// GatewayRate is the most frames that go in one gateway's name in a second.
+	GatewayRate float64
+	// Throttle is for a pusher that has only backlog. One with live frames has none, since those must not wait for loss to end.
+	Throttle *Throttle
+	Log      *slog.Logger
 }
 
 // Pusher sends frames to a network server in gateways' names, until each is
@@ -113,6 +117,7 @@ type Pusher struct {
 type queued struct {
 	Outbound
 	gateway  uint64
+	backlog  bool
 	told     bool   // that it is ignored
 	delayed  bool   // it has been told so
 	stripped string // goes in place of its RXPK, if set
@@ -121,6 +126,9 @@ type queued struct {
 type gateway struct {
 	eui      uint64
 	queue    []queued
+	backlog  []queued // goes while queue is empty
+	pace     pace
+	lostAt   time.Time // when one of its datagrams was last known to be lost, and not refused
 	isReady  bool
 	inFlight int                     // datagrams that have no strike
 	suspects int                     // those that have
@@ -155,6 +163,8 @@ type flight struct {
 	strikes int
 	trialAt time.Time // of its first try since the last strike
 	unready bool
+	awaited bool // by the throttle
+	padTo   int  // a probe's length
 }
 
 // setReady keeps a gateway's later frames from overtaking a datagram that must wait, since a server would then drop its frames.
@@ -173,6 +183,7 @@ func NewPusher(config PusherConfig) *Pusher {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Pusher{PusherConfig: config, welcome: config.ProbeAs, stop: stop, done: make(chan struct{}), acks: make(chan uint16, acksWaiting), wake: make(chan struct{}, 1),
 		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}, oddNote: rate.Sometimes{Interval: time.Minute}}
+	p.Throttle.join(1)
 	p.window.mayWiden = config.LargeBuffer
 	p.lastAck.Store(new(time.Time))
 	p.link = Dial(ctx, ByName(config.Address), config.Log, Listener{Receive: func(d Datagram) {
@@ -196,9 +207,16 @@ func (p *Pusher) Close() {
 }
 
 // Push queues a frame behind its gateway's others, and returns at once.
-func (p *Pusher) Push(gateway uint64, f Outbound) {
+func (p *Pusher) Push(gateway uint64, f Outbound) { p.enqueue(queued{Outbound: f, gateway: gateway}) }
+
+// PushBacklog is Push for a frame that gives way to all that are not backlog.
+func (p *Pusher) PushBacklog(gateway uint64, f Outbound) {
+	p.enqueue(queued{Outbound: f, gateway: gateway, backlog: true})
+}
+
+func (p *Pusher) enqueue(f queued) {
 	p.mu.Lock()
-	p.inbox = append(p.inbox, queued{Outbound: f, gateway: gateway})
+	p.inbox = append(p.inbox, f)
 	p.mu.Unlock()
 	select {
 	case p.wake <- struct{}{}:
@@ -227,6 +245,7 @@ func (p *Pusher) AnsweredSince(t time.Time) bool { return p.lastAck.Load().After
 
 func (p *Pusher) run(ctx context.Context) {
 	defer close(p.done)
+	defer p.leaveThrottle()
 	timer := time.NewTimer(reviewEvery)
 	for reviewed := time.Now(); ; {
 		select {
@@ -249,11 +268,20 @@ func (p *Pusher) run(ctx context.Context) {
 		p.fill(now)
 		switch {
 		case len(p.ready) > 0:
-			timer.Reset(fillEvery)
+			timer.Reset(max(fillEvery, p.Throttle.askAgainAfter()))
 		case len(p.unanswered) > 0:
 			timer.Reset(reviewEvery)
 		}
 	}
+}
+
+func (p *Pusher) leaveThrottle() {
+	for _, d := range p.unanswered {
+		if d.awaited {
+			p.Throttle.dropped()
+		}
+	}
+	p.Throttle.join(-1)
 }
 
 func (p *Pusher) takeInbox() {
@@ -264,14 +292,17 @@ func (p *Pusher) takeInbox() {
 	for _, f := range inbox {
 		g := p.gateways[f.gateway]
 		if g == nil {
-			g = &gateway{eui: f.gateway}
+			g = &gateway{eui: f.gateway, pace: newPace(p.GatewayRate)}
 			p.gateways[f.gateway] = g
 		}
-		g.queue = append(g.queue, f)
-		if g.ignored() {
-			tellIgnored(g.queue[len(g.queue)-1:])
+		queue := &g.queue
+		if f.backlog {
+			queue = &g.backlog
+		}
+		if *queue = append(*queue, f); g.ignored() {
+			tellIgnored((*queue)[len(*queue)-1:])
 		} else if g.suspects >= maxSuspects {
-			tellDelayed(g.queue)
+			tellDelayed(*queue)
 		}
 		p.consider(g)
 	}
@@ -287,7 +318,7 @@ func tellIgnored(frames []queued) {
 }
 
 func (g *gateway) canSend() bool {
-	return len(g.queue) > 0 && g.unready == 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
+	return len(g.queue)+len(g.backlog) > 0 && g.unready == 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
 }
 
 // consider puts a gateway in line, if it has something to send and room for it.
@@ -303,19 +334,24 @@ func (p *Pusher) fill(now time.Time) {
 		g := p.ready[0]
 		p.ready, g.isReady = p.ready[1:], false
 		if g.canSend() && g.isSpaced(gatewayBurst, now) {
-			p.launch(g, now)
+			if room := g.pace.room(now); room > 0 {
+				p.launch(g, min(room, p.Throttle.room(now)), now)
+			}
 		}
 		p.consider(g)
 	}
 }
 
-// launch sends as much of a gateway's queue as fits one datagram.
-func (p *Pusher) launch(g *gateway, now time.Time) {
-	d := &flight{gateway: g}
-	for bytes := 0; len(g.queue) > 0; g.queue[0], g.queue = (queued{}), g.queue[1:] {
-		if f := g.queue[0]; f.Wanted(now) {
+// launch sends as much of a gateway's queue as fits one datagram, up to a number of frames.
+func (p *Pusher) launch(g *gateway, most int, now time.Time) {
+	d, queue := &flight{gateway: g}, &g.queue
+	if len(g.queue) == 0 {
+		queue = &g.backlog
+	}
+	for bytes := 0; len(*queue) > 0 && len(d.frames) < most; (*queue)[0], *queue = (queued{}), (*queue)[1:] {
+		if f := (*queue)[0]; f.Wanted(now) {
 			if !f.Ready(now) {
-				g.askQueue(now)
+				g.ask(*queue, now)
 				break
 			}
 			if bytes += len(f.RXPK()); !IsUsual(f.RXPK()) {
@@ -340,15 +376,15 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 	if !g.late { // or else gateways that get no answers could fill the window
 		d.number = p.window.enter(now)
 	}
-	g.inFlight++
+	g.inFlight, d.awaited = g.inFlight+1, true
 	p.enrol(d, now)
 	p.send(d, now)
 }
 
-func (g *gateway) askQueue(now time.Time) {
+func (g *gateway) ask(queue []queued, now time.Time) {
 	if now.Sub(g.askedAt) >= reviewEvery {
 		g.askedAt = now
-		allReady(g.queue[:min(len(g.queue), askAhead)], now)
+		allReady(queue[:min(len(queue), askAhead)], now)
 	}
 }
 
@@ -375,9 +411,15 @@ func (p *Pusher) send(d *flight, now time.Time) {
 		p.rxpks = append(p.rxpks, cmp.Or(f.stripped, f.RXPK()))
 		f.Sent(now)
 	}
+	d.gateway.pace.spend(len(d.frames), now)
+	p.Throttle.sent(len(d.frames), d.awaited, now)
 	copy(d.gateway.sentAt[1:], d.gateway.sentAt[:])
 	d.tries, d.sentAt, d.gateway.sentAt[0] = d.tries+1, now, now
-	p.json = appendPushJSON(p.json[:0], p.rxpks, "")
+	if d == d.gateway.probe {
+		p.json = appendEmptyJSON(p.json[:0], d.padTo)
+	} else {
+		p.json = appendPushJSON(p.json[:0], p.rxpks, "")
+	}
 	p.link.Send(Datagram{Version, d.token, PushData, d.gateway.eui, p.json})
 }
 
@@ -390,6 +432,12 @@ func (p *Pusher) acked(token uint16) {
 		f.Acked()
 	}
 	p.noteForm(d)
+	if d.awaited {
+		p.Throttle.answered(len(d.frames), d.sentAt, time.Now())
+	}
+	if d.wasLost() {
+		d.gateway.lostAt = time.Now()
+	}
 	p.mu.Lock()
 	p.welcome = d.gateway.eui
 	p.mu.Unlock()
@@ -439,7 +487,8 @@ func (p *Pusher) resendOverdue(now time.Time) {
 		}
 		g := d.gateway
 		p.window.pass(d.number)
-		if !g.isSpaced(1, now) || !g.isSpaced(gatewayBurst, now) {
+		p.stopAwaiting(d, now)
+		if !g.isSpaced(1, now) || !g.isSpaced(gatewayBurst, now) || !g.pace.mayResend(now) || !p.Throttle.mayResend(now) {
 			continue
 		}
 		if p.setReady(d, allReady(d.frames, now)); d.unready {
@@ -453,20 +502,34 @@ func (p *Pusher) resendOverdue(now time.Time) {
 			p.judge(g, d, now)
 		}
 		if g.ignored() {
-			g.queue = slices.DeleteFunc(g.queue, unwanted)
+			g.queue, g.backlog = slices.DeleteFunc(g.queue, unwanted), slices.DeleteFunc(g.backlog, unwanted)
 			tellIgnored(d.frames)
 			tellIgnored(g.queue)
+			tellIgnored(g.backlog)
 		} else if g.suspects >= maxSuspects {
 			tellDelayed(g.queue)
+			tellDelayed(g.backlog)
 		}
 		if len(d.frames) == 0 {
 			p.retire(d)
 			continue
 		}
 		p.send(d, now)
-		p.probeAs(g, now)
+		p.probeBehind(d, now)
 		p.Probe()
 	}
+}
+
+// stopAwaiting takes an overdue first try for loss, unless it went whole although its gateway is odd.
+func (p *Pusher) stopAwaiting(d *flight, now time.Time) {
+	switch {
+	case !d.awaited:
+	case d.gateway.odd >= oddAfter && d.frames[0].stripped == "":
+		p.Throttle.dropped()
+	default:
+		p.Throttle.lost(d.sentAt, now)
+	}
+	d.awaited = false
 }
 
 // judge tells a gateway that the server ignores from a server that is down.

@@ -12,17 +12,36 @@ import (
 )
 
 // A server parses a datagram before it answers, so one odd value makes it as silent as an outage
-// does. An empty datagram in the same gateway's name tells the two apart.
+// does. An empty datagram in the same gateway's name tells the two apart. It does not tell an odd value from
+// loss, so a frame is given up only if it fails alone and stripped, while datagrams of its size pass and none is lost.
 
-// probeAs follows a resend.
-func (p *Pusher) probeAs(g *gateway, now time.Time) {
+// probeBehind follows the resend of a datagram, which is still in json.
+func (p *Pusher) probeBehind(d *flight, now time.Time) {
+	g := d.gateway
+	if g.probe != nil && now.Sub(g.probe.firstAt) >= p.Patience() {
+		g.lostAt = now
+	}
 	if g.probe == nil && len(p.unanswered) < tokens {
 		g.probe = &flight{gateway: g}
 		p.enrol(g.probe, now)
 	}
-	if g.probe != nil {
-		p.send(g.probe, now)
+	if g.probe == nil {
+		return
 	}
+	if g.probe.padTo = 0; d.strikes >= stripAfter { // a full queue may still have room for a small one
+		g.probe.padTo = len(p.json)
+	}
+	p.send(g.probe, now)
+}
+
+// appendEmptyJSON appends an object with no members, of at least some length.
+func appendEmptyJSON(b []byte, length int) []byte {
+	return append(append(append(b, '{'), strings.Repeat(" ", max(0, length-len("{}")))...), '}')
+}
+
+// wasLost reports whether an answered datagram shows loss, since the server had passed over the same frames in the same form.
+func (d *flight) wasLost() bool {
+	return d.tries > 1 && len(d.frames) > 0 && (d.frames[0].stripped == "" || d.strikes > stripAfter)
 }
 
 func (d *flight) passedOver() bool { return !d.gateway.heardAt.Before(d.trialAt) }
@@ -34,7 +53,10 @@ func (p *Pusher) strike(d *flight, now time.Time) {
 		g.inFlight, g.suspects = g.inFlight-1, g.suspects+1
 		p.consider(g)
 	}
-	d.strikes, d.trialAt = d.strikes+1, now
+	if d.strikes++; !g.lostAt.Before(d.trialAt) {
+		d.strikes = min(d.strikes, stripAfter)
+	}
+	d.trialAt = now
 	if g.odd >= oddAfter {
 		d.strip()
 	}

@@ -33,7 +33,7 @@ func frameAt(tmst uint32, member string) *testFrame {
 
 func startPusher(t *testing.T) (*Pusher, *semtechtest.NetworkServer) {
 	server := semtechtest.NewNetworkServer(t)
-	p := NewPusher(PusherConfig{Address: server.Address(), ResendAfter: 50 * time.Millisecond, Log: slog.New(slog.DiscardHandler)})
+	p := NewPusher(PusherConfig{Address: server.Address(), ResendAfter: 50 * time.Millisecond, GatewayRate: 10_000, Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(p.Close)
 	return p, server
 }
@@ -131,4 +131,66 @@ func TestAFrameThatTheServerCannotConvertTakesNoOtherWithIt(t *testing.T) {
 	if len(got) != sound {
 		t.Errorf("%d of %d sound frames got through", len(got), sound)
 	}
+}
+
+// startLossyServer answers the datagrams for which passes says so.
+func startLossyServer(t *testing.T, passes func(Datagram) bool) *Pusher {
+	conn := semtechtest.Listen(t)
+	go func() {
+		for buf := make([]byte, MaxDatagram); ; {
+			n, from, err := conn.ReadFromUDP(buf)
+			if err != nil {
+				return
+			}
+			if d, _ := Parse(buf[:n]); passes(d) {
+				_, _ = conn.WriteToUDP(d.Ack().Bytes(), from) // fails once the test is over
+			}
+		}
+	}()
+	p := NewPusher(PusherConfig{Address: conn.LocalAddr().String(), ResendAfter: 20 * time.Millisecond, GatewayRate: 10_000, Log: slog.New(slog.DiscardHandler)})
+	t.Cleanup(p.Close)
+	return p
+}
+
+func TestLossGivesNoFrameUp(t *testing.T) {
+	t.Parallel()
+	const unlucky = `{"tmst":1000,`
+	hasUnlucky := func(d Datagram) bool { return strings.Contains(string(d.JSON), unlucky) }
+	t.Run("a full queue has room for small datagrams", func(t *testing.T) {
+		t.Parallel()
+		var tries int
+		p := startLossyServer(t, func(d Datagram) bool {
+			if hasUnlucky(d) {
+				tries++
+			}
+			return len(d.JSON) < 50 || tries > giveUpAfter+1
+		})
+		f := frameAt(1000, `"chan":1`)
+		p.Push(7, f)
+		if awaitEnds(t, []*testFrame{f}); f.refused.Load() > 0 {
+			t.Error("it was given up")
+		}
+	})
+	t.Run("other frames are lost too", func(t *testing.T) {
+		t.Parallel()
+		var p *Pusher
+		var tries int
+		ready, seen := make(chan struct{}), map[uint16]bool{}
+		p = startLossyServer(t, func(d Datagram) bool {
+			if <-ready; hasUnlucky(d) {
+				tries++
+				p.Push(7, frameAt(uint32(tries), `"chan":1`))
+				return tries > 2*giveUpAfter
+			}
+			again := seen[d.Token]
+			seen[d.Token] = true
+			return again || !strings.Contains(string(d.JSON), "rxpk")
+		})
+		close(ready)
+		f := frameAt(1000, `"chan":1`)
+		p.Push(7, f)
+		if awaitEnds(t, []*testFrame{f}); f.refused.Load() > 0 {
+			t.Error("it was given up")
+		}
+	})
 }

@@ -23,7 +23,7 @@ const (
 
 // window says how many datagrams may be unanswered: those that fill the path at the best rate that the server has lately
 // shown, and those that may wait in its buffer. It never looks for the limit by causing loss, since
-// a lost frame is overtaken by its meter's next, and the server then drops it. It has no clock of its own.
+// a full buffer also loses joins, which nobody sends again. It has no clock of its own.
 type window struct {
 	mayWiden bool // or else it measures nothing, and stays at leastWindow
 
