@@ -27,7 +27,7 @@ func (fs *forwarders) start(ctx context.Context, c *cli, cluster *localcluster.C
 	}
 	start := func(share int, ready string, flags ...string) error {
 		p := &localcluster.Process{
-			Argv: append([]string{c.Binary, "forward", "network-server", server, "--large-buffer", "--credential", file, fmt.Sprintf("--share=%d/%d", share, c.Shares)}, flags...),
+			Argv: append([]string{c.Binary, "forward", "network-server", server, "--large-buffer", "--gateway-rate=10000", "--settle-late", "--credential", file, fmt.Sprintf("--share=%d/%d", share, c.Shares)}, flags...),
 			Log:  fmt.Sprint(file, len(*fs), ".log"),
 		}
 		*fs = append(*fs, p)

@@ -90,11 +90,25 @@ type subscriptionFlags struct {
 type forwardNetworkServerCmd struct {
 	subscriptionFlags
 	Address     string `arg:"" help:"HOST:PORT, as the stations' agents have it."`
-	LargeBuffer bool   `help:"The server's socket has a buffer of 4 MB, so more than 64 datagrams may be on their way. With a smaller one, this loses readings."`
+	LargeBuffer bool   `help:"The server's socket has a buffer of 4 MB, so more than 64 datagrams may be on their way. With a smaller one, this overflows it."`
+	GatewayRate uint32 `default:"100" placeholder:"N" help:"The most frames to send a second in one gateway's name. The Things Stack drops what it cannot take, so raise it only for another server. Default: ${default}."`
+	SettleLate  bool   `help:"Count a late or replayed reading as delivered once the server acknowledges it, though the server may have dropped it. Give this only if another target is your record."`
+}
+
+// config divides a gateway's rate among the shares. A replay runs beside them, and takes a quarter as much.
+func (c *forwardNetworkServerCmd) config(log *slog.Logger) netserver.Config {
+	perSecond := float64(c.GatewayRate) / float64(max(1, c.Share.Count))
+	if c.Replay {
+		perSecond /= 4
+	}
+	return netserver.Config{Address: c.Address, LargeBuffer: c.LargeBuffer, GatewayRate: perSecond, SettleLate: c.SettleLate, Log: log}
 }
 
 func (c *forwardNetworkServerCmd) Run(ctx context.Context) error {
-	server, err := netserver.New(c.Address, c.LargeBuffer, slog.Default())
+	if c.GatewayRate == 0 {
+		return errors.New("--gateway-rate must be at least 1")
+	}
+	server, err := netserver.New(c.config(slog.Default()))
 	if err != nil {
 		return err
 	}
@@ -105,7 +119,7 @@ func (c *forwardNetworkServerCmd) Run(ctx context.Context) error {
 		}
 		server.Close()
 		return forward.TakeTurns(ctx, from, func() (forward.Job, error) {
-			server, err := netserver.New(c.Address, c.LargeBuffer, from.Log)
+			server, err := netserver.New(c.config(from.Log))
 			return forward.Job{Run: server.Run, Reach: func(ctx context.Context) error { return server.Reach(ctx, from) }, Close: server.Close}, err
 		})
 	})

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
@@ -33,7 +35,7 @@ func TestOneIgnoredGatewayHoldsUpNoOther(t *testing.T) {
 	const rate, stations = 1000, 11
 	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
 	server.Ignore(1)
-	forwarder := c.forward("network-server", server.Address())
+	forwarder := c.forward("network-server", server.Address(), "--settle-late", "--gateway-rate", "10000")
 	stop := c.load(1, rate) // so that one shard takes far more than it may send ahead
 	await.Until(t, "the others' frames", func() bool { return framesAt(server) > 2*api.SubscriptionAhead })
 	sent := stop()
@@ -61,7 +63,7 @@ func TestAnIgnoredGatewaysReadingsOutliveTheForwarder(t *testing.T) {
 	t.Parallel()
 	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
 	server.Ignore(1)
-	forwarder := c.forward("network-server", server.Address())
+	forwarder := c.forward("network-server", server.Address(), "--settle-late")
 	stop := c.load(100, 100)
 	await.Until(t, "the other gateway's frames", func() bool { return framesAt(server) > 20 })
 	sent := stop()
@@ -71,9 +73,13 @@ func TestAnIgnoredGatewaysReadingsOutliveTheForwarder(t *testing.T) {
 		t.Errorf("%d of %d readings are in doubt", doubtful, sent)
 	}
 	server.Ignore()
-	run(t, c.forwardArgs("network-server", server.Address(), "--replay")...)
-	if framesAt(server) != sent || len(c.inDoubt("network-server")) > 0 {
-		t.Errorf("the server has %d of %d", framesAt(server), sent)
+	said := run(t, c.forwardArgs("network-server", server.Address(), "--replay")...)
+	if doubtful := len(c.inDoubt("network-server")); framesAt(server) != sent || doubtful != sent-sent/2 || !strings.Contains(said, "consumers replay ops/network-server --settle") {
+		t.Errorf("the server has %d of %d, and %d are in doubt after a replay that said %s", framesAt(server), sent, doubtful, said)
+	}
+	run(t, c.forwardArgs("network-server", server.Address(), "--replay", "--settle-late")...)
+	if left := len(c.inDoubt("network-server")); left > 0 {
+		t.Errorf("%d stay in doubt", left)
 	}
 }
 
@@ -138,7 +144,7 @@ func TestAReplayKeepsToItsShare(t *testing.T) {
 		_ = c.admin.NewSubscription(consumerName+"/network-server", client.SubscribeOptions{ManualConfirm: true}).Run(ctx, func(*api.ReadingBatch) error { return nil })
 		return len(c.inDoubt("network-server")) == sent
 	})
-	run(t, c.forwardArgs("network-server", server.Address(), "--replay", "--share", "1/2")...)
+	run(t, c.forwardArgs("network-server", server.Address(), "--replay", "--settle-late", "--share", "1/2")...)
 	left := c.consumer("network-server").InDoubt
 	if slices.ContainsFunc(left, func(s *api.Span) bool { return s.Shard%2 == 0 }) || len(left) == 0 || framesAt(server) != sent-len(c.inDoubt("network-server")) {
 		t.Errorf("the server has %d of %d, and in doubt are %v", framesAt(server), sent, left)
@@ -173,5 +179,26 @@ func TestAReplacedHolderSettlesWhatItConfirmsUnlessItKeepsDoubts(t *testing.T) {
 		if err := first.Abandon(t.Context(), nil); !errors.Is(err, client.ErrFenced) || len(c.inDoubt(name)) != want {
 			t.Errorf("a holder that %s leaves %d in doubt: %v", name, len(c.inDoubt(name)), err)
 		}
+	}
+}
+
+func TestABacklogReachesTheServerAndStaysInDoubtUntilItIsSettled(t *testing.T) {
+	t.Parallel()
+	const meters, name = 300, consumerName + "/network-server"
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	c.register(meters)
+	probes := must(localcluster.FreeAddress())
+	c.forward("network-server", server.Address(), "--http", probes)
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
+	defer station.Close()
+	for meter := range uint32(meters) {
+		check(station.Offer(&api.Report{Id: uint64(meter), Frame: onAir(meter, 1), FrequencyHz: 868_100_000, DataRate: 7, Tmst: meter}, time.Now().Add(-time.Hour)))
+	}
+	await.Until(t, "all to be sent, and in doubt", func() bool {
+		return framesAt(server) == meters && c.unconfirmed("network-server") == 0 && len(c.inDoubt("network-server")) == meters
+	})
+	awaitPage(t, probes, "/metrics", fmt.Sprintf("reweave_forward_readings_total{consumer=%q} %d\n", name, meters)) // or a standby would take it for stalled
+	if saved := strings.Count(c.reweave("consumers", "replay", name, "--settle"), `"dev_eui"`); saved != meters || len(c.inDoubt("network-server")) > 0 {
+		t.Errorf("%d readings were saved, and %d stay in doubt", saved, len(c.inDoubt("network-server")))
 	}
 }

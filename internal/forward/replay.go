@@ -35,21 +35,39 @@ func (s *Subscriber) replay(ctx context.Context, doubts []*api.Span) error {
 		return err
 	}
 	defer conn.Close()
-	read, settled, err := s.sendAgain(ctx, conn, doubts)
+	outcome, err := s.sendAgain(ctx, conn, doubts)
 	if err != nil {
 		return err
 	}
 	if err := s.audit(conn); err != nil {
 		return err
 	}
-	s.Log.Info("replayed", "consumer", s.Name, "readings", settled)
-	if left := read - settled; left > 0 {
-		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
+	s.Log.Info("replayed", "consumer", s.Name, "readings", outcome.settled+outcome.handedOver)
+	if outcome.handedOver > 0 {
+		s.Log.Warn("the target acknowledged these readings, but may have dropped them as old, so they stay in doubt. To save and settle them, run `reweave consumers replay "+s.Name+" --settle >FILE`",
+			"readings", outcome.handedOver)
+	}
+	if outcome.untaken > 0 {
+		return fmt.Errorf("the target did not take %d readings, which stay in doubt", outcome.untaken)
 	}
 	return nil
 }
 
-func (s *Subscriber) sendAgain(ctx context.Context, conn Conn, doubts []*api.Span) (read, settled int64, _ error) {
+// replayed counts readings by what became of them.
+type replayed struct{ settled, handedOver, untaken int64 }
+
+func (r *replayed) add(p *Item) {
+	switch {
+	case p.Fate() == Delivered:
+		r.settled++
+	case p.handed.Load():
+		r.handedOver++
+	default:
+		r.untaken++
+	}
+}
+
+func (s *Subscriber) sendAgain(ctx context.Context, conn Conn, doubts []*api.Span) (outcome replayed, _ error) {
 	for _, span := range doubts {
 		askedAt := time.Now() // a batch may have lain in the stream's buffers since then
 		err := s.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
@@ -72,18 +90,16 @@ func (s *Subscriber) sendAgain(ctx context.Context, conn Conn, doubts []*api.Spa
 			}
 			for _, p := range items {
 				if !span.Sparse || p.Reading.InDoubt { // or else it only holds a place
-					if read++; p.Fate() == Delivered {
-						settled++
-					}
+					outcome.add(p)
 				}
 			}
 			return errors.Join(err, s.settle(ctx, spans))
 		})
 		if err != nil {
-			return read, settled, fmt.Errorf("replaying shard %d: %w", span.Shard, err)
+			return outcome, fmt.Errorf("replaying shard %d: %w", span.Shard, err)
 		}
 	}
-	return read, settled, nil
+	return outcome, nil
 }
 
 // repeatDoubts comes before a group's own readings, which are later, so that each meter's order holds.
@@ -100,7 +116,7 @@ func (s *Subscriber) repeatDoubts(ctx context.Context, group []*api.ReadingBatch
 		if begun && last != b.History || slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt) {
 			s.withheld.upTo[b.Shard] = b.NextOffset
 		}
-		if _, _, err := s.sendAgain(ctx, s.conn, b.InDoubt); err != nil {
+		if _, err := s.sendAgain(ctx, s.conn, b.InDoubt); err != nil {
 			return err
 		}
 	}
@@ -127,7 +143,7 @@ func (s *Subscriber) repeatWithheld(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return nil //nolint:nilerr // the live readings need not wait, and it asks again
 	}
-	if _, _, err := s.sendAgain(ctx, s.conn, consumer.InDoubt); err != nil {
+	if _, err := s.sendAgain(ctx, s.conn, consumer.InDoubt); err != nil {
 		return err
 	}
 	for shard, confirmed := range cursorsOf(consumer) {

@@ -143,7 +143,7 @@ func TestNoAcknowledgedReadingIsLostWithEveryDisk(t *testing.T) {
 	c.register(a.meters)
 	table, topicsForwarder, brokersForwarder := c.forward(toTable...), c.forward(toTopic...), c.forward(toBroker...)
 	wary, tolerant, server := startReceiver(t), startReceiver(t), semtechtest.NewNetworkServer(t)
-	toWary, toServer := []string{"http", wary.URL}, []string{"network-server", server.Address()}
+	toWary, toServer := []string{"http", wary.URL}, []string{"network-server", server.Address(), "--settle-late", "--gateway-rate", "10000"}
 	for _, throughout := range [][]string{toWary, toServer, {"http", tolerant.URL, "--discards-repeats", "--name", consumerName + "/tolerant"}} {
 		c.forward(throughout...)
 	}

@@ -91,7 +91,7 @@ func BenchmarkTools(b *testing.B) {
 	backlog("mqtt", mqtt.url(), "--allow-unsubscribed", "--rate", "1000000")
 	backlog("http", startReceiver(b).URL)
 	server := semtechtest.NewNetworkServer(b)
-	backlog("network-server", server.Address())
+	backlog("network-server", server.Address(), "--settle-late", "--gateway-rate", "1000000")
 	server.TakeUplinks()
 	command("meters erase", "meters", "erase", externalID(meters-1), "--yes")
 

@@ -72,7 +72,7 @@ func BenchmarkNetworkServer(b *testing.B) {
 	c, server := startCluster(b), semtechtest.NewNetworkServer(b)
 	c.otherCopies = 2
 	distinct := map[uint32]int{} // the load numbers its readings in tmst
-	keepUp(b, c, c.forward("network-server", server.Address()), "network-server", func() int {
+	keepUp(b, c, c.forward("network-server", server.Address(), "--gateway-rate", "1000000"), "network-server", func() int {
 		for _, u := range server.TakeUplinks() {
 			distinct[u.Tmst]++
 		}

@@ -43,7 +43,7 @@ func TestAnOldReadingGoesByACopyFromAStationsBacklog(t *testing.T) {
 	c.reweave("cluster", "split", strconv.Itoa(int(shard)))
 	hear(sound, then, 2, 1)
 
-	c.forward("network-server", server.Address())
+	c.forward("network-server", server.Address(), "--settle-late")
 	await.Until(t, "all but the reading that no other gateway heard", func() bool {
 		return framesAt(server) == 2+newer && c.unconfirmed("network-server") == 0 && len(c.inDoubt("network-server")) == 1
 	})

@@ -41,6 +41,7 @@ type Item struct {
 	Replay  bool   // it was in doubt, and the target may have it already
 	fate    atomic.Int32
 	left    atomic.Bool // it has been Sent, whereas one that the target does not need is Delivered at once
+	handed  atomic.Bool // see NoteHandedOver
 	readAt  time.Time   // or earlier
 	from    *Subscriber
 }
@@ -57,6 +58,13 @@ func (p *Item) SetFate(f Fate) {
 		p.left.Store(true)
 	}
 	p.fate.Store(int32(f))
+}
+
+// NoteHandedOver comes before an item is made Unsure because the target's answer does not show that it was used. To send it again would show no more.
+func (p *Item) NoteHandedOver() {
+	if p.handed.Store(true); p.from != nil {
+		p.from.Counts.forwarded.Add(1)
+	}
 }
 
 // Fate is what is known of an item.

@@ -3,6 +3,7 @@ package netserver
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -128,6 +129,7 @@ func (s *Server) begin(ctx context.Context, from forward.Source) error {
 		return err
 	}
 	owed, err := from.Client.InShare(ctx, from.Share, consumer.Unconfirmed)
+	from.Log = slog.New(slog.DiscardHandler) // a replay speaks of the list of doubts, which never had these
 	for _, span := range owed {
 		if missed := (&api.Span{Shard: span.Shard, From: ends[span.Shard], To: span.From}); missed.From < missed.To {
 			if err := (&forward.Subscriber{Source: from, Target: lent{s}}).ReplaySpans(ctx, []*api.Span{missed}); err != nil {

@@ -2,7 +2,6 @@ package netserver
 
 import (
 	"context"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -51,7 +50,7 @@ func TestAFirstStartNeedsAnAnswerForSomeGateway(t *testing.T) {
 func TestConnectFailsWhereNothingListens(t *testing.T) {
 	closed := semtechtest.Listen(t)
 	closed.Close()
-	s, err := New(closed.LocalAddr().String(), false, slog.New(slog.DiscardHandler))
+	s, err := New(configFor(closed.LocalAddr().String()))
 	if err != nil {
 		t.Fatal(err)
 	}

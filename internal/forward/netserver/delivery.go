@@ -11,12 +11,12 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech"
 )
 
-// maxSetAside readings wait in memory for gateways that the server ignores.
+// maxSetAside readings wait in memory for their turns, and for gateways that the server ignores.
 // Any more are left in doubt.
 const maxSetAside = 1 << 17
 
 // delivery follows one transmission's copies through the pusher. One
-// acknowledged copy delivers the reading.
+// acknowledged copy ends it.
 type delivery struct {
 	server    *Server
 	firstSent time.Time // the pusher's goroutine owns it
@@ -34,8 +34,11 @@ type delivery struct {
 	late      []heard   // copies that came after it was sent, and go only if the others are not likely to be taken
 	readAt    time.Time // when the reading last came from the cluster
 	rereading bool
-	passedBy  uint32 // the highest counter that has gone to the server while it stood in line
-	withheld  bool   // from the pusher, until its shard can be asked about erasures
+	passedBy  uint32    // the highest counter that has gone to the server while it stood in line
+	withheld  bool      // from the pusher, until its shard can be asked about erasures
+	resting   bool      // from the pusher, until the server has handled its meter's last frame
+	cameLate  bool      // and it is counted among its gateway's
+	turnAt    time.Time // at the earliest
 }
 
 // outbound is one copy, and a semtech.Outbound.
@@ -62,7 +65,7 @@ func (s *Server) push(next dispatch, now time.Time) {
 	}
 	d := next.delivery
 	if next.item != nil {
-		d.adopt(next.item, next.gathered, now)
+		d.adopt(next, now)
 	}
 	for i, c := range next.copies {
 		rxpk := rxpks[i]
@@ -73,40 +76,46 @@ func (s *Server) push(next dispatch, now time.Time) {
 }
 
 // adopt makes a delivery a reading's. If the reading was held up, its frame may have gone already, as a retransmission.
-func (d *delivery) adopt(item *forward.Item, gathered bool, now time.Time) {
-	fate, lapsed := d.item.Fate(), !now.Before(d.expires)
+func (d *delivery) adopt(next dispatch, now time.Time) {
+	item, fate, lapsed := next.item, d.item.Fate(), !now.Before(d.expires)
 	d.item, d.expires, d.readAt = item, time.Time{}, item.ReadAt(now)
-	if gathered {
+	if next.gathered {
 		d.searched = ownShard
 	}
 	d.server.undelivered[uplinkOf(item.Reading)] = d
 	d.server.lines.join(d)
+	waitsLong := d.enqueue(next.cameLate, now)
 	d.setFate(fate)
 	switch _, waiting := d.server.withheld[item.Shard]; {
 	case fate == forward.Delivered:
-		d.server.sidings.pass(uplinkOf(item.Reading))
+		d.pass(now)
 	case waiting:
 		d.withhold()
-	case d.ahead != nil && d.ahead.item.Fate() == forward.SetAside:
+	case waitsLong || d.ahead != nil && d.ahead.item.Fate() == forward.SetAside:
 		d.release()
 		if d.setAsideInLine(); d.server.setAside > maxSetAside {
 			d.setFate(forward.Unsure)
 		}
-	case d.ahead != nil || lapsed:
+	case d.ahead != nil || lapsed || len(d.copies) == 0:
 		d.release()
-	case len(d.copies) > 0:
+	default:
 		d.review()
 	}
 }
 
-// noteLate gives each undelivered reading its copies among some verdicts.
+// noteLate gives each undelivered reading its copies among some verdicts. They also tell of agents' frames that the readings have yet to reach.
 func (s *Server) noteLate(verdicts []*api.Verdict) {
 	s.flushing.Lock() // so that no reading is between the gatherer and its delivery
 	defer s.flushing.Unlock()
 	s.fates.Lock()
 	defer s.fates.Unlock()
+	now := time.Now()
 	for _, v := range verdicts {
-		if d := s.undelivered[uplink{meter{v.DevEui, v.Session}, v.Fcnt}]; d != nil && len(d.late) < maxCopies && isSpareCopy(v) {
+		u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
+		if v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && passedStraight(v.Report) {
+			s.passages.note(u, v.TimeUnixMs, now)
+		}
+		if d := s.undelivered[u]; d != nil && len(d.late) < maxCopies && isSpareCopy(v) {
 			d.late = append(d.late, heardBy(v.Station, v.Report, v.TimeUnixMs))
 			d.review()
 		}
@@ -128,18 +137,45 @@ func (d *delivery) goesBy(gateway uint64) bool {
 
 func (d *delivery) pushCopy(gateway uint64, rxpk string) {
 	f := &outbound{delivery: d, gateway: gateway, rxpk: rxpk}
-	if d.copies = append(d.copies, f); !d.waits() {
-		d.tried, d.hopeful = d.tried+1, d.hopeful+1
+	if d.copies = append(d.copies, f); d.waits() || d.item.Fate() == forward.Unsure {
+		return
+	}
+	if d.tried, d.hopeful = d.tried+1, d.hopeful+1; d.cameLate {
+		d.server.pusher.PushBacklog(gateway, f)
+	} else {
 		d.server.pusher.Push(gateway, f)
 	}
 }
 
+// rest keeps a reading whose turn has come from the pusher, until its meter's last frame has had its time.
+func (d *delivery) rest() {
+	s := d.server
+	if wait := time.Until(s.passages.restsUntil(d.item.Reading)); wait > 0 && !d.waits() {
+		d.resting = true
+		time.AfterFunc(wait, func() {
+			s.fates.Lock()
+			defer s.fates.Unlock()
+			if d.resting = false; !d.withheld && d.item.Fate() != forward.Delivered {
+				d.release()
+			}
+		})
+	}
+}
+
+// pass notes that the server has had a reading.
+func (d *delivery) pass(now time.Time) {
+	r := d.item.Reading
+	d.server.sidings.pass(uplinkOf(r))
+	d.server.passages.note(uplinkOf(r), r.TimeUnixMs, now)
+}
+
 // waits reports whether its copies are kept from the pusher.
-func (d *delivery) waits() bool { return d.withheld || d.ahead != nil }
+func (d *delivery) waits() bool { return d.withheld || d.resting || d.ahead != nil }
 
 // makeWay lets its meter's next reading go.
 func (d *delivery) makeWay() {
-	if next := d.server.lines.leave(d); next != nil && !next.withheld {
+	next := d.server.lines.leave(d)
+	if d.dequeue(); next != nil && !next.withheld {
 		next.release()
 	}
 }
@@ -223,14 +259,19 @@ func (f *outbound) Sent(now time.Time) {
 func (f *outbound) Acked() {
 	f.server.fates.Lock()
 	defer f.server.fates.Unlock()
-	switch {
+	switch now := time.Now(); {
 	case f.item.Fate() == forward.Unsure: // and its meter's next reading has had its turn
 	case f.item.Reading == nil || f.item.Fate() == forward.Delivered:
 		f.setFate(forward.Delivered)
-	case f.isOvertaken(): // a server also acknowledges what it drops
+	case f.mayBeDropped(now):
+		f.server.lateNote.Do(func() {
+			f.server.log.Warn("the network server has acknowledged late readings. It drops any that follow their meter's next frame, so they stay in doubt until you settle them")
+		})
+		f.pass(now)
+		f.item.NoteHandedOver()
 		f.setFate(forward.Unsure)
 	default:
-		f.server.sidings.pass(uplinkOf(f.item.Reading))
+		f.pass(now)
 		f.setFate(forward.Delivered)
 	}
 }

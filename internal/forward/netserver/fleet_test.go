@@ -3,7 +3,6 @@ package netserver
 import (
 	"bytes"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -34,7 +33,9 @@ func BenchmarkFleet(b *testing.B) {
 func forwardFleet(b *testing.B, rate int, roundTrip time.Duration) {
 	const length = 8 * time.Second
 	conn, began := semtechtest.Listen(b), time.Now()
-	s, err := New(conn.LocalAddr().String(), true, slog.New(slog.DiscardHandler))
+	config := configFor(conn.LocalAddr().String())
+	config.LargeBuffer = true
+	s, err := New(config)
 	if err != nil {
 		b.Fatal(err)
 	}

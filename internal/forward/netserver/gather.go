@@ -33,6 +33,7 @@ type dispatch struct {
 	item *forward.Item
 	// gathered means that the audit feed was being read when the item's copies came.
 	gathered bool
+	cameLate bool // the item is of a station's backlog
 }
 
 // gathering is what has come of one frame, from both feeds.
@@ -48,6 +49,7 @@ type gathering struct {
 	sorted     int // so many of the copies have been told from retransmissions
 
 	item      *forward.Item // until it is dispatched
+	cameLate  bool
 	waitUntil time.Time
 	latest    *transmission
 }
@@ -73,10 +75,11 @@ type gatherer struct {
 	caughtUp map[uint32]bool
 	// followedSince has the time of each shard's first verdict.
 	followedSince map[uint32]time.Time
+	arrivals      arrivals
 }
 
 func newGatherer() *gatherer {
-	return &gatherer{open: map[uplink]*gathering{}, unsent: map[uint64]*gathering{}, caughtUp: map[uint32]bool{}, followedSince: map[uint32]time.Time{}}
+	return &gatherer{open: map[uplink]*gathering{}, unsent: map[uint64]*gathering{}, caughtUp: map[uint32]bool{}, followedSince: map[uint32]time.Time{}, arrivals: arrivals{}}
 }
 
 // change returns a frame's gathering, which the next call of due looks at.
@@ -124,8 +127,8 @@ func (t *gatherer) addReading(p *forward.Item, now time.Time) {
 	if earlier := t.unsent[r.DevEui]; earlier != nil {
 		t.dispatchReading(earlier, now)
 	}
-	if p.Replay || isStale(r.TimeUnixMs, now) { // no other copy will come
-		t.dispatchReading(&gathering{uplink: uplinkOf(r), item: p, phyPayload: r.PhyPayload}, now)
+	if cameLate := t.arrivals.cameLate(p, t.caughtUp[p.Shard], now); p.Replay || isStale(r.TimeUnixMs, now) { // no other copy will come
+		t.dispatchReading(&gathering{uplink: uplinkOf(r), item: p, cameLate: cameLate, phyPayload: r.PhyPayload}, now)
 		return
 	}
 	g := t.change(uplinkOf(r), p.Shard, now)
@@ -177,7 +180,7 @@ func (t *gatherer) advance(g *gathering, now time.Time) bool {
 func (t *gatherer) dispatchReading(g *gathering, now time.Time) {
 	r, live := g.item.Reading, t.open[g.uplink] == g
 	since, followed := t.followedSince[g.shard]
-	next := dispatch{item: g.item, gathered: len(g.copies) > 0 || live && r.Recovered && followed && since.UnixMilli() < r.TimeUnixMs}
+	next := dispatch{item: g.item, cameLate: g.cameLate, gathered: len(g.copies) > 0 || live && r.Recovered && followed && since.UnixMilli() < r.TimeUnixMs}
 	// A reading may be rebuilt from several transmissions, on any channels. Only its last copy is sure
 	// to be of the one that can still be answered, and only that station's counter can date any others.
 	last := r.Receptions[len(r.Receptions)-1]

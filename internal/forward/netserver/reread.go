@@ -124,6 +124,7 @@ func (d *delivery) trust() { d.readAt, d.rereading = time.Now(), false }
 func (d *delivery) release() {
 	recalled := d.copies
 	d.withheld, d.copies, d.tried, d.hopeful, d.ignored = false, nil, 0, 0, 0
+	d.rest()
 	for _, f := range recalled {
 		f.recalled.Store(true)
 		d.pushCopy(f.gateway, f.rxpk)

@@ -38,9 +38,10 @@ type Server struct {
 	log                                  *slog.Logger
 	staleNote, downNote, ignoredNote     rate.Sometimes
 	refusedNote, delayedNote, searchNote rate.Sometimes
-	rereadNote                           rate.Sometimes
+	rereadNote, lateNote                 rate.Sometimes
 	rereaders                            chan struct{} // holds one for each that is at work
 	firstAnswer                          sync.Once
+	settlesLate                          bool
 	alive                                context.Context
 	stop                                 context.CancelFunc
 
@@ -48,6 +49,9 @@ type Server struct {
 	undelivered map[uplink]*delivery
 	lines       lines
 	sidings     sidings
+	passages    passages
+	longLines   map[meter]bool       // which are set aside
+	cameLate    map[uint64]int       // undelivered readings of each gateway's backlog
 	setAside    int                  // readings
 	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
 	aged        *errands             // nil if there is no feed to read again
@@ -60,17 +64,29 @@ type Server struct {
 	flushing sync.Mutex // keeps transmissions in order
 }
 
-// New returns a target at host:port. Close it after use.
-// For largeBuffer, see semtech.PusherConfig.
-func New(address string, largeBuffer bool, log *slog.Logger) (*Server, error) {
-	if err := semtech.CheckAddress(address); err != nil {
+// Config says where the server is, and what it can take.
+type Config struct {
+	Address string // host:port
+	// For these two, see semtech.PusherConfig. The rate is this process's alone.
+	LargeBuffer bool
+	GatewayRate float64
+	// SettleLate counts a late reading as delivered once it is acknowledged, though the server may have dropped it.
+	SettleLate bool
+	Log        *slog.Logger
+}
+
+// New returns a target. Close it after use.
+func New(config Config) (*Server, error) {
+	if err := semtech.CheckAddress(config.Address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
-	s := &Server{log: log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, sidings: sidings{}, withheld: map[uint32][]*delivery{},
-		pusher: semtech.NewPusher(semtech.PusherConfig{Address: address, LargeBuffer: largeBuffer, GatewayRate: 1e6, ResendAfter: resendAfter, ProbeAs: probeGateway, Log: log})}
+	s := &Server{log: config.Log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, sidings: sidings{}, withheld: map[uint32][]*delivery{},
+		pusher: semtech.NewPusher(semtech.PusherConfig{Address: config.Address, LargeBuffer: config.LargeBuffer, GatewayRate: config.GatewayRate,
+			ResendAfter: resendAfter, ProbeAs: probeGateway, Log: config.Log})}
+	s.settlesLate, s.passages.keepFor, s.longLines, s.cameLate = config.SettleLate, staleAfter, map[meter]bool{}, map[uint64]int{}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
-	s.rereadNote.Interval, s.rereaders = time.Minute, make(chan struct{}, maxRereaders)
+	s.rereadNote.Interval, s.lateNote.Interval, s.rereaders = time.Minute, time.Minute, make(chan struct{}, maxRereaders)
 	s.alive, s.stop = context.WithCancel(context.Background())
 	go func() {
 		for ticks := time.Tick(flushEvery); s.alive.Err() == nil; <-ticks {
@@ -181,7 +197,7 @@ func (s *Server) Busy() bool {
 // Send implements forward.Conn, and returns at once. A frame whose PUSH_ACK was
 // lost is sent again, and the server knows it by its counter.
 func (s *Server) Send(_ context.Context, items []*forward.Item) error {
-	var straight []uplink
+	var straight []*api.Reading
 	defer func() {
 		s.flush()
 		s.noteStraight(straight)
@@ -193,7 +209,7 @@ func (s *Server) Send(_ context.Context, items []*forward.Item) error {
 		heard := p.Reading.Receptions
 		switch {
 		case slices.ContainsFunc(heard, func(r *api.Reception) bool { return passedStraight(r.Report) }):
-			straight = append(straight, uplinkOf(p.Reading))
+			straight = append(straight, p.Reading)
 			p.SetFate(forward.Delivered)
 		case len(heard) == 0:
 			p.SetFate(forward.Delivered)
@@ -205,12 +221,14 @@ func (s *Server) Send(_ context.Context, items []*forward.Item) error {
 }
 
 // noteStraight takes frames that agents have given to the server, ahead of any readings that wait here.
-func (s *Server) noteStraight(frames []uplink) {
+func (s *Server) noteStraight(frames []*api.Reading) {
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	for _, u := range frames {
-		s.lines.pass(u)
-		s.sidings.pass(u)
+	now := time.Now()
+	for _, r := range frames {
+		s.lines.pass(uplinkOf(r))
+		s.sidings.pass(uplinkOf(r))
+		s.passages.note(uplinkOf(r), r.TimeUnixMs, now)
 	}
 }
 

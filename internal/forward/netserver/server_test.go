@@ -21,9 +21,18 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
-func start(t *testing.T) (*Server, *semtechtest.NetworkServer) {
+// configFor is for a server that takes frames at any rate, and whose answers are believed however late.
+func configFor(address string) Config {
+	return Config{Address: address, GatewayRate: 100_000, SettleLate: true, Log: slog.New(slog.DiscardHandler)}
+}
+
+func start(t *testing.T, changes ...func(*Config)) (*Server, *semtechtest.NetworkServer) {
 	mock := semtechtest.NewNetworkServer(t)
-	s, err := New(mock.Address(), false, slog.New(slog.DiscardHandler))
+	config := configFor(mock.Address())
+	for _, change := range changes {
+		change(&config)
+	}
+	s, err := New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -169,7 +178,7 @@ func TestAFrameWhoseAnswerIsLostArrivesOnce(t *testing.T) {
 			}
 		}
 	}()
-	s, err := New(conn.LocalAddr().String(), false, slog.New(slog.DiscardHandler))
+	s, err := New(configFor(conn.LocalAddr().String()))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,100 @@
+package netserver
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/station/semtech"
+)
+
+func awaitEnd(t *testing.T, p *forward.Item) {
+	t.Helper()
+	await.Until(t, "the server's answer", func() bool { return p.Fate() == forward.Delivered || p.Fate() == forward.Unsure })
+}
+
+// holdUp counts the readings for which their shard waits.
+func holdUp(items []*forward.Item) int {
+	return len(slices.DeleteFunc(slices.Clone(items), func(p *forward.Item) bool { return p.Fate() != forward.Unsent && p.Fate() != forward.Sent }))
+}
+
+// lineOf returns one meter's readings of every quarter of an hour until yesterday.
+func lineOf(eui uint64, readings uint32) (items []*forward.Item) {
+	for fcnt := range readings {
+		p := item(time.Now().Add(-24*time.Hour-time.Duration(readings-fcnt)*15*time.Minute), reception(1, fcnt, 1, 0))
+		p.Reading.DevEui, items = eui, append(items, p)
+	}
+	return items
+}
+
+func TestAStationsBacklogHoldsUpNoLiveReading(t *testing.T) {
+	t.Parallel()
+	const rate, backlog = 10, 10_000
+	s, _ := start(t, func(c *Config) { c.GatewayRate = rate })
+	var old []*forward.Item
+	for n := range uint32(backlog) {
+		old = append(old, oldItem(1, n))
+	}
+	before, after := freshItem(backlog), freshItem(backlog+1)
+	send(t, s, ofSeparateMeters(slices.Concat([]*forward.Item{before}, old, []*forward.Item{after}))...)
+	if waiting := holdUp(old); waiting > 100*rate {
+		t.Errorf("the shard waits for %d readings, at %d a second", waiting, rate)
+	}
+	awaitFate(t, forward.Delivered, after, old[0], old[rate+1])
+}
+
+func TestTheForwardersOwnBacklogIsReadNoFasterThanItIsSent(t *testing.T) {
+	s, mock := start(t, func(c *Config) { c.GatewayRate = 10 })
+	mock.SetDeaf(true)
+	var items []*forward.Item
+	for n := range uint32(1000) {
+		items = append(items, oldItem(1, n))
+	}
+	if send(t, s, ofSeparateMeters(items)...); holdUp(items) != len(items) {
+		t.Errorf("the shard waits for only %d readings", holdUp(items))
+	}
+}
+
+func TestAMetersReadingsLeaveTheServerTimeToHandleEach(t *testing.T) {
+	t.Parallel()
+	s, mock := start(t)
+	items, began := lineOf(1, 6), time.Now()
+	send(t, s, items[:3]...)
+	awaitFate(t, forward.Delivered, items[:3]...)
+	send(t, s, items[3:]...) // which find no line
+	awaitFate(t, forward.Delivered, items...)
+	if took := time.Since(began); took < 5*semtech.MeterSpacing {
+		t.Errorf("they took only %v", took)
+	}
+	wantArrivals(t, mock, 0, 1, 2, 3, 4, 5)
+}
+
+func TestAFewMetersDeepBacklogsDoNotHoldUpTheirShard(t *testing.T) {
+	t.Parallel()
+	const deep = 288
+	s, mock := start(t)
+	mock.SetDeaf(true)
+	for eui := range uint64(maxLongLines + 1) {
+		line := lineOf(eui, deep)
+		send(t, s, line...)
+		if waiting := holdUp(line); eui < maxLongLines && waiting > deep/2 || eui == maxLongLines && waiting < deep {
+			t.Fatalf("the shard waits for %d readings of meter %d", waiting, eui)
+		}
+	}
+}
+
+func TestALineThatWasSetAsideArrivesWhole(t *testing.T) {
+	t.Parallel()
+	s, mock := start(t)
+	line := lineOf(1, 20)
+	send(t, s, line...)
+	awaitFate(t, forward.Delivered, line...)
+	wantArrivals(t, mock, 0, 5, 10, 11, 12, 13, 19)
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	if len(s.longLines)+len(s.cameLate)+s.setAside > 0 {
+		t.Error("answered readings are still counted")
+	}
+}
