@@ -28,7 +28,7 @@ type sink struct {
 var sinks = map[string]func(testing.TB) sink{
 	"network-server": func(t testing.TB) sink {
 		server, frames := semtechtest.NewNetworkServer(t), 0
-		return sink{[]string{"network-server", server.Address()}, func() int { frames += len(server.TakeUplinks()); return frames }}
+		return sink{[]string{"network-server", server.Address(), "--settle-late", "--gateway-rate", "10000"}, func() int { frames += len(server.TakeUplinks()); return frames }}
 	},
 	"mqtt": func(t testing.TB) sink {
 		broker := startMosquitto(t)
