@@ -33,9 +33,10 @@ func (a arrival) size() int64 { return int64(len(a.JSON)) + placeBytes }
 // intake empties a shared agent's port into a queue. A gateway sends nothing twice, and an outage
 // gives all gateways a burst of work at once. So its readers do next to nothing else.
 type intake struct {
-	queue  chan *arrival
-	queued atomic.Int64 // bytes
-	lose   func(datagrams uint64)
+	queue    chan *arrival
+	queued   atomic.Int64 // bytes
+	lose     func(datagrams uint64)
+	overflow *overflow // may be nil
 }
 
 func newIntake(lose func(datagrams uint64)) *intake {
@@ -45,6 +46,9 @@ func newIntake(lose func(datagrams uint64)) *intake {
 // readAll reads each socket, until they are closed or one fails.
 func (in *intake) readAll(sockets port, accept func(semtech.Datagram, netip.AddrPort) *agent, malformed func(error)) error {
 	defer close(in.queue)
+	if in.overflow != nil {
+		defer close(in.overflow.waiting)
+	}
 	var readers errgroup.Group
 	for _, socket := range sockets {
 		readers.Go(func() error {
@@ -81,7 +85,9 @@ func (in *intake) read(socket *receiver, accept func(semtech.Datagram, netip.Add
 
 func (in *intake) put(a *arrival) {
 	if in.queued.Load()+a.size() > mostQueuedBytes {
-		in.lose(1)
+		if !in.overflow.put(a) {
+			in.lose(1)
+		}
 		return
 	}
 	in.queued.Add(a.size())

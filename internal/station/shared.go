@@ -125,12 +125,14 @@ func (s *shared) run(ctx context.Context) error {
 	s.tasks, ctx = errgroup.WithContext(ctx)
 	s.read = list
 	s.follow(ctx, list)
+	s.intake.overflow = newOverflow(filepath.Join(s.SpoolDir, overflowDir), &s.room, s.intake, func(d semtech.Datagram, came time.Time) { s.replay(ctx, d, came) }, s.Log)
 	s.Log.Info("listening for packet forwarders", "address", s.Forwarder.LocalAddr(), "gateways", len(list), "network_server", s.NetworkServer)
 
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(s.intake.serve)
 	}
+	workers.Go(s.intake.overflow.run)
 	workers.Go(func() { // apart from all else, since the disk may hang
 		s.adopt(ctx, s.spooled(s.SpoolDir))
 		each(time.Tick(measureEvery), ctx.Done(), s.divide)
@@ -179,6 +181,15 @@ func (s *shared) adopt(ctx context.Context, gateways []frame.EUI64) {
 		list[eui] = m.from
 	}
 	s.bind(ctx, list)
+}
+
+// replay serves a PUSH_DATA that was accepted earlier, if need be for a gateway that has left the list since.
+func (s *shared) replay(ctx context.Context, d semtech.Datagram, came time.Time) {
+	gateway := frame.EUI64(d.Gateway)
+	if _, known := (*s.members.Load())[gateway]; !known {
+		s.adopt(ctx, []frame.EUI64{gateway})
+	}
+	(*s.members.Load())[gateway].push(d, came)
 }
 
 // accept returns the agent of a datagram's gateway, or nil if the list does not allow it.

@@ -24,6 +24,8 @@ type sharedRoom struct {
 	relays    bool  // so each gateway has a spool for the network server too
 	last      int64
 	dividedAt time.Time
+	// The overflow may take a quarter of the room, as far as that is free. It keeps overflowed up to date.
+	overflowLimit, overflowed atomic.Int64
 
 	mu     sync.Mutex
 	shares []*share // only ever appended to
@@ -80,7 +82,10 @@ func (r *sharedRoom) divide(now time.Time) error {
 		used += s.counts.onDisk()
 	}
 	r.dividedAt = now
-	room, err := r.measure(used, len(shares))
+	overflowed := r.overflowed.Load()
+	room, err := r.measure(used+overflowed, len(shares))
+	r.overflowLimit.Store(min(room/4, overflowed+max(room-used-overflowed, 0)/2))
+	room = max(room-overflowed, 0)
 	if r.relays {
 		apportion(room/4*serverQuarters, shares, func(s *share) (*portion, *outboxCounters) { return &s.server, &s.counts.server })
 		room -= room / 4 * serverQuarters
