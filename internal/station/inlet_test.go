@@ -1,6 +1,7 @@
 package station
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,4 +57,13 @@ func TestAStuckOutboxIsWaitedForOnce(t *testing.T) {
 			t.Errorf("it waited %v, and counts %d as lost", took, lost)
 		}
 	})
+}
+
+func TestAReportThatComesLateDoesNotBlameTheDisk(t *testing.T) {
+	b, late := newBench(t, 1<<20), oneReport(0)
+	late.at = b.now.Add(-time.Minute)
+	b.add(late)
+	if b.step(b.now); strings.Contains(b.log.String(), "disk is stalled") {
+		t.Error(b.log.String())
+	}
 }

@@ -108,6 +108,7 @@ type pending struct {
 	slept    time.Duration // by the gateway, before it was heard
 	place    place
 	answered bool
+	seenAt   time.Time // first in line for the disk, which may be long after it was heard
 	// Backlog is refusedSince the first step after it was refused.
 	refused      bool
 	refusedSince time.Time
@@ -463,7 +464,9 @@ func (o *outbox) redate(jump time.Duration) {
 func (o *outbox) step(now time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.unwritten) > 0 && now.Sub(o.unwritten[0].Heard) > liveFor/2 {
+	if len(o.unwritten) > 0 && o.unwritten[0].seenAt.IsZero() {
+		o.unwritten[0].seenAt = now
+	} else if len(o.unwritten) > 0 && now.Sub(o.unwritten[0].seenAt) > liveFor/2 {
 		o.diskTrouble.log(o.log, slog.LevelWarn, "the spool's disk is stalled; reports wait in memory")
 	}
 	if len(o.unwritten) > maxUnwritten/2 {
