@@ -128,7 +128,7 @@ groups:
         annotations:
           summary: "Joins are not followed: the sync at {{ $labels.instance }} cannot use its {{ $labels.part }}."
       - alert: ReweaveAgentLosingReports
-        expr: increase(reweave_agent_reports_total{to="cluster", outcome="turned_away"}[10m]) > 0
+        expr: increase(reweave_agent_reports_total{outcome="turned_away"}[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The spool at {{ $labels.instance }} is full or failing, and reports are lost."

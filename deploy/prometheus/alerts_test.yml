@@ -129,3 +129,12 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="ReweaveAnswersLate",alertstate="firing"})
         eval_time: 90m
         exp_samples: [{labels: '{instance="slow"}', value: 1}]
+
+  - name: frames that the network server's spool turns away raise an alert too
+    interval: 1m
+    input_series:
+      - {series: 'reweave_agent_reports_total{to="network_server",outcome="turned_away"}', values: 0+1x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ReweaveAgentLosingReports", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -147,8 +147,9 @@ func (s *shared) run(ctx context.Context) error {
 	each(time.Tick(listEvery), ctx.Done(), func() { s.refresh(ctx) })
 	workers.Wait()
 	for _, m := range *s.members.Load() {
-		m.close()
+		workers.Go(m.close) // each may wait for its last answers
 	}
+	workers.Wait()
 	err = s.tasks.Wait()
 	for _, m := range *s.members.Load() {
 		m.relay.wait()

@@ -28,5 +28,15 @@ These runs are as above, but the agent got 1.4 to 1.8 of its 2 cores. The two ve
 
 In the one run at 15,000 the median relay rose from 0.4 to 1.0 ms. The CPU did not change measurably.
 
-**What remains.** An agent that lacks the CPU for longer than its buffers and queue last still loses frames. That loss is counted, and is the known issue `shared-agent-overloaded`.
+**The overflow.** What the queue has no room for now goes to a spool of raw datagrams, and is served at about 2,500 a second once the agent has caught up. Reusing the spool gave it dating, limits and checks with no new encoding.
+Newer frames go first, since serving all in order would lose every join until the disk was empty. One run each, with 500 gateways at 32,000 frames a second on one busy core for 40 s:
+
+| | frames lost, of 1,280,000 | longest relay, s | peak memory, MB |
+|---|---|---|---|
+| Before | 485,437 | 56 | 768 |
+| With the overflow | 85,016 | 386 | 781 |
+
+Where the rest were lost was not traced. The overflow is not synced, and what a reboot leaves in it is counted as lost, since a gateway's spool cannot mark one report's time as a guess. Its tests are in `internal/station/overflow_test.go`.
+
+**What remains.** An agent that cannot even read and store its datagrams in time still loses frames. That loss is counted, and is the known issue `shared-agent-overloaded`.
 Starting the outboxes' disk work at different times was not tried, and might shorten the delays. Writing several reports at once would save only about 3% of the CPU, by a profile.
