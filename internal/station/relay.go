@@ -29,6 +29,7 @@ type relay struct {
 
 	toResend inlet
 	stop     chan struct{}
+	hangUp   context.CancelFunc // the links, which last until close
 	mu       sync.Mutex
 	token    uint16
 	pushes   []push             // oldest first
@@ -47,6 +48,7 @@ func newRelay(ctx context.Context, server semtech.LookUp, local *net.UDPConn, to
 	r := &relay{toResend: toResend, stop: make(chan struct{}), silent: func() {
 		complaint.log(log, slog.LevelWarn, "the network server does not answer, so meters cannot join or be acknowledged")
 	}}
+	ctx, r.hangUp = context.WithCancel(context.WithoutCancel(ctx))
 	// The server's acknowledgements stop here, since the agent has given its own.
 	r.up = semtech.Dial(ctx, server, log, semtech.Listener{Moved: r.unacknowledged, Receive: func(d semtech.Datagram) {
 		r.mu.Lock()
@@ -131,9 +133,15 @@ func (r *relay) expire(patience time.Duration) time.Duration {
 	return min(patience-time.Since(r.pushes[0].at), serverPatience)
 }
 
-// close follows the last push.
+// close follows the last push. It gives the last answers a moment, so that a working server's frames are not spooled and sent twice.
 func (r *relay) close() {
 	if r != nil {
+		for range lastAnswers / tick {
+			if len(r.unacknowledged()) > 0 {
+				time.Sleep(tick)
+			}
+		}
+		r.hangUp()
 		close(r.stop)
 		r.expiry.Wait()
 		r.expire(0)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/station/spool"
 )
 
 // relayTo starts a relay to a name with some addresses, and sends it a keep-alive.
@@ -64,4 +66,17 @@ func TestAJoinDoesNotShareTheFateOfAnOddFrameBesideIt(t *testing.T) {
 	odd.Codr = semtechtest.OddCodingRate
 	r.Push(odd, heardAs(make([]byte, 23), 1))
 	await.Until(t, "the join", func() bool { return len(server.Record().Uplinks) == 1 })
+}
+
+func TestAStopWaitsForTheServersLastAnswers(t *testing.T) {
+	t.Parallel()
+	server := semtechtest.NewNetworkServer(t)
+	server.SetDelay(2 * tick)
+	await.Until(t, "a stop that leaves no file", func() bool { // a busy machine may make the server slower than any wait
+		dir := t.TempDir()
+		r := start(t, Config{SpoolDir: dir, NetworkServer: server.Address()})
+		r.Push(heardAs([]byte{unconfirmedUp, 1}, 1))
+		requireLogged(t, r.stop(), "passed=1 ")
+		return !spool.HasSegments(filepath.Join(dir, serverSpool))
+	})
 }
