@@ -35,6 +35,8 @@ var (
 	ErrFull        = errors.New("too many reports await acknowledgement")
 	ErrDuplicateID = errors.New("a report with this id awaits acknowledgement")
 	ErrClosed      = errors.New("the station is closed")
+	// ErrMalformed is for a report that will never be taken.
+	ErrMalformed = errors.New("the report is malformed")
 )
 
 // StationOptions configures a Station. The zero value is usable.
@@ -183,10 +185,10 @@ func (s *Station) OfferUncertain(report *api.Report, guess time.Time) error {
 
 func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) error {
 	if n := len(report.Frame); n == 0 || n > api.MaxFrameBytes {
-		return fmt.Errorf("a frame has 1 to %d bytes, not %d", api.MaxFrameBytes, n)
+		return fmt.Errorf("%w: a frame has 1 to %d bytes, not %d", ErrMalformed, api.MaxFrameBytes, n)
 	}
 	if n := report.SizeVT(); n > maxReportBytes {
-		return fmt.Errorf("a report has %d bytes, and its radio may have at most %d", n, api.MaxRadioBytes)
+		return fmt.Errorf("%w: it has %d bytes, and its radio may have at most %d", ErrMalformed, n, api.MaxRadioBytes)
 	}
 	now := time.Now()
 	if heard.IsZero() {

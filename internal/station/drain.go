@@ -1,6 +1,7 @@
 package station
 
 import (
+	"errors"
 	"time"
 
 	"fernmoor.example/reweave/client"
@@ -52,10 +53,20 @@ func (o *outbox) offerBacklog() {
 		if e.Uncertain {
 			offer = o.uplink.OfferUncertain
 		}
-		if paced && e.Heard.After(upTo) || offer(e.Report, e.Heard) != nil {
-			break // for now, as when an id from an earlier run is in use
+		if paced && e.Heard.After(upTo) {
+			break
 		}
-		o.backlog[e.Report.Id], o.loaded[0] = &pending{Entry: e, place: withSpool}, spool.Entry{}
+		p := &pending{Entry: e, place: withSpool}
+		if err := offer(e.Report, e.Heard); errors.Is(err, client.ErrMalformed) { // as junk is that has passed a record's check
+			o.countRejected()
+			p.answered, o.sinceLoad.settled = true, true
+			o.finish(p)
+		} else if err != nil {
+			break // for now, as when an id from an earlier run is in use
+		} else {
+			o.backlog[e.Report.Id] = p
+		}
+		o.loaded[0] = spool.Entry{}
 		o.loaded = o.loaded[1:]
 	}
 	o.uplink.SetBacklog(describeBacklog(o.loaded))

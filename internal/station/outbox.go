@@ -259,6 +259,10 @@ func (o *outbox) countLost(reports uint64) {
 		"turned_away", o.counts.turnedAway.Add(reports))
 }
 
+func (o *outbox) countRejected() {
+	o.bad.log(o.log, slog.LevelError, "giving up reports that are rejected as malformed", "rejected", o.counts.rejected.Add(1))
+}
+
 func (o *outbox) complainOfDisk(err error) {
 	if errors.Is(err, spool.ErrFull) {
 		o.diskTrouble.log(o.log, slog.LevelWarn, "the spool is full")
@@ -285,7 +289,7 @@ func (o *outbox) answered(ids []uint64, answer Answer) {
 		case answer == Acked:
 			o.counts.acked.Add(1)
 		default:
-			o.bad.log(o.log, slog.LevelError, "giving up reports that are rejected as malformed", "rejected", o.counts.rejected.Add(1))
+			o.countRejected()
 		}
 		delete(from, id)
 		p.answered, o.sinceLoad.settled = true, true

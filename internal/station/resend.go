@@ -64,7 +64,7 @@ func (r resender) Offer(report *api.Report, _ time.Time) error {
 	}
 	d, err := semtech.Parse(report.Frame)
 	if err != nil {
-		return err
+		return errors.Join(client.ErrMalformed, err)
 	}
 	f := &resent{rxpk: string(d.JSON), answered: func(answer Answer) { r.answered([]uint64{report.Id}, answer) }}
 	if len(r.latest) >= 2*maxBacklog {
