@@ -95,4 +95,4 @@ func (c *conn) deliver(ctx context.Context, batch []*forward.Item) error {
 // Alive never ends, since only a request can tell.
 func (*conn) Alive() context.Context { return context.Background() }
 
-func (c *conn) Close() { c.transport.CloseIdleConnections() }
+func (c *conn) Close() { c.hangUp() }

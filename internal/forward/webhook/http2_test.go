@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -91,5 +93,70 @@ func TestAReceiverBehindALostLinkIsSoonOutOfReach(t *testing.T) {
 	defer cancel()
 	if err := receiver.Reach(ctx); err == nil || ctx.Err() != nil {
 		t.Errorf("it waited as for a slow receiver: %v", err)
+	}
+}
+
+// blackHole is a connection whose writes block, once it is dead.
+type blackHole struct {
+	net.Conn
+	dead    *atomic.Bool
+	blocked chan<- struct{}
+	closed  context.Context
+	close   context.CancelFunc
+}
+
+func (b blackHole) Write(p []byte) (int, error) {
+	if !b.dead.Load() {
+		return b.Conn.Write(p)
+	}
+	select {
+	case b.blocked <- struct{}{}:
+	default:
+	}
+	<-b.closed.Done()
+	return 0, net.ErrClosed
+}
+
+func (b blackHole) Close() error { b.close(); return b.Conn.Close() }
+
+func TestAConnectionThatDiedInAWriteIsNotUsedAgain(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	receiver, err := New(Config{URL: server.URL, Secret: secret, TLS: &tls.Config{RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var dead, mended atomic.Bool
+	blocked, dial := make(chan struct{}, 1), receiver.sockets.dial
+	receiver.sockets.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil || mended.Load() {
+			return conn, err
+		}
+		closed, closeIt := context.WithCancel(t.Context())
+		return blackHole{conn, &dead, blocked, closed, closeIt}, nil
+	}
+	conn, err := receiver.Connect(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	dead.Store(true)
+	sending, giveUp := context.WithCancel(t.Context())
+	go func() { <-blocked; giveUp() }()
+	if conn.Send(sending, readings(1)) == nil {
+		t.Fatal("the reading got through")
+	}
+	conn.Close()
+	mended.Store(true)
+	// As a Retrier does, since the transport may take a moment to notice.
+	for ctx, cancel := context.WithTimeout(t.Context(), reachWithin/2); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := receiver.Connect(ctx); err == nil {
+			cancel()
+			return
+		} else if ctx.Err() != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -47,6 +47,7 @@ type Receiver struct {
 	host      string
 	signer    *standardwebhooks.Webhook
 	transport *http.Transport
+	sockets   *sockets // the transport's
 	limit     atomic.Int32 // on the readings of a batch; it falls when one is too large
 	quietTill atomic.Int64 // Unix nanoseconds, as the receiver has asked
 	// anew makes a connection for each request. On an old one, a lost link would look like a slow receiver.
@@ -73,6 +74,8 @@ func New(config Config) (*Receiver, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.IdleConnTimeout = config.TLS.Clone(), idleFor
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	opened := &sockets{dial: transport.DialContext}
+	transport.DialContext = opened.DialContext
 	// The HTTP/2 that is built into Go 1.26 posts again after a PROTOCOL_ERROR, which does not say that the server did nothing.
 	if err := http2.ConfigureTransport(transport); err != nil { //nolint:staticcheck // its successor is that built-in one
 		return nil, err
@@ -80,7 +83,7 @@ func New(config Config) (*Receiver, error) {
 	anew := http.DefaultTransport.(*http.Transport).Clone()
 	anew.TLSClientConfig, anew.DisableKeepAlives = config.TLS.Clone(), true
 	anew.DialContext, anew.TLSHandshakeTimeout = (&net.Dialer{Timeout: forward.ReachWithin}).DialContext, forward.ReachWithin
-	r := &Receiver{config: config, host: target.Host, signer: signer, transport: transport}
+	r := &Receiver{config: config, host: target.Host, signer: signer, transport: transport, sockets: opened}
 	r.anew = &Receiver{config: config, host: r.host, signer: signer, transport: anew}
 	r.limit.Store(largestBatch)
 	return r, nil
@@ -114,9 +117,16 @@ func (r *Receiver) Connect(ctx context.Context) (forward.Conn, error) {
 		return nil, err
 	}
 	if err := r.postNothing(ctx).err; err != nil {
+		r.hangUp()
 		return nil, err
 	}
 	return &conn{Receiver: r}, nil
+}
+
+// hangUp leaves the next request a new connection.
+func (r *Receiver) hangUp() {
+	r.sockets.closeAll()
+	r.transport.CloseIdleConnections()
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
