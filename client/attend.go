@@ -44,6 +44,8 @@ type conversation struct {
 type Present struct {
 	// Others has a forwarder once for each node that hears it.
 	Others []*api.Forwarder
+	// Nodes is how many answer.
+	Nodes int
 	// Since then, a majority of the nodes has answered without a break. It is zero if none does now.
 	// Any two majorities share a node, so a forwarder that reaches one is among the Others once it has had time to connect.
 	Since time.Time
@@ -70,6 +72,7 @@ func (a *Attendance) Present() (p Present, _ error) {
 			p.Others, starts = append(p.Others, node.others...), append(starts, node.since)
 		}
 	}
+	p.Nodes = len(starts)
 	if slices.SortFunc(starts, time.Time.Compare); len(starts) > len(a.nodes)/2 {
 		p.Since = starts[len(a.nodes)/2]
 	}

@@ -16,6 +16,8 @@ import (
 type Post struct {
 	mu   sync.Mutex
 	said *api.Forwarder // never changed in place
+
+	tenure tenure
 }
 
 // NewPost returns that of a process which has just started.

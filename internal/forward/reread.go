@@ -23,9 +23,9 @@ const (
 )
 
 // IsAged reports whether TrustedFor has passed, even if the machine has slept through it.
-func IsAged(readAt, now time.Time) bool {
-	return max(now.Sub(readAt), now.Round(0).Sub(readAt)) >= TrustedFor
-}
+func IsAged(readAt, now time.Time) bool { return passed(readAt, now) >= TrustedFor }
+
+func passed(at, now time.Time) time.Duration { return max(now.Sub(at), now.Round(0).Sub(at)) }
 
 // stalls dates the readings of one round. If a forwarder was frozen or cut off, what it gets next
 // may have lain in buffers all that time. That is at most what the cluster may send ahead.

@@ -5,6 +5,7 @@ package forward_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -183,6 +184,36 @@ func TestAFrozenForwarderIsSentNothingMore(t *testing.T) {
 	c.awaitAll(to, 300)
 	if doubtful := len(c.inDoubt("network-server")); doubtful > 0 {
 		t.Errorf("%d readings are in doubt", doubtful)
+	}
+}
+
+// The readings in hand are too young for the check of erasures when it wakes.
+func TestAReplacedHTTPForwarderPostsNothingAsItWakes(t *testing.T) {
+	t.Parallel()
+	c, r := startCluster(t), startReceiver(t)
+	old := c.standBy("http", r.URL)
+	c.awaitCrew(1, old)
+	c.register(50)
+	held, release := make(chan struct{}), make(chan struct{})
+	r.trouble.Store(new(func(_ http.ResponseWriter, store func()) { r.trouble.Store(nil); store(); close(held); <-release }))
+	c.sendRound(50, 1) // of which a new connection posts only one
+	<-held
+	await.Until(t, "all to be in hand", func() bool {
+		sent := 0
+		for _, span := range c.consumer("http").Outstanding {
+			sent += int(span.To - span.From)
+		}
+		return sent == 50
+	})
+	check(old.Pause())
+	close(release)
+	c.forward("http", r.URL)
+	await.Until(t, "the takeover", func() bool { return len(c.inDoubt("http")) == 50 })
+	c.awaitUnheard(old)
+	check(old.Resume())
+	awaitLogged(t, old, "another forwarder has taken over")
+	if r.distinct() > 1 {
+		t.Errorf("it posted %d readings as it woke", r.distinct()-1)
 	}
 }
 

@@ -132,6 +132,7 @@ func (t *turn) run(ctx context.Context) error {
 		t.Log.Info("taking over", "consumer", t.Name)
 		t.Post.set(func(f *api.Forwarder) { f.Waiting, f.Challenge, f.Relieves = false, 0, 0 })
 	}
+	t.Post.tenure.begin(time.Now())
 	background.Go(func() { end(t.awaitReplacement(running)) })
 	err := t.job.Run(running, t.Source)
 	if errors.Is(context.Cause(running), client.ErrFenced) && !errors.As(err, new(*DroppedError)) {
@@ -153,7 +154,8 @@ func (t *turn) reach(ctx context.Context) error {
 func (t *turn) awaitReplacement(ctx context.Context) error {
 	stall := newStallWatch(t.Counts)
 	for ticks := time.Tick(reviewEvery); ctx.Err() == nil; <-ticks {
-		_, c, _ := t.review() // the job meets the refusal too
+		askedAt := time.Now()
+		present, c, _ := t.review() // the job meets the refusal too
 		if t.job.OneAtATime && !t.standby && c.followed() {
 			t.standby = true
 			return client.ErrFenced
@@ -161,6 +163,8 @@ func (t *turn) awaitReplacement(ctx context.Context) error {
 			return client.ErrFenced
 		} else if c.relieved() {
 			return errRelieved
+		} else if present.Nodes > 0 {
+			t.Post.tenure.renew(askedAt)
 		}
 		if t.job.SoleLogin != nil && t.job.SoleLogin() != c.self.SoleLogin {
 			t.Post.set(func(f *api.Forwarder) { f.SoleLogin = !f.SoleLogin })

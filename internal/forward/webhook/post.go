@@ -45,6 +45,9 @@ func (r *Receiver) post(ctx context.Context, batch []*forward.Item) answer {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWithin, errors.New("no answer in 2 minutes"))
 	defer cancel()
 	body := &upload{all: r.encode(batch), mayLeave: func() error {
+		if err := forward.AwaitTenure(ctx, batch); err != nil {
+			return err
+		}
 		if err := forward.Recheck(ctx, batch); err != nil || !slices.ContainsFunc(batch, isErased) {
 			return err
 		}
