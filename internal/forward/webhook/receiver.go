@@ -47,7 +47,7 @@ type Receiver struct {
 	host      string
 	signer    *standardwebhooks.Webhook
 	transport *http.Transport
-	sockets   *sockets // the transport's
+	sockets   *sockets     // the transport's
 	limit     atomic.Int32 // on the readings of a batch; it falls when one is too large
 	quietTill atomic.Int64 // Unix nanoseconds, as the receiver has asked
 	// anew makes a connection for each request. On an old one, a lost link would look like a slow receiver.
