@@ -1655,7 +1655,9 @@ type ConsumerRequest struct {
 	Ticket  []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// For Register. A name that is new may be one that a restore or an accepted loss has undone. So without
 	// this, it fails with FAILED_PRECONDITION once it would miss readings that came after such an event.
-	AcceptMissed  bool `protobuf:"varint,80,opt,name=accept_missed,json=acceptMissed,proto3" json:"accept_missed,omitempty"`
+	AcceptMissed bool `protobuf:"varint,80,opt,name=accept_missed,json=acceptMissed,proto3" json:"accept_missed,omitempty"`
+	// For GetConsumer with partial: answer as soon as one shard knows the name, and leave out the rest.
+	AnyShard      bool `protobuf:"varint,90,opt,name=any_shard,json=anyShard,proto3" json:"any_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,6 +1716,13 @@ func (x *ConsumerRequest) GetTicket() []byte {
 func (x *ConsumerRequest) GetAcceptMissed() bool {
 	if x != nil {
 		return x.AcceptMissed
+	}
+	return false
+}
+
+func (x *ConsumerRequest) GetAnyShard() bool {
+	if x != nil {
+		return x.AnyShard
 	}
 	return false
 }
@@ -2646,12 +2655,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\x1a\n" +
 	"\x18GetConsumerTicketRequest\"(\n" +
 	"\x0eConsumerTicket\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"|\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"\x99\x01\n" +
 	"\x0fConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12#\n" +
-	"\raccept_missed\x18P \x01(\bR\facceptMissed\"\xd0\x02\n" +
+	"\raccept_missed\x18P \x01(\bR\facceptMissed\x12\x1b\n" +
+	"\tany_shard\x18Z \x01(\bR\banyShard\"\xd0\x02\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\vunconfirmed\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\vunconfirmed\x12+\n" +

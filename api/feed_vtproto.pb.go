@@ -1370,6 +1370,18 @@ func (m *ConsumerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnyShard {
+		i--
+		if m.AnyShard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AcceptMissed {
 		i--
 		if m.AcceptMissed {
@@ -2684,6 +2696,9 @@ func (m *ConsumerRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AcceptMissed {
+		n += 3
+	}
+	if m.AnyShard {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6250,6 +6265,26 @@ func (m *ConsumerRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptMissed = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyShard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyShard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func (c *Client) AwaitRegistration(ctx context.Context, name string) (*api.Consu
 
 // IsRegistered reports whether some shard with a leader knows a consumer.
 func (c *Client) IsRegistered(ctx context.Context, name string) (bool, error) {
-	_, err := c.GetConsumerPartly(ctx, name)
+	_, err := call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true, AnyShard: true})
 	if status.Code(err) == codes.NotFound {
 		return false, nil
 	}

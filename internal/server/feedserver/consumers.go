@@ -37,6 +37,11 @@ func (s *Server) consumer(ctx context.Context, r *api.ConsumerRequest, command *
 	if err != nil {
 		return nil, err
 	}
+	if r.Partial && r.AnyShard {
+		var done func()
+		shards, done = s.impatient(ctx, shards, 0)
+		defer done()
+	}
 	return everywhere(ctx, shards, r, command)
 }
 

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // Register implements api.FeedServer.
@@ -25,7 +28,7 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 	if err != nil {
 		return nil, err
 	}
-	found, err := shards.WhereLed().Everywhere(ctx, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
+	found, err := s.find(ctx, shards, r)
 	if err != nil && status.Code(err) != codes.NotFound {
 		return nil, err
 	}
@@ -65,6 +68,42 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << consumers.HolderTieBits)
 	}
 	return consumer, err
+}
+
+// find asks each shard that has a leader about a name. A forwarder's takeover waits for it, and a shard that is left out joins in later.
+func (s *Server) find(ctx context.Context, shards control.Shards, r *api.ConsumerRequest) ([]*control.Result, error) {
+	const othersWithin = 500 * time.Millisecond
+	if r.Partial {
+		var done func()
+		shards, done = s.impatient(ctx, shards, othersWithin)
+		defer done()
+	}
+	return shards.WhereLed().Everywhere(ctx, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
+}
+
+// impatient is for one round of GetConsumer. Once a shard has shown that all have had the name, the others count as leaderless
+// unless they answer within a time. If one lacks the name after all, it waits for them as usual, since Register will need them.
+func (s *Server) impatient(ctx context.Context, shards control.Shards, within time.Duration) (_ control.Shards, done func()) {
+	waiting, stopWaiting := context.WithCancel(ctx)
+	var final, lacking atomic.Bool
+	execute := shards.Execute
+	shards.Execute = func(_ context.Context, shard int, command *control.Command) (*control.Result, error) {
+		result, err := execute(waiting, shard, command)
+		switch {
+		case status.Code(err) == codes.Canceled && ctx.Err() == nil:
+			return nil, status.Errorf(codes.Unavailable, "shard %d is slow to answer", shard)
+		case status.Code(err) == codes.NotFound:
+			lacking.Store(true)
+		case isFinal(result) && !final.Swap(true):
+			s.cfg.Process.Go(func() {
+				if loop.Sleep(waiting, s.cfg.Process, within); !lacking.Load() {
+					stopWaiting()
+				}
+			})
+		}
+		return result, err
+	}
+	return shards, stopWaiting
 }
 
 // recovering asks the metadata group before it says yes, since this node may not have heard of the finish.
