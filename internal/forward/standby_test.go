@@ -4,14 +4,20 @@ package forward_test
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -24,31 +30,52 @@ import (
 type sink struct {
 	args  []string
 	count func() int // of the readings that it has had
+	// suspend begins an outage that breaks no connection with an answer outstanding, and resume ends it.
+	suspend, resume func()
 }
 
 var sinks = map[string]func(testing.TB) sink{
 	"network-server": func(t testing.TB) sink {
 		server, frames := semtechtest.NewNetworkServer(t), 0
-		return sink{[]string{"network-server", server.Address(), "--settle-late", "--gateway-rate", "10000"}, func() int { frames += len(server.TakeUplinks()); return frames }}
+		return sink{[]string{"network-server", server.Address(), "--settle-late", "--gateway-rate", "10000"}, func() int { frames += len(server.TakeUplinks()); return frames },
+			func() { server.SetDeaf(true) }, func() { server.SetDeaf(false) }}
 	},
 	"mqtt": func(t testing.TB) sink {
 		broker := startMosquitto(t)
 		received := broker.subscribe(t)
-		return sink{[]string{"mqtt", broker.url()}, func() int { return len(received()) }}
+		return sink{[]string{"mqtt", broker.url()}, func() int { return len(received()) }, func() { check(broker.Pause()) }, func() { check(broker.Resume()) }}
 	},
 	"postgres": func(t testing.TB) sink {
 		db := startPostgres(t)
-		return sink{[]string{"postgres", db.url}, func() int { return db.count("SELECT count(*) FROM reweave_readings") }}
+		return sink{[]string{"postgres", db.url}, func() int { return db.count("SELECT count(*) FROM reweave_readings") },
+			func() { db.crash(t) }, func() { check(db.Start()) }}
 	},
 	"kafka": func(t testing.TB) sink {
-		brokers := startKafka(t).ListenAddrs()
+		cluster, down := startKafka(t), new(atomic.Bool)
+		cluster.Control(func(kmsg.Request) (kmsg.Response, error, bool) {
+			if cluster.KeepControl(); down.Load() {
+				return nil, errors.New("down"), true
+			}
+			return nil, nil, false
+		})
+		brokers := cluster.ListenAddrs()
 		var topic *committed
 		return sink{[]string{"kafka", brokers[0], "--user", "ops"}, func() int {
 			if topic == nil { // the topic exists only now
 				topic = follow(t, brokers)
 			}
 			return topic.count()
-		}}
+		}, func() { down.Store(true) }, func() { down.Store(false) }}
+	},
+	"http": func(t testing.TB) sink {
+		r, stall := startReceiver(t), new(sync.RWMutex)
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			stall.RLock()
+			defer stall.RUnlock()
+			r.Config.Handler.ServeHTTP(w, request)
+		}))
+		t.Cleanup(front.Close)
+		return sink{[]string{"http", front.URL}, r.distinct, stall.Lock, stall.Unlock}
 	},
 }
 
@@ -120,6 +147,52 @@ func TestAStandbyTakesOverFromADeadOrFrozenForwarder(t *testing.T) {
 			c.awaitCrew(1, crew...)
 			c.awaitAll(to, stop())
 		})
+	}
+}
+
+var everyOutage = flag.Bool("every-outage", false, "try outages of each length from 1 to 20 s, which takes 6 minutes")
+
+// TestNoOutageThatAllShareBringsATakeover tries far more lengths, on a fake clock.
+func TestAnOutageOfTheTargetCostsNothingBesideAStandby(t *testing.T) {
+	shortest, longest := 7, 7
+	if *everyOutage {
+		shortest, longest = 1, 20
+	}
+	for name, open := range sinks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, to := startCluster(t), open(t)
+			crew := []*localcluster.Process{c.standBy(to.args...), c.standBy(to.args...)}
+			c.awaitCrew(1, crew...)
+			stop, before := c.load(2000, 100), takeovers(crew...)
+			to.awaitMore(t)
+			for seconds := shortest; seconds <= longest; seconds++ {
+				to.suspend()
+				time.Sleep(time.Duration(seconds) * time.Second)
+				to.resume()
+				owed := int(c.acked.Load()) + 300
+				await.Until(t, "the backlog, and 3 s more", func() bool { return to.count()+len(c.inDoubt(name)) >= owed })
+			}
+			c.awaitAll(to, stop())
+			if more, doubtful := takeovers(crew...)-before, len(c.inDoubt(name)); more > 0 || doubtful > 0 {
+				t.Errorf("%d takeovers, and %d readings are in doubt", more, doubtful)
+			}
+		})
+	}
+}
+
+func TestAForwarderThatLosesItsWayToTheNetworkServerGivesBackWhatItHolds(t *testing.T) {
+	t.Parallel()
+	c, near, far := startCluster(t), sinks["network-server"](t), sinks["network-server"](t) // as if they were two ways to one server
+	first := c.forward(near.args...)
+	c.awaitCrew(1, first, c.standBy(far.args...))
+	near.suspend()
+	const sent = 300
+	c.register(sent)
+	c.sendRound(sent, 1)
+	awaitFenced(t, first)
+	if c.awaitAll(far, sent); far.count() < sent {
+		t.Errorf("the server has %d of %d readings", far.count(), sent)
 	}
 }
 

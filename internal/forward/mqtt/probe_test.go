@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 	"golang.org/x/time/rate"
+
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // queueingBroker passes a client's messages back to it, one in flight at a time.
@@ -17,6 +20,7 @@ type queueingBroker struct {
 	dropsOldest bool
 	withholds   bool          // all messages, as access rules may
 	quota       *rate.Limiter // may be nil
+	roundTrip   time.Duration // if set, it takes one for each window of Mosquitto's default size
 }
 
 func (b queueingBroker) serve(client net.Conn) {
@@ -39,6 +43,7 @@ func (b queueingBroker) serve(client net.Conn) {
 				send(&packets.Puback{PacketID: p.PacketID, ReasonCode: packets.PubackQuotaExceeded})
 				continue
 			}
+			time.Sleep(b.roundTrip / 20)
 			send(&packets.Puback{PacketID: p.PacketID})
 			if b.limit == 0 || len(queue) < b.limit {
 				queue = append(queue, p)
@@ -53,6 +58,18 @@ func (b queueingBroker) serve(client net.Conn) {
 	}
 }
 
+func (b queueingBroker) probe(t *testing.T) error {
+	near, far := net.Pipe()
+	defer near.Close()
+	go b.serve(far)
+	received := make(chan *packets.Publish, probes)
+	s, err := openSession(t.Context(), near, login, func(p *packets.Publish) { received <- p })
+	if err == nil {
+		err = (&probe{session: s, topic: "t", received: received}).run(t.Context())
+	}
+	return err
+}
+
 func TestAProbePassesJustABrokerThatKeepsWhatItTakes(t *testing.T) {
 	for broker, want := range map[queueingBroker]string{
 		{}:                                 "<nil>",
@@ -63,17 +80,24 @@ func TestAProbePassesJustABrokerThatKeepsWhatItTakes(t *testing.T) {
 		{withholds: true}:                  "does not pass",
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			defer near.Close()
-			go broker.serve(far)
-			received := make(chan *packets.Publish, probes)
-			s, err := openSession(t.Context(), near, login, func(p *packets.Publish) { received <- p })
-			if err == nil {
-				err = (&probe{session: s, topic: "t", received: received}).run(t.Context())
-			}
-			if !strings.Contains(fmt.Sprint(err), want) {
+			if err := broker.probe(t); !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("%+v: %v", broker, err)
 			}
 		})
 	}
+}
+
+func TestATakeoverIsInTimeThoughTheBrokerIsDistant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Expect(t, "mqtt-takeover-awaits-its-test", func() error {
+			began := time.Now()
+			if err := (queueingBroker{roundTrip: 20 * time.Millisecond}).probe(t); err != nil {
+				t.Fatal(err)
+			}
+			if took := time.Since(began); took > 2*time.Second {
+				return fmt.Errorf("the test of the broker took %v", took)
+			}
+			return nil
+		})
+	})
 }
