@@ -40,7 +40,7 @@ type Item struct {
 	Family  uint32 // the first shard from which Shard descends, or 0 in a replay
 	Replay  bool   // it was in doubt, and the target may have it already
 	fate    atomic.Int32
-	left    atomic.Bool // it has been Sent, whereas one that the target does not need is Delivered at once
+	left    atomic.Bool // it has been Sent or SetAside, whereas one that the target does not need is Delivered at once
 	handed  atomic.Bool // see NoteHandedOver
 	readAt  time.Time   // or earlier
 	from    *Subscriber
@@ -54,7 +54,7 @@ func (p *Item) Fate() Fate { return Fate(p.fate.Load()) }
 
 // SetFate may be called on any goroutine.
 func (p *Item) SetFate(f Fate) {
-	if f == Sent {
+	if f == Sent || f == SetAside {
 		p.left.Store(true)
 	}
 	p.fate.Store(int32(f))

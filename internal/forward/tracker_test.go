@@ -113,14 +113,16 @@ func TestABacklogIsUnknownWhileNoBatchCanCome(t *testing.T) {
 }
 
 func TestARelievedForwarderGivesBackAllAfterTheLastAnswer(t *testing.T) {
-	book := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64))
-	for offset, fates := range [][]Fate{{Sent}, {Sent, Delivered}, {Sent}, {Delivered}, {Sent, SetAside}, {}} {
-		item := book.add(&api.ReadingBatch{Readings: []*api.Reading{{Offset: uint64(offset)}}, NextOffset: uint64(offset + 1)}, time.Time{})[0]
-		for _, fate := range fates {
-			item.SetFate(fate)
+	for _, before := range []Fate{Sent, SetAside} {
+		book := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64))
+		for offset, fates := range [][]Fate{{Sent}, {before, Delivered}, {Sent}, {Delivered}, {Sent, SetAside}, {}} {
+			item := book.add(&api.ReadingBatch{Readings: []*api.Reading{{Offset: uint64(offset)}}, NextOffset: uint64(offset + 1)}, time.Time{})[0]
+			for _, fate := range fates {
+				item.SetFate(fate)
+			}
 		}
-	}
-	if book.recallUnanswered(); book.dropUnsent()[0] != 2 || len(book.unsent()) > 0 {
-		t.Error("it did not give back just the last four")
+		if book.recallUnanswered(); book.dropUnsent()[0] != 2 || len(book.unsent()) > 0 {
+			t.Error("it did not give back just the last four")
+		}
 	}
 }
