@@ -24,6 +24,21 @@ So a stall only makes a forwarder try a login. It is relieved if that fails, and
 
 With shares of different sizes, a standby displaces only forwarders whose shards are all its own, and only if more are then served. A test of 2,000 random crews shows that turns end.
 
+## A trial before a takeover
+
+That rule was not enough. A complaint is seconds old by the time that a standby acts on it, so [the return of a target that both had lost](bugs/standby-takes-over-as-server-returns.md) looked like the other's own fault.
+
+| considered | result |
+|---|---|
+| The standby waits out the other's longest look. | Not built. That is over 30 s for HTTP, and depends on the number of hosts. |
+| The other counts its failed looks, and the standby waits for two more. | Not built. By a count it needs 20 s for a network server, and it assumes a bound on the news's delay. |
+| The standby posts a random challenge once it has reached the target. The other looks again at once, and names the challenges that it had heard before it failed. The standby then looks again. | Chosen. The order of the three looks follows from the messages alone. |
+
+The first version let each standby challenge after a fixed delay. On a fake clock, two of them then won together when looks took 30 s. Now one challenge stands at a time.
+
+The winner asks the other to stop, and waits up to 5 s for that. The other still holds the name, so it gives back its readings by the ordinary `Release`, and no rule of a shard changes.
+A target that fails and returns in just the pattern of the three looks can still bring a takeover, which then puts in doubt only what was unanswered.
+
 ## Figures
 
 `BenchmarkTakeover` gave these, at 300 readings a second, with all processes on three cores of a busy machine. Each is the worst of three, from the fault until readings arrive again.
@@ -86,5 +101,3 @@ So Kafka's takeover multiplies any delay of its broker, which in that check runs
 ## What is left
 
 An MQTT takeover still has about 300 round trips, of which 250 are the probe's 5,000 messages in windows of 20. By that count it misses 2 s if the broker is over about 3 ms away. That was not measured, since the machine's kernel lacks `netem`. A probe that publishes on several connections could shorten it, and was not tried.
-
-A forwarder's start asks every shard twice, and each call waits 5 s for one that has no leader. So a takeover should be about 10 s slower while a shard is down for good. That comes from reading, and was not measured.
