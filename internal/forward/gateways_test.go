@@ -202,3 +202,28 @@ func TestABacklogReachesTheServerAndStaysInDoubtUntilItIsSettled(t *testing.T) {
 		t.Errorf("%d readings were saved, and %d stay in doubt", saved, len(c.inDoubt("network-server")))
 	}
 }
+
+func TestLiveReadingsPassAStationsBacklog(t *testing.T) {
+	t.Parallel()
+	const backlog = 12_000 // which takes two minutes
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	c.register(backlog + 1)
+	c.forward("network-server", server.Address())
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{OnAck: func(ids []uint64) { c.acked.Add(int64(len(ids))) }}))
+	defer station.Close()
+	hear := func(meter uint32, at time.Time) {
+		report := &api.Report{Id: uint64(meter), Frame: onAir(meter, 1), FrequencyHz: 868_100_000, DataRate: 7, Tmst: meter}
+		await.Until(t, "room at the station", func() bool { return station.Offer(report, at) == nil })
+	}
+	for meter := range uint32(backlog) {
+		hear(meter, time.Now().Add(-time.Hour))
+	}
+	await.Until(t, "the backlog to be stored", func() bool { return c.acked.Load() == backlog })
+	hear(backlog, time.Now())
+	await.Until(t, "the live reading", func() bool {
+		return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return u.Tmst == backlog })
+	})
+	if before := framesAt(server); before > backlog/2 {
+		t.Errorf("it came after %d others", before)
+	}
+}
