@@ -205,9 +205,9 @@ func TestABacklogReachesTheServerAndStaysInDoubtUntilItIsSettled(t *testing.T) {
 
 func TestLiveReadingsPassAStationsBacklog(t *testing.T) {
 	t.Parallel()
-	const backlog = 12_000 // which takes two minutes
+	const backlog, earlier = 12_000, 200 // the first takes two minutes, and the second is live traffic in every shard
 	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
-	c.register(backlog + 1)
+	c.register(backlog + 1 + earlier)
 	c.forward("network-server", server.Address())
 	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{OnAck: func(ids []uint64) { c.acked.Add(int64(len(ids))) }}))
 	defer station.Close()
@@ -215,10 +215,14 @@ func TestLiveReadingsPassAStationsBacklog(t *testing.T) {
 		report := &api.Report{Id: uint64(meter), Frame: onAir(meter, 1), FrequencyHz: 868_100_000, DataRate: 7, Tmst: meter}
 		await.Until(t, "room at the station", func() bool { return station.Offer(report, at) == nil })
 	}
+	for meter := range uint32(earlier) {
+		hear(backlog+1+meter, time.Now())
+	}
+	await.Until(t, "the earlier readings", func() bool { return framesAt(server) == earlier })
 	for meter := range uint32(backlog) {
 		hear(meter, time.Now().Add(-time.Hour))
 	}
-	await.Until(t, "the backlog to be stored", func() bool { return c.acked.Load() == backlog })
+	await.Until(t, "the backlog to be stored", func() bool { return c.acked.Load() == earlier+backlog })
 	hear(backlog, time.Now())
 	await.Until(t, "the live reading", func() bool {
 		return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return u.Tmst == backlog })

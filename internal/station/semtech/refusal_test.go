@@ -158,13 +158,8 @@ func TestLossGivesNoFrameUp(t *testing.T) {
 	hasUnlucky := func(d Datagram) bool { return strings.Contains(string(d.JSON), unlucky) }
 	t.Run("a full queue has room for small datagrams", func(t *testing.T) {
 		t.Parallel()
-		var tries int
-		p := startLossyServer(t, func(d Datagram) bool {
-			if hasUnlucky(d) {
-				tries++
-			}
-			return len(d.JSON) < 50 || tries > giveUpAfter+1
-		})
+		began := time.Now() // all its strikes would take a tenth of the time
+		p := startLossyServer(t, func(d Datagram) bool { return len(d.JSON) < 50 || time.Since(began) > 3*time.Second })
 		f := frameAt(1000, `"chan":1`)
 		p.Push(7, f)
 		if awaitEnds(t, []*testFrame{f}); f.refused.Load() > 0 {
