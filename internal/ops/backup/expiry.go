@@ -20,7 +20,7 @@ const (
 // expiry removes old backups from a shelf. These must stay true:
 //
 //  1. The newest backup that is good stays, and so does the newest good one with no holes, which may have the last copy of some readings.
-//     Before any backup goes for its age, those have been read back.
+//     Before any backup goes, those have been read back.
 //  2. An erasure's record stays for as long as any backup that may lack the erasure.
 //  3. Whatever cannot be read removes nothing.
 type expiry struct {
@@ -106,7 +106,7 @@ func (e *expiry) manifests(ctx context.Context, backups []Stored) (map[string]ma
 	return all, nil
 }
 
-// doomed returns the backups to remove. It reads the last good ones back only if another is about to go for its age.
+// doomed returns the backups to remove. It reads the last good ones back only if another is about to go.
 func (e *expiry) doomed(ctx context.Context, backups []Stored, manifests map[string]manifest, now time.Time) (map[string]bool, error) {
 	for {
 		doomed, good := due(backups, now), e.lastGood(backups, manifests)
@@ -116,7 +116,7 @@ func (e *expiry) doomed(ctx context.Context, backups []Stored, manifests map[str
 		for _, name := range good {
 			delete(doomed, name)
 		}
-		if !slices.ContainsFunc(backups, func(b Stored) bool { return doomed[b.Name] && b.age(now) > keepFor }) {
+		if len(doomed) == 0 {
 			return doomed, nil
 		}
 		known := len(e.damaged)

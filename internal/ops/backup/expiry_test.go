@@ -145,3 +145,10 @@ func TestABackupThatRotsAfterItWasReadBackIsNotTheLastGoodOne(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestThinningSparesTheBackupBeforeARottenOne(t *testing.T) {
+	s := newShelf(t)
+	first, good, newest := s.add(2*time.Hour), s.add(105*time.Minute), s.add(50*time.Minute)
+	s.rot(newest)
+	s.wantLeft(first, good, newest)
+}
