@@ -62,8 +62,8 @@ func (e *expiry) run(ctx context.Context, now time.Time) error {
 	for _, b := range contents.Backups {
 		if !doomed[b.Name] {
 			left[b.Name] = true
-		} else if err := e.shelf.Remove(ctx, b.Name); err != nil {
-			return err
+		} else if stuck := e.shelf.Remove(ctx, b.Name); stuck != nil { // the older ones must still go, with their erased meters' keys
+			left[b.Name], err = true, errors.Join(err, stuck)
 		} else {
 			delete(e.damaged, b.Name)
 		}

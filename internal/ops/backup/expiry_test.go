@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -151,4 +153,29 @@ func TestThinningSparesTheBackupBeforeARottenOne(t *testing.T) {
 	first, good, newest := s.add(2*time.Hour), s.add(105*time.Minute), s.add(50*time.Minute)
 	s.rot(newest)
 	s.wantLeft(first, good, newest)
+}
+
+// locked is a place that will not remove one file.
+type locked struct {
+	place.Place
+	name string
+}
+
+func (p locked) Remove(ctx context.Context, name string) error {
+	if name == p.name {
+		return os.ErrPermission
+	}
+	return p.Place.Remove(ctx, name)
+}
+
+func TestABackupThatCannotBeRemovedKeepsNoOlderOne(t *testing.T) {
+	s := newShelf(t)
+	older, stuck := s.add(3*day), s.add(2*day)
+	s.add(0)
+	if err := (&expiry{Shelf{locked{s.Place, stuck}}, map[string]bool{}}).run(t.Context(), s.now); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("the round ended with %v", err)
+	}
+	if _, err := os.Stat(s.path(older)); err == nil {
+		t.Error("the older one is still there")
+	}
 }
