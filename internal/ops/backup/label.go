@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/ops/backup/place"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -53,13 +55,49 @@ func (s Shelf) claim(ctx context.Context, cluster string) (l label, _ error) {
 	return l, nil
 }
 
-// Prepare labels a shelf if it is new. It fails if that cannot be the cluster's, or cannot go on under the key that is to be kept, if any.
+// Prepare labels a shelf if it is new. It fails if that cannot be the cluster's, refuses something that a scheduler
+// must do, or cannot go on under the key that is to be kept, if any.
 func (s Shelf) Prepare(ctx context.Context, cluster, keptRecipient string) error {
 	l, err := s.claim(ctx, cluster)
 	if err == nil && keptRecipient != "" && l.Key != "" && l.Key != pki.Fingerprint(keptRecipient) {
 		return s.otherKey()
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.try(ctx)
+}
+
+// try does with a small file all that a scheduler does with a backup.
+func (s Shelf) try(ctx context.Context) error {
+	const name, content = "trial", "This file shows that backups can be stored here.\n"
+	listed := func(want bool) error {
+		files, err := s.List(ctx)
+		if err == nil && slices.ContainsFunc(files, func(f place.File) bool { return f.Name == name }) != want {
+			err = errors.New("the list is untrue")
+		}
+		return err
+	}
+	for _, step := range []struct {
+		what string
+		do   func() error
+	}{
+		{"write a file", func() error { return place.Write(ctx, s, name, []byte(content)) }},
+		{"list its files (a bucket's name belongs in the path, and not in the host)", func() error { return listed(true) }},
+		{"read a file back", func() error {
+			got, err := place.Read(ctx, s, name)
+			if err == nil && string(got) != content {
+				err = errUnreadable
+			}
+			return err
+		}},
+		{"delete a file", func() error { return cmp.Or(s.Remove(ctx, name), listed(false)) }},
+		{"list unfinished uploads", func() error { return s.Tidy(ctx, func(place.File) bool { return false }) }},
+	} {
+		if err := step.do(); err != nil {
+			return fmt.Errorf("backups cannot be kept in %s, since it is not possible to %s: %w", s, step.what, err)
+		}
+	}
+	return nil
 }
 
 func (s Shelf) otherKey() error {
