@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -27,6 +28,14 @@ type bucket struct {
 
 // bucketAt takes its keys from the environment alone. It talks to no host but the one named: it reads no profile, and asks no metadata service.
 func bucketAt(address string) (Place, error) {
+	transport, err := minio.DefaultTransport(true)
+	if err != nil {
+		return nil, err
+	}
+	return bucketThrough(endStalls(transport, stallAfter), address)
+}
+
+func bucketThrough(transport http.RoundTripper, address string) (Place, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.User != nil || u.RawQuery != "" { // and the address is not quoted, since it may have a secret
 		return nil, errors.New("give a bucket as https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
@@ -44,6 +53,7 @@ func bucketAt(address string) (Place, error) {
 	}
 	client, err := minio.New(u.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+		Transport: transport,
 	})
 	return &bucket{client, address, name, prefix}, err
 }
@@ -111,7 +121,7 @@ type object struct {
 	info minio.ObjectInfo
 }
 
-// ReadAt repeats a response that is cut off, which the library does not.
+// ReadAt repeats a response that is cut off or stalls, which the library does not.
 func (o object) ReadAt(p []byte, offset int64) (n int, err error) {
 	const tries = 3
 	var options minio.GetObjectOptions

@@ -1,0 +1,96 @@
+package place
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// oneObject is a bucket that has room for one, whose parts come in order.
+type oneObject struct {
+	mu          sync.Mutex
+	parts, data []byte
+}
+
+func (o *oneObject) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var in io.Reader = r.Body
+	if strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
+		in = httputil.NewChunkedReader(in)
+	}
+	body, err := io.ReadAll(in)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w.Header().Set("ETag", `"1"`)
+	switch query := r.URL.Query(); {
+	case err != nil:
+		w.WriteHeader(http.StatusInternalServerError)
+	case query.Has("uploads"):
+		fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+	case query.Has("partNumber"):
+		o.parts = append(o.parts, body...)
+	case r.Method == http.MethodPost:
+		o.data, o.parts = o.parts, nil
+		fmt.Fprint(w, "<CompleteMultipartUploadResult><Bucket>meters</Bucket></CompleteMultipartUploadResult>")
+	case r.Method == http.MethodPut:
+		o.data = body
+	default:
+		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(o.data))
+	}
+}
+
+func wantRoundTrip(t *testing.T, transport http.RoundTripper, address string, size int) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_REGION", "us-east-1")
+	b, err := bucketThrough(transport, address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sent := make([]byte, size)
+	rand.Read(sent)
+	if err := Write(t.Context(), b, "file", sent); err != nil {
+		t.Fatalf("%d bytes: %v", size, err)
+	}
+	if got, err := Read(t.Context(), b, "file"); err != nil || !bytes.Equal(got, sent) {
+		t.Fatalf("%d of %d bytes came back: %v", len(got), size, err)
+	}
+}
+
+func TestARequestThatStallsIsRepeatedOnAnotherConnection(t *testing.T) {
+	var bucket oneObject
+	var upload, download atomic.Bool // has stalled
+	over := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPut && !upload.Swap(true):
+			<-over
+		case r.Method == http.MethodGet && !download.Swap(true):
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			_, _ = w.Write(make([]byte, 1<<16))
+			<-over
+		default:
+			bucket.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	defer close(over)
+	transport, err := minio.DefaultTransport(true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantRoundTrip(t, endStalls(transport, 3*time.Second), server.URL+"/meters", partBytes-1)
+	if !upload.Load() || !download.Load() {
+		t.Error("nothing stalled")
+	}
+}
