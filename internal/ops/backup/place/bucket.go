@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -89,20 +91,41 @@ func (b *bucket) Put(ctx context.Context, name string, fill func(io.Writer) erro
 
 var errFill = errors.New("the file's content has failed")
 
-// upload sends a small file in one request, where one of unknown size takes three.
-func (b *bucket) upload(ctx context.Context, name string, content io.Reader) error {
-	var start bytes.Buffer
-	size, err := io.CopyN(&start, content, 1<<20)
-	if err == nil {
-		size = -1
-	} else if !errors.Is(err, io.EOF) {
+// upload sends a small file in one request, and a large one in parts. The library would do so too, but for
+// Google Cloud Storage, to which it sends nothing of an unknown size with a checksum.
+func (b *bucket) upload(ctx context.Context, name string, content io.Reader) (err error) {
+	core, key := minio.Core{Client: b.client}, b.prefix+name
+	var part bytes.Buffer
+	if _, err := io.CopyN(&part, content, partBytes); errors.Is(err, io.EOF) {
+		_, err = b.client.PutObject(ctx, b.name, key, bytes.NewReader(part.Bytes()), int64(part.Len()), minio.PutObjectOptions{SendContentMd5: true})
+		return err
+	} else if err != nil {
 		return err
 	}
-	var body io.Reader = bytes.NewReader(start.Bytes()) // which can be sent again
-	if size < 0 {
-		body = io.MultiReader(body, content)
+	id, err := core.NewMultipartUpload(ctx, b.name, key, minio.PutObjectOptions{})
+	if err != nil {
+		return err
 	}
-	_, err = b.client.PutObject(ctx, b.name, b.prefix+name, body, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
+	defer func() {
+		if err != nil {
+			_ = core.AbortMultipartUpload(ctx, b.name, key, id) // or else Tidy does
+		}
+	}()
+	var sent []minio.CompletePart
+	for part.Len() > 0 {
+		sum := md5.Sum(part.Bytes())
+		stored, err := core.PutObjectPart(ctx, b.name, key, id, len(sent)+1, bytes.NewReader(part.Bytes()), int64(part.Len()),
+			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:])})
+		if err != nil {
+			return err
+		}
+		sent = append(sent, minio.CompletePart{PartNumber: len(sent) + 1, ETag: stored.ETag})
+		part.Reset()
+		if _, err := io.CopyN(&part, content, partBytes); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	_, err = core.CompleteMultipartUpload(ctx, b.name, key, id, sent, minio.PutObjectOptions{})
 	return err
 }
 

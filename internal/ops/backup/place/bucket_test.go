@@ -94,3 +94,20 @@ func TestARequestThatStallsIsRepeatedOnAnotherConnection(t *testing.T) {
 		t.Error("nothing stalled")
 	}
 }
+
+// RoundTrip stands in for the network, so that no request leaves the process.
+func (o *oneObject) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Body == nil {
+		r.Body = http.NoBody
+	}
+	w := httptest.NewRecorder()
+	o.ServeHTTP(w, r)
+	return w.Result(), r.Body.Close()
+}
+
+// The library goes by the host's name.
+func TestFilesOfAnySizeGoToGoogleCloudStorage(t *testing.T) {
+	for _, size := range []int{1, 2 << 20, partBytes, 2*partBytes + 1} {
+		wantRoundTrip(t, new(oneObject), "https://storage.googleapis.com/meters", size)
+	}
+}
