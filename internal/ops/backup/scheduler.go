@@ -217,7 +217,7 @@ func (s *Scheduler) take(ctx context.Context, top *api.Topology, began time.Time
 	name, erasures := contents.nextName(began), contents.erasureNames()
 	s.recorded.add(erasures...)
 	stored, err := s.Shelf.store(ctx, name, erasures, func(w io.Writer, holed func(uint32)) error {
-		return takeScheduled(ctx, w, conns, top, &s.recorded, holed)
+		return takeScheduled(ctx, w, s.Credential, conns, top, &s.recorded, holed)
 	})
 	if err != nil {
 		return err

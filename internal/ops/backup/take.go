@@ -78,17 +78,21 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	return c.copyAll(ctx, head)
 }
 
-// takeScheduled is Take for the holder of a backup credential.
-func takeScheduled(ctx context.Context, file io.Writer, conns connections, top *api.Topology, erasures *recorded, holed func(shard uint32)) error {
-	c := copier{nodes: map[uint32]node{}, holed: holed, recipient: top.Backups.Recipient, erasures: erasures}
-	for id, conn := range conns {
-		c.nodes[id] = control.NewSchedulerClient(conn)
-	}
-	for _, theirs := range topologies(ctx, c.nodes) { // a node that is cut off would give one that lacks revocations
+// takeScheduled is Take for the holder of a backup credential. It copies by the newest topology of the nodes that
+// are known, since one that is cut off would give one that lacks revocations. That may list other nodes.
+func takeScheduled(ctx context.Context, file io.Writer, credential *pki.Credential, known connections, top *api.Topology, erasures *recorded, holed func(shard uint32)) error {
+	c := copier{holed: holed, recipient: top.Backups.Recipient, erasures: erasures}
+	for _, theirs := range topologies(ctx, known.asScheduler()) {
 		if topology.Compare(theirs, top) > 0 && theirs.Backups.GetRecipient() == c.recipient {
 			top = theirs
 		}
 	}
+	conns, err := connect(credential, top)
+	defer conns.close()
+	if err != nil {
+		return err
+	}
+	c.nodes = conns.asScheduler()
 	key, err := envelope.Recipient(c.recipient)
 	if err != nil {
 		return err
@@ -187,7 +191,14 @@ func (all connections) close() {
 	}
 }
 
-// connect's result must be closed, also after an error.
+func (all connections) asScheduler() map[uint32]node {
+	nodes := map[uint32]node{}
+	for id, conn := range all {
+		nodes[id] = control.NewSchedulerClient(conn)
+	}
+	return nodes
+}
+
 // connectAsNode is how the nodes know that a caller has the authority. The credential never leaves the process.
 func connectAsNode(authority *pki.Authority, top *api.Topology) (connections, error) {
 	credential, err := authority.ForRestore(topology.RestoreOf(top)).Issue(pki.NodeIdentity(callerID), nil, 24*time.Hour)
@@ -211,6 +222,7 @@ func (all connections) askAny(ctx context.Context, ask func(context.Context, *gr
 	return cmp.Or(err, ctx.Err())
 }
 
+// connect's result must be closed, also after an error.
 func connect(credential *pki.Credential, top *api.Topology) (connections, error) {
 	nodes, retry := connections{}, backoff.DefaultConfig
 	retry.MaxDelay = 2 * time.Second // an erasure waits for a node that has returned
