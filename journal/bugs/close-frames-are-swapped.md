@@ -13,6 +13,6 @@ One meter's 288 readings then take 30 s or more, for which their shard would con
 
 ## Related leads
 
-- **An overflowing buffer** had lost readings before meters had lines. `TestABacklogThatOverflowsTheServersBufferArrivesWhole` gives `--large-buffer` a server with a buffer of 32 KB, and nothing is lost or out of order.
+- **An overflowing buffer** [did cost readings](overflow-passes-for-ignored-gateway.md).
 - **The limit of 131,072 waiting readings** stays. Those beyond it are in doubt and the cluster keeps them, so none is lost.
 - **A forwarder that falls behind** at 27M meters with the default window still needs `--large-buffer`. That was not run again.

@@ -34,6 +34,9 @@ const (
 	// Once oddAfter datagrams in a row were answered only when stripped, their gateway's
 	// next ones are stripped at once. One in each wholeEvery is not, to see if that is still needed.
 	oddAfter, wholeEvery = 3, 5 * time.Second
+	// A gateway is ignored once it has been passed over ignoredAfter times in a row while nothing was lost, or ignoredAfterLoss times in all.
+	// Its frames are then overtaken by their meters' next, so an overflowing buffer must not pass for that.
+	ignoredAfter, ignoredAfterLoss = 2, 8
 	// maxSuspects keeps a gateway whose frames are all refused from taking every token.
 	maxSuspects = 64
 	// askAhead frames behind one that is not ready are asked too.
@@ -57,8 +60,8 @@ type Outbound interface {
 	// Ignored is called at most once, if the server answers others but not this
 	// frame's gateway. The frame is still tried while it is wanted.
 	Ignored()
-	// Delayed is called at most once, if the server seems unable to parse this frame or
-	// many that it waits behind. It may then take seconds or more.
+	// Delayed is called at most once, if the server seems unable to parse this frame or many that
+	// it waits behind, or its gateway's datagrams are lost again and again. It may then take seconds or more.
 	Delayed()
 	// Refused means that the frame is given up: the server answers its gateway, but not this frame in any form.
 	Refused()
@@ -109,6 +112,7 @@ type Pusher struct {
 	unanswered map[uint16]*flight
 	token      uint16
 	oddNote    rate.Sometimes
+	lostAt     time.Time // the latest of any gateway
 	window     window
 	rxpks      []string // scratch, as is the next
 	json       []byte
@@ -140,11 +144,15 @@ type gateway struct {
 	askedAt  time.Time // whether the frames in its queue are ready
 	late     bool      // a datagram has been overdue, and none answered since
 	passOver int       // tries in a row that went unanswered while others were answered
+	shunned  int       // those of them when nothing had lately been lost
 	odd      int       // datagrams in a row that were answered only when stripped
 	wholeAt  time.Time // when one last went whole although the gateway is odd
 }
 
-func (g *gateway) ignored() bool { return g.passOver >= 2 }
+func (g *gateway) ignored() bool { return g.shunned >= ignoredAfter || g.passOver >= ignoredAfterLoss }
+
+// isStuck reports whether its queue may have to wait for seconds.
+func (g *gateway) isStuck() bool { return g.suspects >= maxSuspects || g.passOver >= ignoredAfter }
 
 // isSpaced reports whether its last few datagrams have had their time.
 func (g *gateway) isSpaced(few int, now time.Time) bool {
@@ -301,7 +309,7 @@ func (p *Pusher) takeInbox() {
 		}
 		if *queue = append(*queue, f); g.ignored() {
 			tellIgnored((*queue)[len(*queue)-1:])
-		} else if g.suspects >= maxSuspects {
+		} else if g.isStuck() {
 			tellDelayed(*queue)
 		}
 		p.consider(g)
@@ -436,7 +444,8 @@ func (p *Pusher) acked(token uint16) {
 		p.Throttle.answered(len(d.frames), d.sentAt, time.Now())
 	}
 	if d.wasLost() {
-		d.gateway.lostAt = time.Now()
+		p.lostAt = time.Now()
+		d.gateway.lostAt = p.lostAt
 	}
 	p.mu.Lock()
 	p.welcome = d.gateway.eui
@@ -445,7 +454,7 @@ func (p *Pusher) acked(token uint16) {
 		p.window.measure(d.sentAt, time.Now())
 	}
 	p.window.pass(d.number)
-	d.gateway.late, d.gateway.passOver = false, 0
+	d.gateway.late, d.gateway.passOver, d.gateway.shunned = false, 0, 0
 	if d.firstAt.After(d.gateway.heardAt) {
 		d.gateway.heardAt = d.firstAt
 	}
@@ -506,7 +515,8 @@ func (p *Pusher) resendOverdue(now time.Time) {
 			tellIgnored(d.frames)
 			tellIgnored(g.queue)
 			tellIgnored(g.backlog)
-		} else if g.suspects >= maxSuspects {
+		} else if g.isStuck() {
+			tellDelayed(d.frames)
 			tellDelayed(g.queue)
 			tellDelayed(g.backlog)
 		}
@@ -539,8 +549,10 @@ func (p *Pusher) judge(g *gateway, overdue *flight, now time.Time) {
 	}
 	g.late, g.judgedAt = true, now
 	if p.AnsweredSince(overdue.sentAt) {
-		g.passOver++
+		if g.passOver++; now.Sub(p.lostAt) > LongestRoundTrip {
+			g.shunned++
+		}
 	} else if !g.ignored() {
-		g.passOver = 0
+		g.passOver, g.shunned = 0, 0
 	}
 }

@@ -75,13 +75,13 @@ func (w *window) hasRoom(now time.Time) bool {
 }
 
 // resends returns how many overdue datagrams may go again in one review. They and their probes
-// pass the window by, so after an overflow they must be few, or they would keep the buffer full.
+// pass the window by, so they must fit the buffer too. After an overflow they must be few, or they would keep it full.
 func (w *window) resends(now time.Time) int {
 	const share = 0.125 // of the server's rate
 	if now.Sub(w.overflowedAt) >= epoch {
-		return leastWindow
+		return waryQueue
 	}
-	return min(leastWindow, 1+int(share*w.rate()*reviewEvery.Seconds()))
+	return min(waryQueue, 1+int(share*w.rate()*reviewEvery.Seconds()))
 }
 
 // enter returns a new datagram's number.
