@@ -38,7 +38,8 @@ type SubscribeOptions struct {
 	// must call Confirm, or its shard stops after 4,096 readings.
 	ManualConfirm bool
 	// Sync, if set, must make all that has been handled so far outlast a crash. The cluster is told of a batch only after
-	// it has succeeded, and its error ends Run. It may be called beside the handler, and for several shards at once.
+	// it has succeeded, and its error ends Run. A file's next sync would succeed without the data that this one
+	// lost, so the Subscription then confirms nothing more: make a new one. It may be called beside the handler.
 	Sync func() error
 	// Run ends by giving back the readings that were on their way, which go to the
 	// next holder. Finish makes it wait longer for that, and fail with ErrUnfinished
@@ -84,6 +85,9 @@ type holding struct {
 
 // NewSubscription prepares a subscription.
 func (c *Client) NewSubscription(name string, options SubscribeOptions) *Subscription {
+	if options.Sync != nil {
+		options.Sync = (&syncer{sync: options.Sync}).do
+	}
 	return &Subscription{client: c, name: name, options: options, shards: map[uint32]*holding{}}
 }
 
