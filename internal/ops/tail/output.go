@@ -37,17 +37,16 @@ type file interface {
 	Fd() uintptr
 }
 
-// NewOutput ends a line that a crash has torn, which would spoil the next one too.
+// NewOutput ends a line that a crash has torn.
 func NewOutput(out io.Writer) (*Output, error) {
 	o := &Output{out: out}
 	if f, is := out.(file); is {
 		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
 			o.path, _ = os.Readlink(fmt.Sprint("/dev/fd/", f.Fd()))
 			o.readable, _ = os.Open(fmt.Sprint("/dev/fd/", f.Fd()))
-			if o.file = f; o.endsMidLine(info.Size()) {
-				_, err := o.Write([]byte{'\n'})
-				return o, err
-			}
+			o.file = f
+			_, err := o.Write(nil)
+			return o, err
 		}
 	}
 	return o, nil
@@ -58,16 +57,32 @@ func (o *Output) endsMidLine(size int64) bool {
 	if _, err := o.readable.ReadAt(last[:], size-1); err != nil || last[0] == '\n' {
 		return false
 	}
-	time.Sleep(100 * time.Millisecond) // in case another share is in the middle of a write
+	time.Sleep(100 * time.Millisecond) // in case another program is in the middle of a write
 	info, err := o.file.Stat()
 	return err == nil && info.Size() == size
 }
 
-// Write takes back a batch that only partly fits, since it will be printed again. It leaves a file that another process has written to meanwhile.
+// Write begins on a line of its own, since a share that appends to the same file may be killed in the middle of one.
+// Shares take turns by a lock, where the system has one for the file.
 func (o *Output) Write(lines []byte) (int, error) {
 	if o.file == nil {
 		return o.out.Write(lines)
 	}
+	if fd := int(o.readable.Fd()); syscall.Flock(fd, syscall.LOCK_EX) == nil {
+		defer syscall.Flock(fd, syscall.LOCK_UN) //nolint:errcheck // it was locked
+	}
+	info, err := o.file.Stat()
+	if err == nil && o.endsMidLine(info.Size()) {
+		_, err = o.append([]byte{'\n'})
+	}
+	if err != nil || len(lines) == 0 {
+		return 0, err
+	}
+	return o.append(lines)
+}
+
+// append takes back a batch that only partly fits, since it will be printed again. It leaves a file that another process has written to meanwhile.
+func (o *Output) append(lines []byte) (int, error) {
 	before, err := o.file.Stat()
 	if err != nil {
 		return 0, err

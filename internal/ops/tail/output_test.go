@@ -115,3 +115,16 @@ func TestASyncCoversJustTheWritesBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatAnotherShareHasTornSpoilsNoOther(t *testing.T) {
+	f := appendTo(t, "")
+	output, err := NewOutput(f)
+	if output.readable == nil {
+		t.Skip("the output cannot be read back on this system")
+	}
+	_, torn := f.WriteString("half a li")
+	_, written := output.Write([]byte("whole\n"))
+	if text, read := os.ReadFile(f.Name()); errors.Join(err, torn, written, read) != nil || string(text) != "half a li\nwhole\n" {
+		t.Errorf("the file has %q", text)
+	}
+}
