@@ -45,6 +45,7 @@ func NewOutput(out io.Writer) (*Output, error) {
 			o.path, _ = os.Readlink(fmt.Sprint("/dev/fd/", f.Fd()))
 			o.readable, _ = os.Open(fmt.Sprint("/dev/fd/", f.Fd()))
 			o.file = f
+			_ = dropCached(o.readable, max(0, info.Size()-1)) // a last line that a failed sync has lost counts as torn
 			_, err := o.Write(nil)
 			return o, err
 		}

@@ -79,20 +79,23 @@ type unsavedShard struct {
 	end     uint64 // follows the last of them
 }
 
-// readBack adds a trail's lines of one feed. It syncs them, since they will now count as printed.
+// readBack adds a trail's lines of one feed. They will now count as printed, so it takes only what the disk has.
 func (u unsaved) readBack(t trail, audit bool, saved client.Cursors, inShare func(shard uint32) bool) error {
 	f, err := t.open()
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	if err := errors.Join(syncFile(f), dropCached(f, t.From)); err != nil {
+		return err
+	}
 	if _, err := f.Seek(t.From, io.SeekStart); err != nil {
 		return err
 	}
 	for lines := bufio.NewReader(f); ; {
 		text, err := lines.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return syncFile(f)
+			return nil
 		} else if err != nil {
 			return err
 		}

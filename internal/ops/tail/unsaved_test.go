@@ -157,3 +157,38 @@ func TestTheLinesThatAFailedWriteLeftAreNotRepeated(t *testing.T) {
 		t.Error("the next run prints the first line again:", saved, err)
 	}
 }
+
+func TestLinesThatAFailedSyncHasLostArePrintedAgain(t *testing.T) {
+	dir := t.TempDir()
+	p, err := resumeIn(t, dir)
+	p.printNext(t, 0)
+	err = errors.Join(err, p.save())
+	stored := p.output.trail().From
+	p.printNext(t, 0)
+	p.printNext(t, 0)
+	path, cached := filepath.Join(dir, "lines"), p.output.trail().From
+
+	defer func(real func(*os.File, int64) error) { dropCached = real }(dropCached)
+	dropCached = func(_ *os.File, from int64) error {
+		if from > stored {
+			return nil
+		}
+		return errors.Join(os.Truncate(path, stored), os.Truncate(path, cached)) // the disk has zeros there
+	}
+	p, again := resumeIn(t, dir)
+	p.printNext(t, 0)
+	p.printNext(t, 0)
+	text, read := os.ReadFile(path)
+	if err := errors.Join(err, again, read); err != nil {
+		t.Fatal(err)
+	}
+	whole := 0
+	for line := range strings.Lines(string(text)) {
+		if json.Valid([]byte(line)) {
+			whole++
+		}
+	}
+	if whole != 3 || !strings.Contains(string(text), "\x00") {
+		t.Errorf("the disk has %q", text)
+	}
+}
