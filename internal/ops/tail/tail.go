@@ -64,6 +64,8 @@ type bookmark struct {
 	Audit   bool   `json:"audit"`
 	// Meters are those that were selected, if any. The cursors have passed the others' records.
 	Meters []frame.EUI64 `json:"meters,omitempty"`
+	// Stations are the same for --station. It is null in a file of release 0.6 or earlier, which takes those of its next run.
+	Stations []frame.EUI64 `json:"stations"`
 	client.Place
 	doubts
 	// Unsaved is where lines beyond the cursors may be. The last is that of the run which saved the file, unless it was ending.
@@ -90,6 +92,10 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	p := &place{path: o.CursorsFile, output: output, mark: bookmark{Version: 1, Cluster: o.Cluster, Audit: o.Audit, Place: client.Place{Cursors: client.Cursors{}}}}
 	for _, eui := range slices.Compact(slices.Clone(o.Selection.GetDevEuis())) {
 		p.mark.Meters = append(p.mark.Meters, frame.EUI64(eui))
+	}
+	p.mark.Stations = []frame.EUI64{}
+	for _, eui := range slices.Compact(slices.Sorted(slices.Values(o.Stations))) {
+		p.mark.Stations = append(p.mark.Stations, frame.EUI64(eui))
 	}
 	if err := p.load(); err != nil {
 		return err
@@ -288,6 +294,12 @@ func (p *place) load() error {
 		return fmt.Errorf("%s keeps the place for all meters, and --meter would move it past the others: use another file", p.path)
 	case !slices.Equal(saved.Meters, p.mark.Meters):
 		return fmt.Errorf("%s keeps the place for the meters %v, and is past the others' records: name just those with --meter, or use another file", p.path, saved.Meters)
+	case saved.Stations == nil:
+		saved.Stations = p.mark.Stations
+	case !slices.Equal(saved.Stations, p.mark.Stations) && len(saved.Stations) == 0:
+		return fmt.Errorf("%s keeps the place for all stations, and --station would move it past the others: use another file", p.path)
+	case !slices.Equal(saved.Stations, p.mark.Stations):
+		return fmt.Errorf("%s keeps the place for the stations %v, and is past the others' records: name just those with --station, or use another file", p.path, saved.Stations)
 	}
 	p.mark = saved
 	return nil

@@ -1,9 +1,12 @@
 package tail
 
 import (
+	"errors"
+	"path/filepath"
 	"testing"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -35,5 +38,22 @@ func TestAFirstCursorOutlastsASecondRestore(t *testing.T) {
 	}
 	if position, known := restore(78).Resume(p.mark.Cursors[0]); !known || position != backedUp {
 		t.Error("it does not go on at the second restore's first record")
+	}
+}
+
+func TestACursorsFileServesOnlyTheStationsThatItBeganWith(t *testing.T) {
+	all, one, other := []frame.EUI64{}, []frame.EUI64{1}, []frame.EUI64{2}
+	for _, c := range []struct {
+		began, now []frame.EUI64
+		served     bool
+	}{{all, all, true}, {one, one, true}, {nil, one, true}, {all, one, false}, {one, all, false}, {one, other, false}} {
+		path := filepath.Join(t.TempDir(), "place")
+		run := func(stations []frame.EUI64) error {
+			p := &place{path: path, output: new(Output), dirty: true, mark: bookmark{Stations: stations, Place: client.Place{}.Clone()}}
+			return errors.Join(p.load(), p.save())
+		}
+		if first, second := run(c.began), run(c.now); first != nil || (second == nil) != c.served {
+			t.Errorf("a file for %v gave a run for %v: %v, %v", c.began, c.now, first, second)
+		}
 	}
 }
