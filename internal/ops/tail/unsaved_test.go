@@ -168,7 +168,7 @@ func TestLinesThatAFailedSyncHasLostArePrintedAgain(t *testing.T) {
 	p.printNext(t, 0)
 	path, cached := filepath.Join(dir, "lines"), p.output.trail().From
 
-	defer func(real func(*os.File, int64) error) { dropCached = real }(dropCached)
+	defer func(was func(*os.File, int64) error) { dropCached = was }(dropCached)
 	dropCached = func(_ *os.File, from int64) error {
 		if from > stored {
 			return nil
