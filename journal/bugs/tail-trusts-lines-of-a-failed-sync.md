@@ -7,6 +7,7 @@
 **Cause.** A run reads back the lines beyond its saved cursors. Linux keeps the pages of a failed write in its cache as clean, and reports the failure only once.
 
 **Fix.** The run syncs the file, drops its cached pages, and then reads. The lost lines are printed again, and the file keeps a line of zeros in their place.
+On the tester's ext4, which had no journal, that read failed. The run then refuses, and names `--allow-repeats`. The tester's script was adapted to heed that.
 
 **What lost.** To write those bytes again would leave no such line, but needs the right to open the file for writing, which a service whose output systemd opens may lack.
 
