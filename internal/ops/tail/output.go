@@ -55,7 +55,8 @@ func NewOutput(out io.Writer) (*Output, error) {
 
 func (o *Output) endsMidLine(size int64) bool {
 	var last [1]byte
-	if _, err := o.readable.ReadAt(last[:], size-1); err != nil || last[0] == '\n' {
+	// A last byte that the disk has lost may be anything later.
+	if _, err := o.readable.ReadAt(last[:], size-1); err != nil && !errors.Is(err, syscall.EIO) || last[0] == '\n' {
 		return false
 	}
 	time.Sleep(100 * time.Millisecond) // in case another program is in the middle of a write
