@@ -72,22 +72,30 @@ func (c *Client) GetConsumerPartly(ctx context.Context, name string) (*api.Consu
 	return call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true})
 }
 
-// ConsumerNames lists the registered consumers. It needs an admin credential.
+// ConsumerNames lists the registered consumers. It needs an admin credential, and fails unless some shard has a leader.
 func (c *Client) ConsumerNames(ctx context.Context) ([]string, error) {
-	status, err := c.GetStatus(ctx, &api.StatusRequest{})
+	cluster, err := c.GetStatus(ctx, &api.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
 	var names []string
-	for _, node := range status.GetNodes() {
+	led := false
+	for _, node := range cluster.Nodes {
 		for _, replica := range node.Replicas {
 			if replica.Leader != node.Id {
 				continue // a follower may still list one that was just removed
 			}
+			led = led || replica.Totals != nil
 			for _, consumer := range replica.Consumers {
 				names = append(names, consumer.Name)
 			}
 		}
 	}
+	if !led {
+		return nil, status.Error(codes.Unavailable, "no shard has a leader, so the consumers are not known")
+	}
 	slices.Sort(names)
-	return slices.Compact(names), err
+	return slices.Compact(names), nil
 }
 
 // ConfirmPlace says that a registered consumer has handled every reading before the
