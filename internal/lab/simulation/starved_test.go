@@ -2,8 +2,8 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/server/hosted"
 )
 
 // Here each pause lasts exactly as long as it should, which no real machine ensures.
@@ -101,10 +102,12 @@ func TestASecondPassStopsSearchingWhenItsTermEnds(t *testing.T) {
 }
 
 // An erasure goes to every shard several times under one ticket, and each new leader voids that.
+// Each leader of one shard serves for a while, which is enough for a slow commit, and for a whole erasure on quick disks.
 func TestAnErasureEndsThoughCommitsAreSlowAndLeadersKeepChanging(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
-	knownbug.Expect(t, "elections-restart-an-erasure", func() (late error) {
+	const terms, serves = 20, time.Second
+	eraseWith := func(syncTime time.Duration) (late error) {
 		c := newCluster(1)
 		quietUndamagedFleet(&c.shape)
 		c.nodes, c.shards = 3, 3
@@ -112,7 +115,7 @@ func TestAnErasureEndsThoughCommitsAreSlowAndLeadersKeepChanging(t *testing.T) {
 			k, erased := c.newSecondChance(sim.AddrPrefix), false
 			k.importKeys()
 			for _, m := range c.active() {
-				m.syncTime = 400 * ms
+				m.syncTime = syncTime
 			}
 			request := &api.RemoveMetersRequest{DevEuis: []uint64{k.meters[0].eui}}
 			c.erasures.begun[k.meters[0].eui] = true
@@ -124,18 +127,36 @@ func TestAnErasureEndsThoughCommitsAreSlowAndLeadersKeepChanging(t *testing.T) {
 				})
 				erased = true
 			})
-			for turn := range 20 {
-				c.machines[turn%3].life.Pause(2 * time.Second)
-				c.wait(4 * time.Second)
+			began := c.Now()
+			for turn := 0; turn < terms && !erased; turn++ {
+				c.depose()
+				c.wait(serves)
 			}
 			if !erased {
-				late = errors.New("the erasure has not ended in 80 s")
+				late = fmt.Errorf("the erasure has not ended in %v, under %d leaders", c.Now()-began, terms)
 			}
 			c.await("the erasure, on the same disks", patience, func() bool { return erased })
 		}); err != nil {
 			t.Fatal(err)
 		}
 		return late
+	}
+	if err := eraseWith(ms); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "elections-restart-an-erasure", func() error { return eraseWith(400 * ms) })
+}
+
+// depose pauses the first shard's leader until another node leads. It looks inside, since a node on a slow disk may be slow to give its status.
+func (c *cluster) depose() {
+	leads := func(m *machine) bool {
+		return !m.life.Paused() && slices.ContainsFunc(m.life.shards, func(s *hosted.Shard) bool { return m.life.numbers[s] == 0 && s.Replica.Status().Leading })
+	}
+	c.await("a leader", patience, func() bool { return slices.ContainsFunc(c.machines, leads) })
+	old := c.machines[slices.IndexFunc(c.machines, leads)]
+	c.await("another leader", patience, func() bool {
+		old.life.Pause(100 * ms)
+		return slices.ContainsFunc(c.machines, leads)
 	})
 }
 

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,25 +58,31 @@ func TestANodeStandsInAtOnceForOneWithAGap(t *testing.T) {
 	})
 }
 
+// A verdict waits for the sync that is under way and then for its own, so two of over 5 s make it late whenever they begin.
 func TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow(t *testing.T) {
-	w := newWorld(1, realShards())
-	if err := w.play(3, trio, func() {
-		w.settle()
-		w.await("a report that is held", verdictLimit, func() bool { return len(w.owed) > 0 })
-		w.wait(time.Second)
-		for _, n := range w.nodes {
-			n.slowDown(8 * time.Second)
+	turnSlow := func(sync time.Duration) error {
+		w := newWorld(1, realShards())
+		if err := w.play(3, trio, func() {
+			w.settle()
+			w.await("a report that is held", 6*verdictLimit, func() bool {
+				return len(w.owed) > 0 && w.now-slices.Min(slices.Collect(maps.Values(w.owed))) > 500*ms
+			})
+			for _, n := range w.nodes {
+				n.slowDown(sync)
+			}
+			w.wait(2 * verdictLimit)
+		}); err != nil {
+			t.Fatal(err)
 		}
-		w.wait(2 * verdictLimit)
-	}); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "T7", func() error {
 		if w.slowestVerdict > verdictLimit {
-			return fmt.Errorf("a verdict took %v", w.slowestVerdict)
+			return fmt.Errorf("with syncs of %v, a verdict took %v", sync, w.slowestVerdict)
 		}
 		return nil
-	})
+	}
+	if err := turnSlow(time.Second); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "T7", func() error { return turnSlow(6 * time.Second) })
 }
 
 // A mark lists only so many lives. Each of these is admitted, and ends before it has heard from any peer.
@@ -116,24 +124,30 @@ func TestANodeStandsInAfterLivesThatHeardOnlyHeartbeats(t *testing.T) {
 	})
 }
 
-// The vote, the term's first entry and the verdicts each take a round trip and up to two syncs. Most seeds show it.
+// The vote, the term's first entry and the verdicts each take a round trip and up to two syncs. Half of the seeds show it, and none may be much worse than is listed.
 func TestVerdictsComeInTimeOverSlowLinksAndASlowDisk(t *testing.T) {
+	const listed = 14 * time.Second
+	var slowest time.Duration
+	for seed := range uint64(20) {
+		w := newWorld(seed, realShards())
+		if err := w.play(3, trio, func() {
+			w.settle()
+			w.weather = weather{latency: 400 * ms}
+			w.follower().slowDown(time.Second)
+			w.wait(8 * time.Second)
+			w.leader().crash()
+			w.wait(2 * verdictLimit)
+		}); err != nil {
+			t.Fatal(err)
+		}
+		slowest = max(slowest, w.slowestVerdict)
+	}
+	if slowest > listed+listed/4 {
+		t.Errorf("a verdict took %v, and the known issue says about %v", slowest, listed)
+	}
 	knownbug.Expect(t, "slow-link-and-disk-miss-deadline", func() error {
-		for seed := range uint64(20) {
-			w := newWorld(seed, realShards())
-			if err := w.play(3, trio, func() {
-				w.settle()
-				w.weather = weather{latency: 400 * ms}
-				w.follower().slowDown(time.Second)
-				w.wait(8 * time.Second)
-				w.leader().crash()
-				w.wait(2 * verdictLimit)
-			}); err != nil {
-				t.Fatal(err)
-			}
-			if w.slowestVerdict > verdictLimit {
-				return fmt.Errorf("a verdict took %v", w.slowestVerdict)
-			}
+		if slowest > verdictLimit {
+			return fmt.Errorf("a verdict took %v", slowest)
 		}
 		return nil
 	})
