@@ -41,4 +41,8 @@ var lackedBelow = [Newest + 1][]string{
 		"A meter's history misses a silence in which no counter was used, and a badly served meter leaves the list of the worst when it joins again.",
 		"A meter can have no external id, cannot go without its AppSKey, and has its settings changed only together with its keys.",
 	},
+	Sixth: {
+		"A session that sync first sees on a disabled device is not stored, so its readings can be lost, and a mixed pair of keys can follow it.",
+		"What a disabled device sent is decrypted with the AppSKey that it has when it returns, even if that came later.",
+	},
 }

@@ -69,3 +69,9 @@ const (
 	Resends          Rule = Fifth // a restored shard takes stations' reports again, and marks the readings that may be repeats
 	ShutRecoveries   Rule = Fifth // a name that a loss may have taken misses no reading in silence
 )
+
+// The sixth level's rules.
+const (
+	DisabledSessions Rule = Sixth // a disabled device's new session is stored
+	FormerAppSKeys   Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
+)
