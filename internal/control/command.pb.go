@@ -77,6 +77,58 @@ func (Standing) EnumDescriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{0}
 }
 
+// As is other than usual from the sixth level on, for the sessions of disabled devices.
+type Put_As int32
+
+const (
+	Put_AS_USUAL Put_As = 0
+	// A session counts as outdated if the shard has known its address and network key before.
+	Put_AS_UNSEEN Put_As = 1
+	// Likewise, and each ends at once as a disabled device's, which is owed no frame until its meter returns.
+	Put_AS_DORMANT Put_As = 2
+)
+
+// Enum value maps for Put_As.
+var (
+	Put_As_name = map[int32]string{
+		0: "AS_USUAL",
+		1: "AS_UNSEEN",
+		2: "AS_DORMANT",
+	}
+	Put_As_value = map[string]int32{
+		"AS_USUAL":   0,
+		"AS_UNSEEN":  1,
+		"AS_DORMANT": 2,
+	}
+)
+
+func (x Put_As) Enum() *Put_As {
+	p := new(Put_As)
+	*p = x
+	return p
+}
+
+func (x Put_As) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Put_As) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[1].Descriptor()
+}
+
+func (Put_As) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[1]
+}
+
+func (x Put_As) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Put_As.Descriptor instead.
+func (Put_As) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // Command goes through a group's log. Applying one twice is harmless.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1511,6 +1563,7 @@ type Put struct {
 	Troubles []*api.MeterTrouble `protobuf:"bytes,80,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Likewise: the trace of the session that it replaces, from which its first readings are predicted.
 	Traces        [][]byte `protobuf:"bytes,90,rep,name=traces,proto3" json:"traces,omitempty"`
+	As            Put_As   `protobuf:"varint,100,opt,name=as,proto3,enum=reweave.control.v1.Put_As" json:"as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1680,13 @@ func (x *Put) GetTraces() [][]byte {
 		return x.Traces
 	}
 	return nil
+}
+
+func (x *Put) GetAs() Put_As {
+	if x != nil {
+		return x.As
+	}
+	return Put_AS_USUAL
 }
 
 // Configure changes some settings of live sessions, whose keys the caller does not have.
@@ -2507,7 +2567,9 @@ type Former struct {
 	Thawed  bool   `protobuf:"varint,3,opt,name=thawed,proto3" json:"thawed,omitempty"`
 	LastDay uint32 `protobuf:"varint,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	// It has ended and still has its row, which is not one that a restore has added.
-	Ended         bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Its meter is disabled.
+	Dormant       bool `protobuf:"varint,6,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2573,6 +2635,13 @@ func (x *Former) GetLastDay() uint32 {
 func (x *Former) GetEnded() bool {
 	if x != nil {
 		return x.Ended
+	}
+	return false
+}
+
+func (x *Former) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
 	}
 	return false
 }
@@ -3462,7 +3531,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xad\x03\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\x8c\x04\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -3476,7 +3545,13 @@ const file_command_proto_rawDesc = "" +
 	"\aarrears\x18( \x03(\v2\x13.reweave.v1.ArrearsR\aarrears\x12\x15\n" +
 	"\x06one_in\x18G \x01(\rR\x05oneIn\x124\n" +
 	"\btroubles\x18P \x03(\v2\x18.reweave.v1.MeterTroubleR\btroubles\x12\x16\n" +
-	"\x06traces\x18Z \x03(\fR\x06traces\"I\n" +
+	"\x06traces\x18Z \x03(\fR\x06traces\x12*\n" +
+	"\x02as\x18d \x01(\x0e2\x1a.reweave.control.v1.Put.AsR\x02as\"1\n" +
+	"\x02As\x12\f\n" +
+	"\bAS_USUAL\x10\x00\x12\r\n" +
+	"\tAS_UNSEEN\x10\x01\x12\x0e\n" +
+	"\n" +
+	"AS_DORMANT\x10\x02\"I\n" +
 	"\tConfigure\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xe8\x01\n" +
 	"\x0eSettingsChange\x120\n" +
@@ -3545,13 +3620,14 @@ const file_command_proto_rawDesc = "" +
 	"\blast_day\x18\x05 \x01(\rR\alastDay\x12)\n" +
 	"\x05sends\x18\x06 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sendsB\b\n" +
 	"\x06lapsedB\b\n" +
-	"\x06_doubt\"\x97\x01\n" +
+	"\x06_doubt\"\xb1\x01\n" +
 	"\x06Former\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x12\n" +
 	"\x04cold\x18\x02 \x01(\bR\x04cold\x12\x16\n" +
 	"\x06thawed\x18\x03 \x01(\bR\x06thawed\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\bR\x05ended\"A\n" +
+	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x18\n" +
+	"\adormant\x18\x06 \x01(\bR\adormant\"A\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x1c\n" +
 	"\n" +
@@ -3639,139 +3715,141 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
-	(*Command)(nil),            // 1: reweave.control.v1.Command
-	(*Sealed)(nil),             // 2: reweave.control.v1.Sealed
-	(*Split)(nil),              // 3: reweave.control.v1.Split
-	(*Lengths)(nil),            // 4: reweave.control.v1.Lengths
-	(*Ticket)(nil),             // 5: reweave.control.v1.Ticket
-	(*SessionRef)(nil),         // 6: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 7: reweave.control.v1.SessionRefs
-	(*Census)(nil),             // 8: reweave.control.v1.Census
-	(*Regain)(nil),             // 9: reweave.control.v1.Regain
-	(*Put)(nil),                // 10: reweave.control.v1.Put
-	(*Configure)(nil),          // 11: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 12: reweave.control.v1.SettingsChange
-	(*ExternalID)(nil),         // 13: reweave.control.v1.ExternalID
-	(*ReadIDs)(nil),            // 14: reweave.control.v1.ReadIDs
-	(*WriteIDs)(nil),           // 15: reweave.control.v1.WriteIDs
-	(*AppKeyChange)(nil),       // 16: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 17: reweave.control.v1.Erase
-	(*Aged)(nil),               // 18: reweave.control.v1.Aged
-	(*Rows)(nil),               // 19: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 20: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 21: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 22: reweave.control.v1.ColdKeys
-	(*Former)(nil),             // 23: reweave.control.v1.Former
-	(*Meters)(nil),             // 24: reweave.control.v1.Meters
-	(*Position)(nil),           // 25: reweave.control.v1.Position
-	(*Claim)(nil),              // 26: reweave.control.v1.Claim
-	(*Release)(nil),            // 27: reweave.control.v1.Release
-	(*Advance)(nil),            // 28: reweave.control.v1.Advance
-	(*Settle)(nil),             // 29: reweave.control.v1.Settle
-	(*Result)(nil),             // 30: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 31: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 32: reweave.control.v1.LateAnswer
-	nil,                        // 33: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 34: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 35: reweave.v1.Node
-	(*api.HashRange)(nil),      // 36: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 37: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 38: reweave.v1.MeterTrouble
-	(*api.Meter)(nil),          // 39: reweave.v1.Meter
-	(*api.Silence)(nil),        // 40: reweave.v1.Silence
-	(api.Profile)(0),           // 41: reweave.v1.Profile
-	(*api.Span)(nil),           // 42: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 43: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 44: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 45: reweave.v1.KeyConflict
+	(Put_As)(0),                // 1: reweave.control.v1.Put.As
+	(*Command)(nil),            // 2: reweave.control.v1.Command
+	(*Sealed)(nil),             // 3: reweave.control.v1.Sealed
+	(*Split)(nil),              // 4: reweave.control.v1.Split
+	(*Lengths)(nil),            // 5: reweave.control.v1.Lengths
+	(*Ticket)(nil),             // 6: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 7: reweave.control.v1.SessionRef
+	(*SessionRefs)(nil),        // 8: reweave.control.v1.SessionRefs
+	(*Census)(nil),             // 9: reweave.control.v1.Census
+	(*Regain)(nil),             // 10: reweave.control.v1.Regain
+	(*Put)(nil),                // 11: reweave.control.v1.Put
+	(*Configure)(nil),          // 12: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 13: reweave.control.v1.SettingsChange
+	(*ExternalID)(nil),         // 14: reweave.control.v1.ExternalID
+	(*ReadIDs)(nil),            // 15: reweave.control.v1.ReadIDs
+	(*WriteIDs)(nil),           // 16: reweave.control.v1.WriteIDs
+	(*AppKeyChange)(nil),       // 17: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 18: reweave.control.v1.Erase
+	(*Aged)(nil),               // 19: reweave.control.v1.Aged
+	(*Rows)(nil),               // 20: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 21: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 22: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 23: reweave.control.v1.ColdKeys
+	(*Former)(nil),             // 24: reweave.control.v1.Former
+	(*Meters)(nil),             // 25: reweave.control.v1.Meters
+	(*Position)(nil),           // 26: reweave.control.v1.Position
+	(*Claim)(nil),              // 27: reweave.control.v1.Claim
+	(*Release)(nil),            // 28: reweave.control.v1.Release
+	(*Advance)(nil),            // 29: reweave.control.v1.Advance
+	(*Settle)(nil),             // 30: reweave.control.v1.Settle
+	(*Result)(nil),             // 31: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 32: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 33: reweave.control.v1.LateAnswer
+	nil,                        // 34: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 35: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 36: reweave.v1.Node
+	(*api.HashRange)(nil),      // 37: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 38: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 39: reweave.v1.MeterTrouble
+	(*api.Meter)(nil),          // 40: reweave.v1.Meter
+	(*api.Silence)(nil),        // 41: reweave.v1.Silence
+	(api.Profile)(0),           // 42: reweave.v1.Profile
+	(*api.Span)(nil),           // 43: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 44: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 45: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 46: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	24, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	24, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	7,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	9,  // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
-	8,  // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
-	10, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	7,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	7,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	7,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	11, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	7,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	7,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	7,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	19, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	21, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	7,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
-	7,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
-	7,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
-	7,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	24, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	7,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
-	7,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
-	14, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
-	15, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	31, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	25, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	26, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	28, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	29, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	27, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	17, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 34: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	18, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	34, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	35, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 38: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 39: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 40: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	20, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	36, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	33, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	37, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	38, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	6,  // 46: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	36, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	6,  // 48: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	39, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	40, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	37, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	38, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	12, // 53: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	6,  // 54: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	39, // 55: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	13, // 56: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	13, // 57: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	13, // 58: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	6,  // 59: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 60: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	39, // 61: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	41, // 62: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	6,  // 63: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	42, // 64: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 65: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 66: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	43, // 67: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	42, // 68: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	44, // 69: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	45, // 70: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 71: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 72: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	16, // 73: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	23, // 74: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	13, // 75: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	32, // 76: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	8,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	25, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	25, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	8,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	8,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	8,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	10, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	9,  // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	11, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	8,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	8,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	8,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	12, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	8,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	8,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	8,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	20, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	22, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	8,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
+	8,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	8,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	8,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	25, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	8,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	8,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	15, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	16, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	32, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	26, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	27, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	29, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	30, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	28, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	18, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	4,  // 34: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	19, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	35, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	36, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	5,  // 38: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 39: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	6,  // 40: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	21, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	37, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	34, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	38, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	39, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	7,  // 46: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	37, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	7,  // 48: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	40, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	41, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	38, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	39, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	1,  // 53: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	13, // 54: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	7,  // 55: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	40, // 56: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	14, // 57: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	14, // 58: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	14, // 59: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	7,  // 60: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	7,  // 61: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	40, // 62: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	42, // 63: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	7,  // 64: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	43, // 65: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 66: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	7,  // 67: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	44, // 68: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	43, // 69: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	45, // 70: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	46, // 71: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	7,  // 72: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	7,  // 73: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	17, // 74: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	24, // 75: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	14, // 76: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	33, // 77: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3839,7 +3917,7 @@ func file_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1824,6 +1824,13 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.As != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.As))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Traces) > 0 {
 		for iNdEx := len(m.Traces) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Traces[iNdEx])
@@ -2828,6 +2835,16 @@ func (m *Former) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Dormant {
+		i--
+		if m.Dormant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Ended {
 		i--
@@ -4634,6 +4651,9 @@ func (m *Put) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.As != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.As))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4966,6 +4986,9 @@ func (m *Former) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDay))
 	}
 	if m.Ended {
+		n += 2
+	}
+	if m.Dormant {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9258,6 +9281,25 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			m.Traces = append(m.Traces, make([]byte, postIndex-iNdEx))
 			copy(m.Traces[len(m.Traces)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field As", wireType)
+			}
+			m.As = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.As |= Put_As(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11400,6 +11442,26 @@ func (m *Former) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ended = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dormant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dormant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

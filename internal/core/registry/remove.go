@@ -16,6 +16,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	if err := checkCount(len(r.DevEuis)); err != nil {
 		return nil, err
 	}
+	bare := bareSessions(r.Sessions)
 	if err := g.standIn(ctx, r.Sessions); err != nil {
 		return nil, err
 	}
@@ -24,6 +25,12 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		return nil, err
 	}
 	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
+	if r.KeepSettings {
+		bare = slices.DeleteFunc(bare, func(m *api.Meter) bool { return !isOneOf(euis, record.RefOf(m)) })
+		if err := g.storeUnseen(ctx, bare); err != nil {
+			return nil, err
+		}
+	}
 	if err := g.noteOffers(ctx, euis); err != nil {
 		return nil, err
 	}

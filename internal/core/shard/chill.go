@@ -115,11 +115,11 @@ func (c chill) saveKeys(r table.Row, otherwise *control.ColdKeys) {
 	c.kept.TryAgain(kept.Due(keys.Meter.DevAddr)) // some of its frames may still wait
 }
 
-// saveDisabled is saveKeys for a session whose meter is disabled. A twin was disabled at a time
-// that is not known, and none of its frames was due a reading then.
-func (c chill) saveDisabled(r table.Row, wasTwin bool) {
+// saveDisabled is saveKeys for a session whose meter is disabled. One that is dormant already, as a twin
+// may be, was disabled at a time that is not known, and none of its frames was due a reading then.
+func (c chill) saveDisabled(r table.Row, wasDormant bool) {
 	at := &control.ColdKeys_UnixMs{UnixMs: c.nowMs}
-	if wasTwin {
+	if wasDormant {
 		at.UnixMs = 0
 	}
 	c.saveKeys(r, &control.ColdKeys{Lapsed: at})
@@ -269,6 +269,7 @@ func (c chill) describeFormer(ref *control.SessionRef) *control.Former {
 	former.Ended = stored && !c.sessions.At(r).Live() && sessions.NeedsListing(c.sessions.At(r))
 	switch keys := c.cold.KeysOf(ref); {
 	case stored && c.dormant.Has(r):
+		former.Dormant = true
 	case stored && c.sessions.Lapses().IsRemoved(r):
 		former.Ended = true
 	case keys != nil:

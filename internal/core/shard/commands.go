@@ -44,6 +44,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Census:
 		return l.census(op.Census)
 	case *control.Command_Put:
+		if op.Put.GetAs() != control.Put_AS_USUAL && !l.level.Has(levels.DisabledSessions) {
+			return errNotFinal
+		}
 		return askingForEpoch(l.parts, op.Put.GetMeters(), l.put(op.Put, sessions.FromArchive(command.Exhumed)))
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())

@@ -84,6 +84,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			if !l.putOne(&p, result) {
 				return sessions.ErrTooManyKinds
 			}
+			if p.as == control.Put_AS_DORMANT {
+				l.endUnused(record.RefOf(m))
+			}
 		}
 	}
 	l.inheritTroubles(put)

@@ -12,6 +12,7 @@ import (
 type putMeter struct {
 	*api.Meter
 	past
+	as       control.Put_As
 	keep     sessions.Keeps
 	replaces bool         // its meter has another session
 	mended   bool         // it has been replaced, and stays so
@@ -30,7 +31,7 @@ func besideMeter[T any](values []T, i int) (value T) {
 }
 
 func meterOf(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstones) putMeter {
-	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), replaces: besideMeter(put.Replaces, i)}
+	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), as: put.As, replaces: besideMeter(put.Replaces, i)}
 	if p.live {
 		p.keep = sessions.Keeps{
 			Header: besideMeter(put.KeepSettings, i), Type: besideMeter(put.KeepType, i), Length: besideMeter(put.KeepLength, i), Interval: !besideMeter(put.SetInterval, i),
@@ -66,7 +67,9 @@ const (
 // admission changes nothing.
 func (p *putMeter) admission(l *lifecycle, oneIn int) admission {
 	switch twin := len(p.liveOthers) > 0 && (!p.InUse || !l.level.Has(levels.StoredTwins)); {
-	case twin && p.live:
+	case p.as != control.Put_AS_USUAL && p.wasSeen(l):
+		return outdated
+	case twin && p.live, p.as == control.Put_AS_DORMANT && p.live:
 		return leftAsItIs
 	case twin, l.level.Has(levels.AddressLimit) && l.isCrowdedOut(&p.past, oneIn):
 		return refused
@@ -74,4 +77,9 @@ func (p *putMeter) admission(l *lifecycle, oneIn int) admission {
 		return outdated
 	}
 	return admitted
+}
+
+// wasSeen reports whether a session that is not live has had its keys here, or shares them with another. A restore's rows have had none.
+func (p *putMeter) wasSeen(l *lifecycle) bool {
+	return !p.live && (p.stored && sessions.NeedsListing(l.sessions.At(p.row)) || len(p.liveOthers)+len(p.endedOthers) > 0 || p.recent != nil || p.archived != nil)
 }

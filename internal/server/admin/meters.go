@@ -56,7 +56,10 @@ func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	if err := settleTime(r, s.Layout.Get(), s.Process.Wall()); err != nil {
 		return nil, err
 	}
-	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) { return g.RemoveMeters(ctx, r) })
+	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
+		g.Reached = s.reached
+		return g.RemoveMeters(ctx, r)
+	})
 }
 
 // GetMeter implements api.AdminServer.
