@@ -2450,9 +2450,11 @@ type ColdKeys struct {
 	//	*ColdKeys_Clock
 	Lapsed isColdKeys_Lapsed `protobuf_oneof:"lapsed"`
 	// It is set for a session that was suspended, and names the other AppSKey.
-	Doubt         *uint32     `protobuf:"fixed32,4,opt,name=doubt,proto3,oneof" json:"doubt,omitempty"`
-	LastDay       uint32      `protobuf:"varint,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	Sends         api.Profile `protobuf:"varint,6,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
+	Doubt   *uint32     `protobuf:"fixed32,4,opt,name=doubt,proto3,oneof" json:"doubt,omitempty"`
+	LastDay uint32      `protobuf:"varint,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	Sends   api.Profile `protobuf:"varint,6,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
+	// From the sixth level on, oldest first.
+	FormerKeys    []*FormerKey `protobuf:"bytes,7,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2540,6 +2542,13 @@ func (x *ColdKeys) GetSends() api.Profile {
 	return api.Profile(0)
 }
 
+func (x *ColdKeys) GetFormerKeys() []*FormerKey {
+	if x != nil {
+		return x.FormerKeys
+	}
+	return nil
+}
+
 type isColdKeys_Lapsed interface {
 	isColdKeys_Lapsed()
 }
@@ -2556,6 +2565,59 @@ type ColdKeys_Clock struct {
 func (*ColdKeys_UnixMs) isColdKeys_Lapsed() {}
 
 func (*ColdKeys_Clock) isColdKeys_Lapsed() {}
+
+// FormerKey is the AppSKey for those of a session's frames that were heard before some time.
+type FormerKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AppSKey       []byte                 `protobuf:"bytes,1,opt,name=app_s_key,json=appSKey,proto3" json:"app_s_key,omitempty"`
+	UntilUnixMs   int64                  `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerKey) Reset() {
+	*x = FormerKey{}
+	mi := &file_command_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerKey) ProtoMessage() {}
+
+func (x *FormerKey) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerKey.ProtoReflect.Descriptor instead.
+func (*FormerKey) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FormerKey) GetAppSKey() []byte {
+	if x != nil {
+		return x.AppSKey
+	}
+	return nil
+}
+
+func (x *FormerKey) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
 
 // Former is what a shard knows of a session that may no longer be its meter's.
 type Former struct {
@@ -2576,7 +2638,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2650,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2663,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2657,7 +2719,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2731,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2744,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2711,7 +2773,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2785,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2798,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Position) GetName() string {
@@ -2776,7 +2838,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2850,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2863,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Claim) GetName() string {
@@ -2850,7 +2912,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2924,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2937,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Release) GetName() string {
@@ -2913,7 +2975,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +2987,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3000,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Advance) GetName() string {
@@ -2986,7 +3048,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3060,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3073,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settle) GetName() string {
@@ -3090,7 +3152,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3164,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3177,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -3338,7 +3400,7 @@ type LateAnswers struct {
 
 func (x *LateAnswers) Reset() {
 	*x = LateAnswers{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3412,7 @@ func (x *LateAnswers) String() string {
 func (*LateAnswers) ProtoMessage() {}
 
 func (x *LateAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3425,7 @@ func (x *LateAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
 func (*LateAnswers) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LateAnswers) GetAnswers() []*LateAnswer {
@@ -3383,7 +3445,7 @@ type LateAnswer struct {
 
 func (x *LateAnswer) Reset() {
 	*x = LateAnswer{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3457,7 @@ func (x *LateAnswer) String() string {
 func (*LateAnswer) ProtoMessage() {}
 
 func (x *LateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3470,7 @@ func (x *LateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
 func (*LateAnswer) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LateAnswer) GetStation() uint64 {
@@ -3611,16 +3673,21 @@ const file_command_proto_rawDesc = "" +
 	"\fcold_batches\x18\x03 \x01(\x04R\vcoldBatches\"<\n" +
 	"\x06Recall\x12\x18\n" +
 	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\"\xdb\x01\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\"\x9b\x02\n" +
 	"\bColdKeys\x12'\n" +
 	"\x05meter\x18\x01 \x01(\v2\x11.reweave.v1.MeterR\x05meter\x12\x19\n" +
 	"\aunix_ms\x18\x02 \x01(\x03H\x00R\x06unixMs\x12\x16\n" +
 	"\x05clock\x18\x03 \x01(\x03H\x00R\x05clock\x12\x19\n" +
 	"\x05doubt\x18\x04 \x01(\aH\x01R\x05doubt\x88\x01\x01\x12\x19\n" +
 	"\blast_day\x18\x05 \x01(\rR\alastDay\x12)\n" +
-	"\x05sends\x18\x06 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sendsB\b\n" +
+	"\x05sends\x18\x06 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sends\x12>\n" +
+	"\vformer_keys\x18\a \x03(\v2\x1d.reweave.control.v1.FormerKeyR\n" +
+	"formerKeysB\b\n" +
 	"\x06lapsedB\b\n" +
-	"\x06_doubt\"\xb1\x01\n" +
+	"\x06_doubt\"K\n" +
+	"\tFormerKey\x12\x1a\n" +
+	"\tapp_s_key\x18\x01 \x01(\fR\aappSKey\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"\xb1\x01\n" +
 	"\x06Former\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x12\n" +
 	"\x04cold\x18\x02 \x01(\bR\x04cold\x12\x16\n" +
@@ -3716,7 +3783,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(Put_As)(0),                // 1: reweave.control.v1.Put.As
@@ -3742,34 +3809,35 @@ var file_command_proto_goTypes = []any{
 	(*Exhumed)(nil),            // 21: reweave.control.v1.Exhumed
 	(*Recall)(nil),             // 22: reweave.control.v1.Recall
 	(*ColdKeys)(nil),           // 23: reweave.control.v1.ColdKeys
-	(*Former)(nil),             // 24: reweave.control.v1.Former
-	(*Meters)(nil),             // 25: reweave.control.v1.Meters
-	(*Position)(nil),           // 26: reweave.control.v1.Position
-	(*Claim)(nil),              // 27: reweave.control.v1.Claim
-	(*Release)(nil),            // 28: reweave.control.v1.Release
-	(*Advance)(nil),            // 29: reweave.control.v1.Advance
-	(*Settle)(nil),             // 30: reweave.control.v1.Settle
-	(*Result)(nil),             // 31: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 32: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 33: reweave.control.v1.LateAnswer
-	nil,                        // 34: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 35: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 36: reweave.v1.Node
-	(*api.HashRange)(nil),      // 37: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 38: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 39: reweave.v1.MeterTrouble
-	(*api.Meter)(nil),          // 40: reweave.v1.Meter
-	(*api.Silence)(nil),        // 41: reweave.v1.Silence
-	(api.Profile)(0),           // 42: reweave.v1.Profile
-	(*api.Span)(nil),           // 43: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 44: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 45: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 46: reweave.v1.KeyConflict
+	(*FormerKey)(nil),          // 24: reweave.control.v1.FormerKey
+	(*Former)(nil),             // 25: reweave.control.v1.Former
+	(*Meters)(nil),             // 26: reweave.control.v1.Meters
+	(*Position)(nil),           // 27: reweave.control.v1.Position
+	(*Claim)(nil),              // 28: reweave.control.v1.Claim
+	(*Release)(nil),            // 29: reweave.control.v1.Release
+	(*Advance)(nil),            // 30: reweave.control.v1.Advance
+	(*Settle)(nil),             // 31: reweave.control.v1.Settle
+	(*Result)(nil),             // 32: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 33: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 34: reweave.control.v1.LateAnswer
+	nil,                        // 35: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 36: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 37: reweave.v1.Node
+	(*api.HashRange)(nil),      // 38: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 39: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 40: reweave.v1.MeterTrouble
+	(*api.Meter)(nil),          // 41: reweave.v1.Meter
+	(*api.Silence)(nil),        // 42: reweave.v1.Silence
+	(api.Profile)(0),           // 43: reweave.v1.Profile
+	(*api.Span)(nil),           // 44: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 45: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 46: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 47: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	8,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	25, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	25, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	26, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	26, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	8,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	8,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	8,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
@@ -3789,67 +3857,68 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
 	8,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
 	8,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	25, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	26, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
 	8,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
 	8,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
 	15, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
 	16, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	32, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	26, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	27, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	29, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	30, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	28, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	33, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	27, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	28, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	30, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	31, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	29, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
 	18, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
 	4,  // 34: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
 	19, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	35, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	36, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	36, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	37, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	5,  // 38: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	3,  // 39: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
 	6,  // 40: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
 	21, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	37, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	34, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	38, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	39, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	38, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	35, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	39, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	40, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
 	7,  // 46: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	37, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	38, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
 	7,  // 48: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	40, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	41, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	38, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	39, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	41, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	42, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	39, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	40, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
 	1,  // 53: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
 	13, // 54: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
 	7,  // 55: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	40, // 56: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	41, // 56: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
 	14, // 57: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
 	14, // 58: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
 	14, // 59: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
 	7,  // 60: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
 	7,  // 61: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	40, // 62: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	42, // 63: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	7,  // 64: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	43, // 65: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 66: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	7,  // 67: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	44, // 68: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	43, // 69: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	45, // 70: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	46, // 71: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	7,  // 72: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	7,  // 73: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	17, // 74: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	24, // 75: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	14, // 76: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	33, // 77: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	41, // 62: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	43, // 63: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	24, // 64: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	7,  // 65: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	44, // 66: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 67: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	7,  // 68: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	45, // 69: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	44, // 70: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	46, // 71: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	47, // 72: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	7,  // 73: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	7,  // 74: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	17, // 75: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	25, // 76: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	14, // 77: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	34, // 78: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3910,15 +3979,15 @@ func file_command_proto_init() {
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
-	file_command_proto_msgTypes[24].OneofWrappers = []any{}
 	file_command_proto_msgTypes[25].OneofWrappers = []any{}
+	file_command_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -16,10 +17,42 @@ import (
 // visible and repairable: each reading names the key that decrypted it and keeps its
 // ciphertext, a change of key is reported, and payloads that look random are noticed.
 
+// keysFor returns those of an offer's session, with the AppSKey that its frame has, as far as that is known.
+func (d *delivery) keysFor(o *offer, m record.Session) frame.Session {
+	keys, formers := m.Keys(o.Usual), d.sessions.FormerKeys()
+	if len(formers[o.Session]) == 0 {
+		return keys
+	}
+	if !sessions.ProvesAppSKey(o.layout, &keys) {
+		if former, has := formers.At(o.Session, o.reports); has {
+			keys.AppSKey = former
+		}
+		return keys
+	}
+	for _, former := range formers[o.Session] {
+		if !o.layout.Verify(o.data, &keys, o.Frame.FCnt) {
+			keys.AppSKey = former.AppSKey
+		}
+	}
+	return keys
+}
+
 // provesOtherAppSKey reports whether the leader has checked a tag of version 2 with a key that the session no longer has.
-func (o *offer) provesOtherAppSKey(m record.Session) bool {
-	keys := m.Keys(o.Usual)
+func (d *delivery) provesOtherAppSKey(o *offer, m record.Session) bool {
+	keys := d.keysFor(o, m)
 	return keys.Version > 1 && !o.layout.Verify(o.data, &keys, o.Frame.FCnt)
+}
+
+// keysBefore returns the cold form of a session that is being put, if it has former keys or may get one.
+func (l *lifecycle) keysBefore(r table.Row, m *api.Meter) *control.ColdKeys {
+	switch {
+	case !l.level.Has(levels.FormerAppSKeys):
+	case !l.sessions.At(r).Live() && l.cold.MayHave(frame.DevAddr(m.DevAddr)):
+		return l.cold.KeysOf(refTo(l.sessions.At(r)))
+	case l.sessions.At(r).Live() && (l.dormant.Has(r) || len(l.sessions.FormerKeys()[r]) > 0):
+		return sessions.ChillOf(l.sessions).Keys(r)
+	}
+	return nil
 }
 
 func staysEncrypted(keys *frame.Session, u *frame.Uplink) bool {

@@ -107,7 +107,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if reason := d.whyUnusable(o); reason != api.Reason_REASON_UNSPECIFIED {
 		return record.Finding{Reason: reason}, counters.Receipt{}
 	}
-	fcnt, keys, lead := o.Frame.FCnt, m.Keys(o.Usual), int32(o.Frame.FCnt-m.Next())
+	fcnt, keys, lead := o.Frame.FCnt, d.keysFor(o, m), int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
 	o.PHY = d.phy
 	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
@@ -144,7 +144,7 @@ func (d *delivery) whyUnusable(o *offer) api.Reason {
 		return api.Reason_REASON_UNKNOWN_METER
 	case m.Is(record.KeyConflict) && d.level > levels.First:
 		return api.Reason_REASON_SHARED_KEYS
-	case m.Suspended(), m.Rekeyed() && o.provesOtherAppSKey(m):
+	case m.Suspended(), m.Rekeyed() && d.provesOtherAppSKey(o, m):
 		return api.Reason_REASON_KEY_IN_DOUBT
 	case m.Is(record.Superseded) && o.Kept:
 		return d.sessions.Lapses().WhyNot(o.Session, o.reports, o.Offset)

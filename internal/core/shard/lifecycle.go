@@ -72,7 +72,9 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 			e.endFor(r, sessions.KeepEnded)
 		case refs.KeepSettings:
 			e.disable(r)
-			l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint)
+			if l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint); l.level.Has(levels.FormerAppSKeys) {
+				l.dormant.NoteSeen(l.sessions, r, ref.AppSKeyFingerprint, l.nowMs)
+			}
 		case refs.AtUnixMs != 0 && l.level.Has(levels.ColdSessions):
 			e.removeAsOf(r, refs.AtUnixMs)
 		default:

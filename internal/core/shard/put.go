@@ -154,6 +154,7 @@ func (l *lifecycle) putOne(p *putMeter, result *control.Result) bool {
 			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
 		}
 	}
+	before, seenMs := l.keysBefore(r, m), l.dormant.SeenMs(r)
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
@@ -175,6 +176,9 @@ func (l *lifecycle) putOne(p *putMeter, result *control.Result) bool {
 	l.cold.ForgetOffer(p.Origin, l.clock)
 	if l.start(r, m, kind, keep.Header, proved); !p.live {
 		lateErasure{l.parts}.noteStart(l.sessions.At(r), l.nowMs)
+	}
+	if before != nil {
+		sessions.ChillOf(l.sessions).CarryFormerKeys(r, before, seenMs)
 	}
 	switch passed := l.sessions.At(r).Next() - next; {
 	case p.mended:

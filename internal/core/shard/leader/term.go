@@ -136,6 +136,12 @@ func (t *term) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(ne
 			meter.Odds = w.Odds
 			t.proofs, t.keys = append(t.proofs, entry.Proof{Session: r, Usual: w.Usual}), append(t.keys, m.Keys(w.Usual))
 			t.meters = append(t.meters, meter)
+			for _, former := range t.shard.Sessions.FormerKeys()[r] {
+				if keys := m.Keys(w.Usual); sessions.ProvesAppSKey(layout, &keys) && former.AppSKey != keys.AppSKey {
+					keys.AppSKey = former.AppSKey
+					t.proofs, t.keys, t.meters = append(t.proofs, entry.Proof{Session: r, Usual: w.Usual}), append(t.keys, keys), append(t.meters, meter)
+				}
+			}
 		}
 	}
 	for i := range t.meters {

@@ -22,9 +22,12 @@ type Dormant struct {
 // sleeper is a row of that table.
 //
 //	| session's row, plus 1 (4) | NwkSKey (16) | AppSKey (16) | doubt (4) | suspended (1) | counter unknown (1) |
+//
+// From the sixth level on, the place of the NwkSKey begins with | when its network server last had its AppSKey, in Unix ms, or 0 (8) |.
 type sleeper []byte
 
 const (
+	sleeperSeenAt      = 4
 	sleeperAppSKeyAt   = 4 + len(frame.Key{})
 	sleeperDoubtAt     = sleeperAppSKeyAt + len(frame.Key{})
 	sleeperSuspendedAt = sleeperDoubtAt + 4
@@ -112,6 +115,21 @@ func (d *Dormant) Compare(store *Store, r table.Row, atServer []byte) {
 	if store.lapses.IsThawed(r) {
 		d.LendDoubt(store, r)
 	}
+}
+
+// NoteSeen takes what Compare does, and its time. The keys must be cold.
+func (d *Dormant) NoteSeen(store *Store, r table.Row, atServer []byte, unixMs int64) {
+	if at, has := d.find(r); has && len(atServer) > 0 && slices.Equal(FingerprintOf(store.At(r)), atServer) {
+		le.PutUint64(d.rows.Edit(at)[sleeperSeenAt:], uint64(unixMs))
+	}
+}
+
+// SeenMs returns when the network server last had the AppSKey of a session that may be dormant, or 0 if that is not known.
+func (d *Dormant) SeenMs(r table.Row) int64 {
+	if at, has := d.find(r); has && d.keyless {
+		return int64(le.Uint64(d.rows.At(at)[sleeperSeenAt:]))
+	}
+	return 0
 }
 
 // LendDoubt has a dormant session that has thawed be suspended just if it is so here.

@@ -151,7 +151,7 @@ func (ch Chill) Contest(r table.Row, contested bool) {
 func (ch Chill) Keys(r table.Row) *control.ColdKeys {
 	m := ch.s.At(r)
 	info := ch.s.Info(m)
-	keys := &control.ColdKeys{LastDay: uint32(m.LastDay()), Sends: info.Sends, Meter: &api.Meter{
+	keys := &control.ColdKeys{LastDay: uint32(m.LastDay()), Sends: info.Sends, FormerKeys: ch.s.formerKeys.cold(r), Meter: &api.Meter{
 		DevEui: m.EUI(), DevAddr: info.DevAddr, NwkSKey: slices.Clone(m.NwkSKey()), AppSKey: new(m.AppSKey())[:],
 		NextFcnt: m.Next(), CounterUnknown: m.Is(record.CounterUnknown),
 		Profile: info.Profile, Fport: info.Fport, Confirmed: info.Confirmed, Adr: info.Adr,
@@ -174,6 +174,7 @@ func (ch Chill) Resume(r table.Row, keys *control.ColdKeys) {
 		ch.s.edit(r).SetSuspended(true)
 		ch.s.doubts[r] = doubt(*keys.Doubt)
 	}
+	ch.CarryFormerKeys(r, keys, 0)
 	NoteVersion(ch.s, r, uint8(keys.Meter.FrameVersion))
 	if keys.Sends > api.Profile_PROFILE_PLAIN {
 		ch.s.NoteProfile(r, frame.Profile(keys.Sends-api.Profile_PROFILE_PLAIN))

@@ -52,7 +52,7 @@ type expiry struct {
 
 // New returns an empty store, at the first level. format is of the cluster's own reading length.
 func New(format *frame.Format) *Store {
-	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), lapses: Lapses{}, conflicts: map[table.Row]bool{}}, doubts: map[table.Row]doubt{}}
+	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), lapses: Lapses{}, formerKeys: FormerKeys{}, conflicts: map[table.Row]bool{}}, doubts: map[table.Row]doubt{}}
 	s.rows.StoreAs(shapeOf(firstSessionBytes))
 	return s
 }
@@ -196,6 +196,7 @@ func (s *Store) end(r table.Row) (conflicting []table.Row) {
 	clear(m[record.NwkSKeyAt:record.ProfileAt])
 	s.Doubts().settle(r)
 	delete(s.lapses, r)
+	delete(s.formerKeys, r)
 	m.Set(^(record.LastUsed | record.HeardEarlier), false)
 	m.SetUnproved(0)
 	m.Set(record.Ended, true)
@@ -244,6 +245,7 @@ func (s *Store) MoveDown(from table.Row, clock time.Duration) (to table.Row, mov
 	to = s.rows.Add(s.At(from))
 	table.MoveKey(s.conflicts, from, to)
 	table.MoveKey(s.doubts, from, to)
+	table.MoveKey(s.formerKeys, from, to)
 	left := s.edit(from)
 	clear(left[record.NextAt:])
 	left.Set(record.Ended|record.Moved, true)

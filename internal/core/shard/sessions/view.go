@@ -32,8 +32,9 @@ type View struct {
 	// anyProfile says that a meter may send another profile than it is registered with.
 	anyProfile bool
 	// Level is the shard's.
-	Level  levels.Level
-	lapses Lapses
+	Level      levels.Level
+	lapses     Lapses
+	formerKeys FormerKeys
 
 	// These follow from the rows.
 	live      uint64
