@@ -129,7 +129,7 @@ func (w *world) sync(d *device) {
 		h.doubted = append(h.doubted, h.application)
 	}
 	if d.disabled {
-		w.remove(d, &api.RemoveMetersRequest{KeepSettings: true, Sessions: []*api.Meter{h.meter()}})
+		w.disable(d)
 		return
 	}
 	meters := []*api.Meter{h.meter()}
@@ -152,6 +152,26 @@ func (w *world) sync(d *device) {
 		if (s.State == current) != (s.Session == record.SessionID(meters[0])) {
 			w.t.Fatalf("key %d is not the only current one of %v", h.network, info)
 		}
+	}
+}
+
+// disable learns from the cluster whether it has taken a new session. It must, unless twins or a removal are in the way.
+func (w *world) disable(d *device) {
+	h := d.current
+	isListed := func() bool {
+		info, _ := w.g.GetMeter(w.t.Context(), &api.GetMeterRequest{DevEui: d.eui})
+		return slices.ContainsFunc(info.GetSessions(), func(s *api.SessionInfo) bool { return s.Session == record.SessionID(h.meter()) })
+	}
+	wasListed, wasEnabled := isListed(), d.registered.live
+	w.remove(d, &api.RemoveMetersRequest{KeepSettings: true, Sessions: []*api.Meter{h.meter()}})
+	switch {
+	case wasListed:
+	case isListed() && wasEnabled:
+		h.stored, h.wasCurrent, d.registered = h.application, true, h
+	case isListed():
+		h.stored = h.application
+	case len(h.holders) == 1 && len(d.registered.holders) == 1 && d.registered.stored != 0:
+		w.t.Fatalf("key %d of disabled meter %d is not stored", h.network, d.eui)
 	}
 }
 
@@ -238,11 +258,12 @@ func (w *world) restart() {
 // changes are what may happen to a device between two rounds.
 func (w *world) changes() map[string]func(*device) {
 	return map[string]func(*device){
-		"restart":           func(*device) { w.restart() },
-		"disable or enable": func(d *device) { d.disabled = !d.disabled },
-		"rejoin":            func(d *device) { d.current = d.hold(w.newSender(0), w.newKey()) },
-		"offer":             func(d *device) { d.pending = d.hold(w.newSender(0), w.newKey()) },
-		"promote":           func(d *device) { d.current, d.pending = cmp.Or(d.pending, d.current), nil },
+		"restart":                  func(*device) { w.restart() },
+		"disable or enable":        func(d *device) { d.disabled = !d.disabled },
+		"rejoin":                   func(d *device) { d.current = d.hold(w.newSender(0), w.newKey()) },
+		"miss a join, and disable": func(d *device) { d.current, d.disabled = d.hold(w.newSender(0), w.newKey()), true },
+		"offer":                    func(d *device) { d.pending = d.hold(w.newSender(0), w.newKey()) },
+		"promote":                  func(d *device) { d.current, d.pending = cmp.Or(d.pending, d.current), nil },
 		"change the AppSKey": func(d *device) {
 			if d.current.stored != 0 {
 				d.current.application = w.newKey()
