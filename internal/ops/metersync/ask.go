@@ -19,7 +19,7 @@ type answer struct {
 	sessions []*api.Meter // to be put
 	err      error        // for the log
 	disabled bool
-	unused   []*api.Meter // a disabled device's sessions, to be compared
+	unused   []*api.Meter // a disabled device's sessions
 }
 
 // call repeats a call to the server while it is limited, or its errors may pass.

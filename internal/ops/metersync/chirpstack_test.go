@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -38,6 +39,7 @@ type chirpStack struct {
 	broker            *localcluster.Process
 	// brokerTLSAt is for sync, and brokerAt for the mock's own events.
 	brokerTLSAt, pem string
+	activations      atomic.Int64 // that it has been asked for
 }
 
 const chirpStackApplication = "17c82e96-be03-4f38-aef3-f83d48582d97"
@@ -170,7 +172,7 @@ func (c *chirpStack) answer(method string, request []byte) (string, error) {
 	case method != "/api.DeviceService/GetActivation":
 		return "", status.Error(codes.Unimplemented, "")
 	}
-	if m.current == 0 {
+	if c.activations.Add(1); m.current == 0 {
 		return "", nil
 	}
 	addr, nwkSKey, appSKey := m.text(m.current)

@@ -153,6 +153,38 @@ func TestAnAppSKeyThatChangesWhileADeviceIsDisabledIsNoticed(t *testing.T) {
 	s.awaitKept(3)
 }
 
+func TestJoinsInAnOutageLoseNoReadingsOfADeviceThatWasJustEnabled(t *testing.T) {
+	s := newSite(t, newChirpStack, 2)
+	s.collectReadings()
+	s.once(true, "stored=2 ")
+	s.change(1, func(m *meter) { m.disabled = true })
+	s.awaitRounds(s.sync(), 1)
+	s.change(1, func(m *meter) { m.disabled = false })
+	var waits []func()
+	for join := 2; join <= 4; join++ {
+		for number := range 2 {
+			waits = append(waits, s.send(meter{number: number}, join, 0))
+		}
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	server := s.server.(*chirpStack)
+	for range 3 {
+		for number := range 2 {
+			given := server.activations.Load()
+			s.server.announce(s.server.join(number))
+			await.Until(t, "the question", func() bool { return server.activations.Load() > given })
+		}
+	}
+	for _, n := range s.Nodes() {
+		check(n.Start())
+	}
+	for _, delivered := range waits {
+		delivered()
+	}
+}
+
 func TestADeviceThatMayRestartItsCounterIsNamed(t *testing.T) {
 	for name, server := range mocks {
 		t.Run(name, func(t *testing.T) {

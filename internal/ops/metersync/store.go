@@ -37,7 +37,9 @@ func (s *Syncer) store(ctx context.Context, e *errand, answers []answer) error {
 	if err != nil {
 		return err
 	}
-	answers = s.askAgainAboutRemoved(ctx, e, answers, response.RemovedDevEuis)
+	if answers, err = s.askAgainAboutRemoved(ctx, e, answers, response.RemovedDevEuis); err != nil {
+		return err
+	}
 	noteRefusals(answers, response)
 	for _, a := range answers {
 		s.name(a)
@@ -55,19 +57,24 @@ func (s *Syncer) store(ctx context.Context, e *errand, answers []answer) error {
 
 // askAgainAboutRemoved has what the server says now put for the meters that the cluster has removed, and returns the other answers.
 // An operator deletes a device and then erases its meter, and an answer from before both must not bring it back.
-func (s *Syncer) askAgainAboutRemoved(ctx context.Context, e *errand, answers []answer, removed []uint64) (rest []answer) {
+func (s *Syncer) askAgainAboutRemoved(ctx context.Context, e *errand, answers []answer, removed []uint64) (rest []answer, _ error) {
 	var devices []Device
+	var joins []answer
 	for _, a := range answers {
-		if len(a.sessions) > 0 && slices.Contains(removed, a.eui) {
-			devices = append(devices, Device{Application: a.device.Application, ID: a.device.ID})
-		} else {
+		if len(a.sessions) == 0 || !slices.Contains(removed, a.eui) {
 			rest = append(rest, a)
+			continue
+		}
+		// After an outage the server may have left a join's session. The cluster takes it in this way if the meter was only disabled.
+		if devices = append(devices, Device{Application: a.device.Application, ID: a.device.ID}); e.by == byEvent {
+			joins = append(joins, answer{eui: a.eui, disabled: true, unused: a.sessions})
 		}
 	}
-	if len(devices) > 0 {
+	err := s.removeDisabled(ctx, joins)
+	if err == nil && len(devices) > 0 {
 		s.asking.Go(func() { s.askTogether(ctx, e, devices, true) })
 	}
-	return rest
+	return rest, err
 }
 
 // noteRefusals gives their outcomes to the devices that the registry did not take.
