@@ -988,7 +988,8 @@ type RemoveMetersRequest struct {
 	Ticket  []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// From format level 4 on, the meters' settings stay until they are removed without this. A put with in_use takes them up.
 	KeepSettings bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
-	// With keep_settings: the sessions that their network server has now. They are not stored.
+	// With keep_settings: the sessions that their network server has now. From format level 6 on, a new one is stored as disabled, unless its
+	// meter is unknown or was removed. If the meter was enabled until now, that session delivers what has been heard so far.
 	// A stored one with another AppSKey is suspended, as under Meter.keys_change_together.
 	Sessions []*Meter `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// After a restore: when the lost cluster removed or erased these meters. What was heard before then is treated as it was there,

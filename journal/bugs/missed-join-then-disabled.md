@@ -1,0 +1,21 @@
+# A missed join lost its readings once the device was disabled
+
+**Shown** on real processes, with a stand-in for ChirpStack, by a tester, which was a model. Five meters joined unannounced, sent 50 readings, and were disabled before the next round. The round fetched their sessions, and none of the readings came.
+
+**Cause.** `RemoveMeters` only compared a disabled device's sessions with the stored ones, and ignored one that it did not have.
+
+**Fix.** From level 6 on it stores such a session first (`registry/unseen.go`). If the meter is still enabled in the cluster, the session is put as a join's would be, and lapses with the others at that round.
+If the meter is disabled already, the shard starts and ends the session in one entry, lapsed from the start. It then delivers nothing until the device returns.
+In both cases the shard takes only an address and network key that it has never known, so a disabling neither brings back removed keys nor makes a twin.
+
+`sync` hands in a join's session in the same way if the cluster refuses it for a meter that was removed. So a device that is enabled, and joins twice during an outage, loses neither session.
+
+**Also considered.** `sync` could put the session and then disable it, with no new level. But that would enable a disabled meter for a moment, and so deliver what it had sent meanwhile, or stop another meter that has the same keys.
+
+**What remains.** `new-device-disabled-unseen`: the cluster takes no keys for a meter that it does not have. That call looks just like one for a meter that was removed over three days ago because its keys leaked,
+or for a leftover device whose keys another EUI now has. To store those would deliver forged frames, or another meter's. ChirpStack's `updated_at` would date only the last edit of any kind.
+
+**Cost.** A disabling with sessions takes two more commands for each shard, which list and describe. Each session that a device gets while disabled keeps a row until the device returns. `Put.as` and `Former.dormant` are new fields.
+
+**Tests.** `TestAMissedJoinIsDeliveredThoughItsDeviceIsThenDisabled`, `TestKeysThatADeviceGetsWhileDisabledWaitForItsReturn`, `TestADisablingBringsBackNoKeysAndTakesNone` and `TestJoinsInAnOutageLoseNoReadingsOfADeviceThatWasJustEnabled`.
+The model in `TestDeliveriesFollowWhatBecomesOfDevices` now misses joins too.
