@@ -44,13 +44,13 @@ func (d *delivery) provesOtherAppSKey(o *offer, m record.Session) bool {
 }
 
 // keysBefore returns the cold form of a session that is being put, if it has former keys or may get one.
-func (l *lifecycle) keysBefore(r table.Row, m *api.Meter) *control.ColdKeys {
+func (c chill) keysBefore(r table.Row, m *api.Meter) *control.ColdKeys {
 	switch {
-	case !l.level.Has(levels.FormerAppSKeys):
-	case !l.sessions.At(r).Live() && l.cold.MayHave(frame.DevAddr(m.DevAddr)):
-		return l.cold.KeysOf(refTo(l.sessions.At(r)))
-	case l.sessions.At(r).Live() && (l.dormant.Has(r) || len(l.sessions.FormerKeys()[r]) > 0):
-		return sessions.ChillOf(l.sessions).Keys(r)
+	case !c.level.Has(levels.FormerAppSKeys):
+	case !c.sessions.At(r).Live() && c.cold.MayHave(frame.DevAddr(m.DevAddr)):
+		return c.cold.KeysOf(refTo(c.sessions.At(r)))
+	case c.sessions.At(r).Live() && (c.dormant.Has(r) || len(c.sessions.FormerKeys()[r]) > 0):
+		return sessions.ChillOf(c.sessions).Keys(r)
 	}
 	return nil
 }

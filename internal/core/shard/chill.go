@@ -125,6 +125,13 @@ func (c chill) saveDisabled(r table.Row, wasDormant bool) {
 	c.saveKeys(r, &control.ColdKeys{Lapsed: at})
 }
 
+// endUnused disables a session that has just started, as of the beginning of time.
+func (c chill) endUnused(ref *control.SessionRef) {
+	r, _ := c.sessions.LookUp(ref)
+	c.dormant.Add(c.sessions, r)
+	(&ending{lifecycle: c.lifecycle}).disable(r)
+}
+
 func pairOf(m *api.Meter) cold.Pair {
 	return cold.Pair{Addr: frame.DevAddr(m.DevAddr), Print: sessions.PrintOfKey(frame.DevAddr(m.DevAddr), m.NwkSKey)}
 }

@@ -95,13 +95,6 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 	return &control.Result{}
 }
 
-// endUnused disables a session that has just started, as of the beginning of time.
-func (l *lifecycle) endUnused(ref *control.SessionRef) {
-	r, _ := l.sessions.LookUp(ref)
-	l.dormant.Add(l.sessions, r)
-	(&ending{lifecycle: l}).disable(r)
-}
-
 // ending is a command that ends sessions.
 type ending struct {
 	*lifecycle

@@ -85,7 +85,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 				return sessions.ErrTooManyKinds
 			}
 			if p.as == control.Put_AS_DORMANT {
-				l.endUnused(record.RefOf(m))
+				chill{l}.endUnused(record.RefOf(m))
 			}
 		}
 	}
@@ -154,7 +154,7 @@ func (l *lifecycle) putOne(p *putMeter, result *control.Result) bool {
 			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
 		}
 	}
-	before, seenMs := l.keysBefore(r, m), l.dormant.SeenMs(r)
+	before, seenMs := chill{l}.keysBefore(r, m), l.dormant.SeenMs(r)
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
