@@ -183,8 +183,10 @@ func TestATargetThatComesBackAndFailsAgainBringsNoTakeover(t *testing.T) {
 		c.setDown(true, active, standby)
 		time.Sleep(10 * time.Second)
 		c.setDown(false, standby)
-		for standby.post.get().Challenge == 0 {
-			time.Sleep(time.Millisecond)
+		for began := time.Now(); standby.post.get().Challenge == 0; time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatal("it posts no challenge")
+			}
 		}
 		c.setDown(true, standby)
 		if time.Sleep(time.Minute); c.begun() != 1 {
