@@ -26,3 +26,8 @@ It is a rate and not a window, since a fleet of agents must be able to send less
 A shared agent keeps a pusher for each gateway, because each must show by itself that the server answers it. They share the throttle.
 
 The forwarder has none. It carries live frames, and random loss must not make it fall behind. Its window already fits a default buffer, and its resends count against the pace.
+
+## What the bookkeeping costs
+
+`BenchmarkFleet` ran alternately before and after, at 30,000 readings a second and a round trip of 5 ms, on four cores of a busy machine. Its pace was unlimited, so the wait for the default pace is not in these.
+Both carried all, on 2.4 to 2.6 cores. The 99th percentiles were 47, 41 and 40 ms before, and 364, 48 and 36 ms after. The slow run was not traced.
