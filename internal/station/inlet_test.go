@@ -19,6 +19,11 @@ func TestABurstThatOutrunsTheOutboxAndItsDiskLosesNothing(t *testing.T) {
 		const burst = 3 * maxUnwritten
 		b := newBench(t, 64<<20)
 		b.thrift = sharedThrift(func() bool { return true })
+		open := b.open
+		b.open = func(now time.Time) (*spool.Spool, error) {
+			time.Sleep(tick / 2) // so that the disk falls behind too
+			return open(now)
+		}
 		in, done := inlet{make(chan heard, heardQueue), b.counts}, make(chan error)
 		go func() {
 			time.Sleep(50 * time.Millisecond) // until it has its turn on the core
