@@ -10,7 +10,7 @@
 
 - A command leaves only once some peer has answered a probe that was sent at most 0.5 s before the call came, and no peer's beacon names a newer topology. The caller is then checked again. The probe bears this node's own clock, so messages that waited in a socket during a pause do not count.
 - A call is handled, and each answer is sent, only while the node has the topology of the peers that it hears. That also covers a stream that was open during the absence.
-- A node that hears nobody goes by its own topology, since `status` and `accept-loss` must work there. It first listens for 1 s after its start. It commits nothing for a client, unless it is the group's only voter.
+- A node that hears nobody goes by its own topology, since `status` and `accept-loss` must work there. It first listens for 1 s after its start. A peer that sends no beacon within 1 s counts as not heard: the first version waited for it, and so refused `status` beside the stand-in peer of `test/formats`. It commits nothing for a client, unless it is the group's only voter.
 
 **Options that lost.** Holding calls only at the start leaves pauses and partitions. Naming the caller to the leader leaves reads from the node's own replicas, and nodes of 0.6 would not check.
 

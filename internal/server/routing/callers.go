@@ -18,7 +18,9 @@ import (
 const (
 	// newsWithin is how old a node's word from its peers may be when a call comes. A sound link gives such word at once.
 	newsWithin = 500 * time.Millisecond
-	lookEvery  = 5 * time.Millisecond
+	// beaconWithin is ample for the first one on a new link.
+	beaconWithin = 10 * timing.Watch
+	lookEvery    = 5 * time.Millisecond
 )
 
 // caller is the client for whom a context's commands are executed.
@@ -51,9 +53,14 @@ func (r *Router) vet(ctx context.Context, group int) error {
 	return c.check()
 }
 
-// CatchUp returns once this node has the topology of the peers that it hears. One that hears none goes by its own.
+// CatchUp returns once this node has the topology of the peers that it hears. One that hears none goes by its own,
+// and so does one whose peers send no beacons, or else a stuck peer would shut its operator out.
 func (r *Router) CatchUp(ctx context.Context) error {
-	return r.await(ctx, func() bool { return r.compared(func(uint32) bool { return true }) != behind }, errBehind)
+	began := r.cfg.Process.Now()
+	return r.await(ctx, func() bool {
+		s := r.compared(func(uint32) bool { return true })
+		return s == alone || s == current || s == untold && r.cfg.Process.Now()-began > beaconWithin
+	}, errBehind)
 }
 
 var errBehind = status.Error(codes.Unavailable, "this node has yet to learn which credentials were revoked while it was away: try again")
@@ -75,8 +82,9 @@ type standing int
 
 const (
 	alone   standing = iota // it hears none
-	behind                  // or may be
+	untold                  // by those that it hears
 	current                 // by the word of some peer that counts
+	behind
 )
 
 // compared goes only by beacons that came since the last break of their links, as an earlier one may be of any age.
@@ -88,7 +96,7 @@ func (v *View) compared(counts func(peer uint32) bool) standing {
 		if !v.mesh.Alive(n.Id) {
 			continue
 		}
-		s = max(s, behind)
+		s = max(s, untold)
 		if beacon := v.beacons[n.Id]; beacon.GetTopologyVersion() > top.Version {
 			return behind
 		} else if beacon != nil && v.heardIn[n.Id] == v.mesh.Epoch(n.Id) && counts(n.Id) {
