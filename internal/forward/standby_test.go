@@ -268,7 +268,15 @@ func TestAReplacedHTTPForwarderPostsNothingAsItWakes(t *testing.T) {
 	c.awaitCrew(1, old)
 	c.register(50)
 	held, release := make(chan struct{}), make(chan struct{})
-	r.trouble.Store(new(func(_ http.ResponseWriter, store func()) { r.trouble.Store(nil); store(); close(held); <-release }))
+	r.trouble.Store(new(func(_ http.ResponseWriter, store func()) {
+		r.trouble.Store(nil)
+		store()
+		close(held)
+		select {
+		case <-release:
+		case <-t.Context().Done():
+		}
+	}))
 	c.sendRound(50, 1) // of which a new connection posts only one
 	<-held
 	await.Until(t, "all to be in hand", func() bool {
@@ -279,10 +287,10 @@ func TestAReplacedHTTPForwarderPostsNothingAsItWakes(t *testing.T) {
 		return sent == 50
 	})
 	check(old.Pause())
-	close(release)
 	c.forward("http", r.URL)
 	await.Until(t, "the takeover", func() bool { return len(c.inDoubt("http")) == 50 })
 	c.awaitUnheard(old)
+	close(release) // only now, since a signal takes a moment to stop every thread
 	check(old.Resume())
 	awaitLogged(t, old, "another forwarder has taken over")
 	if r.distinct() > 1 {
