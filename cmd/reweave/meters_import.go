@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
@@ -81,6 +82,9 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	}
 	if err == nil && list.HasIDs {
 		err = checkStoresIDs(ctx, admin)
+	}
+	if err == nil && list.HasBareHeader { // a node of the last release would ignore it in silence
+		err = refuse(!topology.Has(top, levels.Corrections), "fport, confirmed and adr need a profile too, until you run 'reweave cluster finalize'")
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)

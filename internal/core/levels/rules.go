@@ -74,4 +74,5 @@ const (
 const (
 	DisabledSessions Rule = Sixth // a disabled device's new session is stored
 	FormerAppSKeys   Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
+	Corrections      Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out
 )

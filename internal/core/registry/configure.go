@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 // ConfigureMeters changes settings as a put of each meter's current session would, and needs no keys.
@@ -42,6 +43,12 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 	if err := checkNoneIsJoining(rolls, rows, newest); err != nil {
 		return nil, err
 	}
+	replaced := knownMeters{}
+	for _, ref := range rolls {
+		if row := rows[nameOf(ref)]; row.GetState() == api.SessionState_SESSION_STATE_SUPERSEDED {
+			replaced[ref.DevEui] = append(replaced[ref.DevEui], row)
+		}
+	}
 	var changes []*control.SettingsChange
 	var lengths []uint32
 	for _, m := range r.Meters {
@@ -55,6 +62,7 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 			}
 			continue
 		}
+		changes = append(changes, correctionsOf(m, replaced[m.DevEui])...)
 		own, err := changesOf(m, current, pending)
 		if err != nil {
 			return nil, invalid(m, err)
@@ -67,8 +75,11 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 			return nil, err
 		}
 	}
-	if err := g.configure(ctx, changes); err != nil {
-		return nil, err
+	// The current sessions go last, since the repeat of a call that has changed them finds nothing for a pending one to follow.
+	for _, current := range []bool{false, true} {
+		if err := g.configure(ctx, slices.DeleteFunc(slices.Clone(changes), func(c *control.SettingsChange) bool { return c.AsPut != current })); err != nil {
+			return nil, err
+		}
 	}
 	if err := g.checkNoneJoined(ctx, changes, newest); err != nil {
 		return nil, err
@@ -100,6 +111,26 @@ func (g Registry) checkNoneJoined(ctx context.Context, changes []*control.Settin
 		}
 	}
 	return err
+}
+
+// correctionsOf gives replaced sessions the header and length that m gives, for the frames that were kept before a join. It leaves m as it is.
+func correctionsOf(m *api.Meter, replaced []*api.SessionInfo) (changes []*control.SettingsChange) {
+	for _, s := range replaced {
+		if given := proto.CloneOf(m); fill(given, []*api.SessionInfo{s}) == nil { // or else two of its formats would clash
+			changes = appendCorrection(changes, refToSession(m.DevEui, s), changeFrom(s, complete(given, s).Meter))
+		}
+	}
+	return changes
+}
+
+// appendCorrection adds the part of a change, which may be nil, that bears on reading a replaced
+// session's frames. Its shard leaves that out too if the session's readings have needed the old formats.
+func appendCorrection(changes []*control.SettingsChange, replaced *control.SessionRef, c *control.SettingsChange) []*control.SettingsChange {
+	if !c.GetHeader() && !c.GetLength() {
+		return changes
+	}
+	c.Ref, c.Type, c.Interval = replaced, false, false
+	return append(changes, c)
 }
 
 // changesOf completes m, and returns what its sessions must change. pending may be nil.

@@ -195,9 +195,10 @@ func (k kin) firstImportsAhead(sessions []completed) [][]completed {
 	return [][]completed{ahead, rest}
 }
 
-// plan returns the sessions to put, and the changes of their meters' settings that pending sessions must follow.
+// plan returns the sessions to put, and the changes of their meters' settings that pending and replaced sessions must follow.
 func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions []completed, changes []*control.SettingsChange) {
 	sessions = make([]completed, 0, len(meters))
+	replaced := k.replaced(listed)
 	for i, m := range meters {
 		own := nameOf(listed.refs[i])
 		if s.refused[own] {
@@ -218,6 +219,11 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 			s.mended[own], c.mends = true, true
 		case k.has(m.DevEui) && (!m.Pending || was == nil):
 			k.settings[m.DevEui] = settingsOf(m) // for its next session in this call
+			if isLive(row) {
+				for _, ref := range replaced[m.DevEui] {
+					changes = appendCorrection(changes, ref, changeToFollow(k.rows[nameOf(ref)], was, m))
+				}
+			}
 			if offered != nil && isLive(row) {
 				if change := changeToFollow(k.rows[nameOf(offered)], was, m); change != nil {
 					change.Ref, changes = offered, append(changes, change)
@@ -233,6 +239,17 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 	return sessions, changes
 }
 
+// replaced returns, by meter, the sessions that were replaced before a call, and are still live.
+func (k kin) replaced(listed enrolment) map[uint64][]*control.SessionRef {
+	refs := map[uint64][]*control.SessionRef{}
+	for _, ref := range listed.earlier {
+		if row := k.rows[nameOf(ref)]; row.GetState() == api.SessionState_SESSION_STATE_SUPERSEDED {
+			refs[ref.DevEui] = append(refs[ref.DevEui], refToSession(ref.DevEui, row))
+		}
+	}
+	return refs
+}
+
 // mends reports whether a completed meter has anything new for its session, which a later one has replaced. Only
 // then is that put again, and marked again, since this begins its grace afresh.
 func mends(m *api.Meter, row *api.SessionInfo) bool {
@@ -242,7 +259,8 @@ func mends(m *api.Meter, row *api.SessionInfo) bool {
 	case !hasAppKey(row, m), row.NoAppSKey != (*frame.Key)(m.AppSKey).IsWithheld():
 		return !m.KeysChangeTogether
 	}
-	return row.Suspended || changeFrom(row, m) != nil
+	lowers := row.LastDay == 0 && m.NextFcnt > 0 && row.NextFcnt-min(row.NextFcnt, m.NextFcnt) > record.WindowBits
+	return row.Suspended || lowers || changeFrom(row, m) != nil
 }
 
 // fromZero returns a known meter's new session as it began. Put before the session itself, it leaves open the counters

@@ -46,7 +46,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	if l.sessions.Used()+len(put.Meters) > sessions.Most {
 		return sessions.ErrFull
 	}
-	result := &control.Result{}
+	result, room := &control.Result{}, corrections{l}.ofKinds(put.Meters)
 	chill{l}.makeWay(put.Meters)
 	if twins := l.wakeDisabledTwins(put.Meters); len(twins) > 0 {
 		defer l.disableAgain(twins)
@@ -81,7 +81,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			result.Outdated = append(result.Outdated, record.RefOf(m))
 		case leftAsItIs:
 		case admitted:
-			if !l.putOne(&p, result) {
+			if !l.putOne(&p, room, result) {
 				return sessions.ErrTooManyKinds
 			}
 			if p.as == control.Put_AS_DORMANT {
@@ -133,13 +133,13 @@ func (l *lifecycle) isCrowdedOut(p *past, oneIn int) bool {
 }
 
 // putOne reports false if there is no room for the meter's settings.
-func (l *lifecycle) putOne(p *putMeter, result *control.Result) bool {
+func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *control.Result) bool {
 	m, keep := p.Meter, p.keep
 	var was record.Session
 	if p.live {
 		was = l.sessions.At(p.row)
 	}
-	kind, ok := l.sessions.KindFor(was, m, keep)
+	kind, ok := room.KindFor(l.sessions, was, m, keep)
 	if !ok {
 		return false
 	}
@@ -160,6 +160,7 @@ func (l *lifecycle) putOne(p *putMeter, result *control.Result) bool {
 	} else {
 		l.joinPast(r, m, &p.past)
 	}
+	corrections{l}.lowerCounter(r, m)
 	if p.awaitsArrears {
 		l.accounts.Schedule.Arrears().Await(r, l.nowMs)
 	}
@@ -261,22 +262,26 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	}
 }
 
-// configure changes the settings of sessions that are current or pending.
+// configure changes the settings of live sessions.
 func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result {
+	room := corrections{l}.ofKinds(settingsIn(changes))
 	for _, c := range changes {
 		r, ok := l.sessions.LookUp(cmp.Or(c.GetRef(), &control.SessionRef{}))
 		if ok && l.sessions.At(r).Live() {
 			l.accounts.Schedule.Arrears().Adopt(r, c.Ref.GetArrears(), l.nowMs)
+		}
+		if ok && c.Settings != nil && !(corrections{l}).configureReplaced(r, c, room) {
+			return sessions.ErrTooManyKinds
 		}
 		if !ok || !sessions.IsCurrent(l.sessions.At(r)) || c.Settings == nil {
 			continue
 		}
 		keep, proved := sessions.Keeps{Header: !c.Header, Type: !c.Type, Length: !c.Length, Interval: !c.Interval}, sessions.ProvedOf(l.sessions, r)
 		asPut := c.AsPut && l.level.Has(levels.KeylessSettings)
-		kind, ok := l.sessions.KindFor(l.sessions.At(r), c.Settings, keep)
+		kind, ok := room.KindFor(l.sessions, l.sessions.At(r), c.Settings, keep)
 		if ok && !asPut && !proved.Outlast(l.sessions, r, c.Settings, kind, keep.Header) {
 			keep.Header, keep.Length = true, true
-			kind, ok = l.sessions.KindFor(l.sessions.At(r), c.Settings, keep)
+			kind, ok = room.KindFor(l.sessions, l.sessions.At(r), c.Settings, keep)
 		}
 		if !ok {
 			return sessions.ErrTooManyKinds

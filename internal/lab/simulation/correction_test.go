@@ -31,3 +31,34 @@ func TestKeptFramesOutlastTheCorrectionOfAnEUI(t *testing.T) {
 		})
 	})
 }
+
+// Random runs give no counter that is out of the search's reach, and correct no header after a join.
+func TestTheRightListDeliversWhatTheWrongOneKept(t *testing.T) {
+	scenario(t, 51, threeNodes, func(c *cluster) {
+		const first, sent = 20_000, 3
+		put := func(what string, row *api.Meter) {
+			c.do(what, func() { c.putMeters(&api.PutMetersRequest{Meters: []*api.Meter{row}}) })
+		}
+		counted, joining := &meter{eui: 1 << 32, session: c.newSession()}, &meter{eui: 2 << 32, session: c.newSession()}
+		counted.session.Profile, joining.session.Profile = frame.Lean, frame.Lean
+		tooHigh, wrongPort := counted.listing(), joining.listing()
+		tooHigh.NextFcnt, tooHigh.Handover, wrongPort.NextFcnt, wrongPort.Fport = 100*first, false, first, wrongPort.Fport%100+1
+		put("a wrong counter", tooHigh)
+		put("a wrong port", wrongPort)
+		for _, m := range []*meter{counted, joining} {
+			for fcnt := range uint32(sent) {
+				tx := c.encode(m.eui, &m.session, first+fcnt, c.randomReading(), false)
+				c.history.Postpone(tx.origin)
+				c.do("a frame that is kept", func() { pick(c, c.stations...).hear(newReport(tx.frame), tx) })
+			}
+		}
+		c.wait(8 * time.Second)
+		right, joined := counted.listing(), (&meter{eui: joining.eui, session: c.newSession()}).listing()
+		right.NextFcnt = first
+		put("the right counter", right)
+		put("a join", &api.Meter{DevEui: joined.DevEui, DevAddr: joined.DevAddr, NwkSKey: joined.NwkSKey, AppSKey: joined.AppSKey})
+		mended := joining.listing()
+		mended.DevAddr, mended.NwkSKey, mended.AppSKey = joined.DevAddr, joined.NwkSKey, joined.AppSKey
+		put("the right port", mended)
+	})
+}

@@ -250,7 +250,7 @@ func (s *Sets) Register(r table.Row, counterUnknown, revived bool, clock time.Du
 	}
 }
 
-// Raise moves a session's next counter, but only forward. The counters that it
+// Raise moves a session's next counter, but only forward: see Lower. The counters that it
 // passes stay open, for the frames that are on their way.
 func (s *Sets) Raise(r table.Row, next uint32, clock time.Duration) {
 	s.keepOpen(r, next, false, clock)

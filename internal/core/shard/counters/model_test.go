@@ -127,7 +127,12 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"take": take, "take more": take,
-			"import":    func(t *rapid.T) { w.Raise(r, aCounter(t), w.clock) },
+			"import": func(t *rapid.T) { w.Raise(r, aCounter(t), w.clock) },
+			"correction": func(t *rapid.T) {
+				if w.fourthLevel {
+					Lower(w.Sets, r, aCounter(t), w.clock)
+				}
+			},
 			"neighbour": func(t *rapid.T) { w.take(neighbour, aCounter(t)) },
 			"upgrade":   func(*rapid.T) { w.fourthLevel = true },
 			"restart":   func(t *rapid.T) { w.restart(t) },

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 
@@ -20,12 +21,13 @@ const (
 	// MaxOtherFormats is how many formats a meter may have beside its usual one.
 	MaxOtherFormats = 3
 
-	maxKinds = 4096
+	// usualKinds is the limit that users are told of. The numbers from there to maxKinds are for a Correction.
+	usualKinds, maxKinds = 4096, 1 << 14
 )
 
 // ErrTooManyKinds is the result of a put for whose settings there is no room.
 var ErrTooManyKinds = control.Failure(codes.ResourceExhausted,
-	fmt.Sprintf("meters may have at most %d combinations of type, reading length, other formats and interval", maxKinds))
+	fmt.Sprintf("meters may have at most %d combinations of type, reading length, other formats and interval: check that the types are not serial numbers", usualKinds))
 
 // kind is the settings that whole fleets have in common. A session's row has only its number.
 type kind struct {
@@ -67,17 +69,14 @@ type kinds struct {
 
 func newKinds() kinds { return kinds{[]kind{{}}, map[kind]uint16{{}: 0}} }
 
-// number returns a kind's number, or false if it has none and none is free.
-func (ks *kinds) number(k kind) (uint16, bool) {
-	if n, known := ks.numbers[k]; known {
-		return n, true
+// number returns a kind's number, or false if it has none and there are so many already.
+func (ks *kinds) number(k kind, most int) (uint16, bool) {
+	if n, known := ks.numbers[k]; known || len(ks.numbers) >= most {
+		return n, known
 	}
 	n := 1 + slices.Index(ks.byNumber[1:], kind{})
 	if n == 0 {
 		n = len(ks.byNumber)
-		if n == maxKinds {
-			return 0, false
-		}
 		ks.byNumber = append(ks.byNumber, kind{})
 	}
 	ks.byNumber[n], ks.numbers[k] = k, uint16(n)
@@ -176,16 +175,43 @@ func (k kind) with(m *api.Meter, keep Keeps) kind {
 // KindFor returns the number of the kind that a put gives a session, or false if there is no room for it.
 // was is the session if it is live, and otherwise nil.
 func (s *Store) KindFor(was record.Session, m *api.Meter, keep Keeps) (uint16, bool) {
+	return Correction(nil).KindFor(s, was, m, keep)
+}
+
+// Correction reports whether a command may go past usualKinds, given whether the meter in hand is live. The nil one never may.
+//
+// A list with a type for each meter fills the table, and the right list needs a number before any wrong one is free.
+// It is told by giving few kinds to many meters. Nor may meters that are added one by one use up the numbers that it needs.
+type Correction func(live bool) bool
+
+// CorrectionBy returns that of a command. It looks at the meters only once the table is full.
+func CorrectionBy(meters []*api.Meter) Correction {
+	const few = 16
+	variety := sync.OnceValue(func() int {
+		given := map[kind]bool{}
+		for _, m := range meters {
+			given[kind{}.with(m, Keeps{})] = true
+		}
+		return len(given)
+	})
+	return func(live bool) bool { return variety() <= few+len(meters)/few && (live || variety() < len(meters)) }
+}
+
+// KindFor is Store.KindFor within the command.
+func (c Correction) KindFor(s *Store, was record.Session, m *api.Meter, keep Keeps) (uint16, bool) {
 	var k kind
 	if was != nil {
 		k = *s.kindOf(was)
 	}
-	k = k.with(m, keep)
-	if n, ok := s.kinds.number(k); ok {
+	k, most := k.with(m, keep), usualKinds
+	if len(s.kinds.numbers) >= usualKinds && c != nil && c(was != nil) {
+		most = maxKinds
+	}
+	if n, ok := s.kinds.number(k, most); ok {
 		return n, true
 	}
 	s.freeUnusedKinds()
-	return s.kinds.number(k)
+	return s.kinds.number(k, most)
 }
 
 // freeUnusedKinds frees the numbers that no live session has. Ended ones lose their kinds.

@@ -1,0 +1,68 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+func leanJoin(join, port uint32) *api.Meter {
+	return with(joined(1, join), &api.Meter{Profile: api.Profile_PROFILE_LEAN, Fport: port})
+}
+
+func setPort(t *testing.T, g Registry, port uint32) error {
+	_, err := g.ConfigureMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{
+		{DevEui: 1, Profile: api.Profile_PROFILE_PLAIN, KeepProfile: true, Fport: port, KeepConfirmed: true, KeepAdr: true, KeepOtherFormats: true},
+	}})
+	return err
+}
+
+// Its frames are on port 1. The first try of the correction fails after any number of commands.
+func TestACorrectedHeaderReachesTheFramesFromBeforeAJoin(t *testing.T) {
+	for name, correct := range map[string]func(Registry) error{
+		"set":    func(g Registry) error { return setPort(t, g, 1) },
+		"import": func(g Registry) error { _, err := put(t, g, leanJoin(2, 1)); return err },
+	} {
+		for commands := range 16 {
+			c, g := newCluster(16)
+			c.keepFrames()
+			mustPut(t, g, leanJoin(1, 9))
+			c.hear(t, g, joined(1, 1), 100, 0, 1, 2)
+			mustPut(t, g, joined(1, 2), offered(3))
+			c.hear(t, g, joined(1, 2), 100, 0)
+			c.hear(t, g, joined(1, 3), 100, 0)
+			c.left = commands
+			_ = correct(g)
+			c.left = -1
+			err := correct(g)
+			for range 5 {
+				c.pass(t, time.Second)
+			}
+			if err != nil || c.readings() != 5 || states(t, g)[1] != superseded {
+				t.Errorf("%s, failing after %d commands: %v, %d of 5 readings, and %v", name, commands, err, c.readings(), states(t, g))
+			}
+		}
+	}
+}
+
+func TestAReplacedSessionKeepsAHeaderThatItsReadingsNeeded(t *testing.T) {
+	c, g := newCluster(3)
+	mustPut(t, g, leanJoin(1, 1))
+	c.hear(t, g, joined(1, 1), 100, 0)
+	mustPut(t, g, joined(1, 2))
+	mustPut(t, g, leanJoin(2, 8))
+	if err := setPort(t, g, 9); err != nil || c.hear(t, g, joined(1, 1), 100, 1) != 1 {
+		t.Errorf("%v, and its backlog is not read: %v", err, sessionsOf(t, g, 1))
+	}
+}
+
+func TestTheRightCounterReachesAReplacedSession(t *testing.T) {
+	c, g := newCluster(3)
+	mustPut(t, g, with(leanJoin(1, 1), &api.Meter{NextFcnt: 2_000_000}))
+	mustPut(t, g, joined(1, 2))
+	mustPut(t, g, with(leanJoin(1, 1), &api.Meter{NextFcnt: 20_000}))
+	if c.hear(t, g, joined(1, 1), 100, 20_000) != 1 || states(t, g)[1] != superseded {
+		t.Errorf("it has %v", sessionsOf(t, g, 1))
+	}
+}

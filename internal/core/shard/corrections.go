@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// corrections has the rules by which the right list mends a wrong one. What a list gave yields to the next list, unless a reading has borne it out.
+type corrections struct{ *lifecycle }
+
+// ofKinds returns what lets a command with some meters' settings replace a full table of kinds.
+func (c corrections) ofKinds(meters []*api.Meter) sessions.Correction {
+	if !c.level.Has(levels.Corrections) {
+		return nil
+	}
+	return sessions.CorrectionBy(meters)
+}
+
+func settingsIn(changes []*control.SettingsChange) (given []*api.Meter) {
+	for _, c := range changes {
+		if c.GetSettings() != nil {
+			given = append(given, c.Settings)
+		}
+	}
+	return given
+}
+
+// lowerCounter has a session's frames looked for where a put says. The counter 0 says nothing, since it is given for any join.
+func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
+	was := c.sessions.At(r).Next()
+	if c.level.Has(levels.Corrections) && m.NextFcnt > 0 && !m.CounterUnknown && counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
+		stats.AfterLowering(c.accounts, r, was, m.NextFcnt)
+		c.sessionChanged(r)
+	}
+}
+
+// configureReplaced changes a replaced session's header and length, unless its readings have needed
+// the old ones: its meter then got other firmware, and stations may hold more of the old frames. It reports false if there is no room.
+func (c corrections) configureReplaced(r table.Row, change *control.SettingsChange, room sessions.Correction) bool {
+	m := c.sessions.At(r)
+	if !c.level.Has(levels.Corrections) || !m.Live() || !m.Is(record.Superseded) || !change.Header && !change.Length {
+		return true
+	}
+	keep := sessions.Keeps{Header: !change.Header, Type: true, Length: !change.Length, Interval: true}
+	kind, ok := room.KindFor(c.sessions, m, change.Settings, keep)
+	if ok && sessions.ProvedOf(c.sessions, r).Outlast(c.sessions, r, change.Settings, kind, keep.Header) {
+		c.sessions.Configure(r, change.Settings, kind, keep.Header)
+		c.sessionChanged(r)
+	}
+	return ok
+}

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+)
+
+func listedAt(next uint32) meter {
+	m := newMeter(1, frame.Lean, next)
+	m.Handover = false
+	return m
+}
+
+func TestTheRightCounterMendsOneThatWasTooHigh(t *testing.T) {
+	const right, wrong = 20_000, 2_000_000
+	for variant := range 4 {
+		running, removed := variant&1 != 0, variant&2 != 0
+		r, m := newRig(t), listedAt(right)
+		var want []uint32
+		if running {
+			r.put(listedAt(right - 3))
+			r.bring(m, right-3, 1, 100)
+			r.bring(m, right-1, 1, 100)
+			want = []uint32{right - 3, right - 1}
+		}
+		r.put(listedAt(wrong))
+		r.bring(m, right, 1, 100)
+		if r.run(5 * time.Second); removed {
+			r.remove(m)
+		}
+		r.wantCounters(m, want...)
+		r.put(m)
+		r.run(5 * time.Second)
+		for fcnt := uint32(right + 1); fcnt < right+200; fcnt++ {
+			r.bring(m, fcnt, 1, 100)
+		}
+		want = append(want, count(right, right+200)...)
+		r.wantCounters(m, want...)
+		r.expectTally(len(want), 0, variant&1)
+
+		// What was open is still so, and nothing comes twice.
+		r.bring(m, right-2, 1, 100)
+		r.bring(m, right, 1, 100)
+		r.run(5 * time.Second)
+		r.wantCounters(m, append(want, right-2)...)
+		r.checkFollower()
+	}
+}
+
+// The fleet is larger than the ring of notes, which says where each loss was entered.
+func TestARightCounterTakesBackOnlyTheLossesThatTheWrongOneMadeUp(t *testing.T) {
+	const fleet, sent = 3000, 131
+	r, start := newRig(t), time.UnixMilli(100*dayMs)
+	list := func(next uint32, now time.Time) {
+		put := &control.Put{}
+		for eui := uint64(1); eui <= fleet; eui++ {
+			m := newMeter(eui, frame.Lean, next)
+			m.IntervalS, put.Meters, put.SetInterval = new(uint32(eui%2*900)), append(put.Meters, m.Meter), append(put.SetInterval, true)
+		}
+		r.executeAt(now, &control.Command{Op: &control.Command_Put{Put: put}})
+	}
+	list(0, start)
+	for eui := uint64(1); eui <= fleet; eui++ {
+		r.hearAt(newMeter(eui, frame.Lean, 0), 0, start)
+		r.hearAt(newMeter(eui, frame.Lean, 0), 2, start.Add(30*time.Minute))
+	}
+	later := start.Add(sent * 15 * time.Minute)
+	list(2_000_000, later)
+	list(sent, later)
+	r.expectTally(2*fleet, 0, (sent-2)*fleet)
+	r.must(r.state.Check())
+}
+
+func TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel(t *testing.T) {
+	unknown := listedAt(5)
+	unknown.CounterUnknown = true
+	for name, c := range map[string]struct {
+		level levels.Level
+		heard bool
+		given meter
+		want  uint32
+	}{
+		"a correction":           {given: listedAt(5), want: 5},
+		"a join's counter":       {given: listedAt(0), want: 9000},
+		"a lower bound":          {given: unknown, want: 9000},
+		"yesterday's export":     {given: listedAt(8904), want: 9000},
+		"one that is borne out":  {given: listedAt(5), heard: true, want: 9000},
+		"an upgrade that is due": {given: listedAt(5), level: levels.Fifth, want: 9000},
+	} {
+		r, m := (&rig{t: t, upTo: c.level}).start(), listedAt(9000)
+		if r.put(m); c.heard {
+			r.bring(m, 8990, 1, 100)
+		}
+		if r.put(c.given); r.describe(m).NextFcnt != c.want {
+			t.Errorf("after %s it is %d", name, r.describe(m).NextFcnt)
+		}
+	}
+}
+
+func TestTheRightListMendsOneWithTooManyTypes(t *testing.T) {
+	const fleet = 9000
+	list := func(typeOf func(eui uint64) string) *control.Command {
+		put := &control.Put{}
+		for eui := uint64(1); eui <= fleet; eui++ {
+			m := newMeter(eui, frame.Lean, 0)
+			m.Type, put.Meters = new(typeOf(eui)), append(put.Meters, m.Meter)
+		}
+		return &control.Command{Op: &control.Command_Put{Put: put}}
+	}
+	for _, sharing := range []uint64{1, 2} {
+		r := newRig(t)
+		for range 2 {
+			if result := r.ask(list(func(eui uint64) string { return fmt.Sprint("W-", eui/sharing) })); result.Code == 0 {
+				t.Fatal("the wrong list was taken")
+			}
+		}
+		first := newMeter(1, frame.Lean, 0)
+		set := &control.SettingsChange{Ref: first.refs().Refs[0], Settings: &api.Meter{Type: new("heat")}, Type: true, AsPut: true}
+		r.execute(&control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: []*control.SettingsChange{set}}}})
+		if r.elect(); r.describe(first).Type != "heat" {
+			t.Errorf("a meter that was set has %v", r.describe(first))
+		}
+		if result := r.ask(list(func(eui uint64) string { return fmt.Sprint("model ", eui%50) })); result.Code != 0 {
+			t.Fatalf("the right list gave %v", result)
+		}
+		gas := newMeter(fleet+1, frame.Lean, 0)
+		gas.Type = new("gas")
+		r.put(gas)
+		r.elect()
+		r.must(r.state.Check())
+		if last := r.describe(newMeter(fleet, frame.Lean, 0)); last.GetType() != "model 0" || r.describe(gas).GetType() != "gas" {
+			t.Errorf("the last meter has %v, and a later one %v", last, r.describe(gas))
+		}
+	}
+}
