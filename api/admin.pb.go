@@ -141,8 +141,10 @@ type Meter struct {
 	NoAppSKey bool `protobuf:"varint,202,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
 	// With no_app_s_key: that key's fingerprint, as in a Reading. Without it, no frame of version 2 is delivered.
 	AppSKeyFingerprint []byte `protobuf:"bytes,203,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With no_app_s_key: a live session that is not suspended keeps the key or the fingerprint that it has. Below format level 6 it loses that.
+	KeepAppSKey   bool `protobuf:"varint,210,opt,name=keep_app_s_key,json=keepAppSKey,proto3" json:"keep_app_s_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -369,6 +371,13 @@ func (x *Meter) GetAppSKeyFingerprint() []byte {
 		return x.AppSKeyFingerprint
 	}
 	return nil
+}
+
+func (x *Meter) GetKeepAppSKey() bool {
+	if x != nil {
+		return x.KeepAppSKey
+	}
+	return false
 }
 
 type ConfigureMetersResponse struct {
@@ -4979,7 +4988,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xf2\a\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x98\b\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5012,7 +5021,8 @@ const file_admin_proto_rawDesc = "" +
 	"externalId\x88\x01\x01\x12\"\n" +
 	"\fkeep_profile\x18\xc9\x01 \x01(\bR\vkeepProfile\x12 \n" +
 	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
-	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprintB\a\n" +
+	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprint\x12$\n" +
+	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKeyB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_sB\x0e\n" +
 	"\f_external_id\"c\n" +

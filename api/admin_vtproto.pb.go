@@ -50,6 +50,18 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepAppSKey {
+		i--
+		if m.KeepAppSKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.AppSKeyFingerprint) > 0 {
 		i -= len(m.AppSKeyFingerprint)
 		copy(dAtA[i:], m.AppSKeyFingerprint)
@@ -4797,6 +4809,9 @@ func (m *Meter) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KeepAppSKey {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7172,6 +7187,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				m.AppSKeyFingerprint = []byte{}
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepAppSKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepAppSKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,3 +66,31 @@ func TestTheRightCounterReachesAReplacedSession(t *testing.T) {
 		t.Errorf("it has %v", sessionsOf(t, g, 1))
 	}
 }
+
+func TestAnAppSKeyThatIsLeftOutIsKept(t *testing.T) {
+	_, g := newCluster(3)
+	keyless := func(join uint32, keep bool) *api.Meter {
+		m := with(joined(1, join), &api.Meter{NoAppSKey: true, KeepAppSKey: keep})
+		m.AppSKey = nil
+		return m
+	}
+	mustPut(t, g, joined(1, 1))
+	for i, step := range []struct {
+		put     *api.Meter
+		changed uint32
+		lacking [2]bool // by join
+	}{
+		{keyless(1, true), 0, [2]bool{false}},
+		{keyless(2, true), 0, [2]bool{false, true}},
+		{keyless(1, true), 0, [2]bool{false, true}},
+		{joined(1, 2), 1, [2]bool{false, false}},
+		{keyless(2, false), 1, [2]bool{false, true}},
+	} {
+		r := mustPut(t, g, step.put)
+		for join, s := range sessionsOf(t, g, 1) {
+			if r.AppKeysChanged != step.changed || s.NoAppSKey != step.lacking[join] {
+				t.Errorf("step %d gave %v, and left %v", i, r, s)
+			}
+		}
+	}
+}

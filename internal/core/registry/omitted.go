@@ -80,7 +80,7 @@ func hasProfile(m *api.Meter) bool { return m.Profile != api.Profile_PROFILE_UNS
 
 // isPartial reports whether a meter leaves out any setting. One that is in use always counts, since it may have been disabled.
 func isPartial(m *api.Meter) bool {
-	return m.InUse || !hasProfile(m) || m.KeepProfile || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats ||
+	return m.InUse || !hasProfile(m) || m.KeepProfile || m.KeepFport || m.KeepConfirmed || m.KeepAdr || m.KeepOtherFormats || m.KeepAppSKey ||
 		m.Type == nil || m.ReadingBytes == 0 || m.IntervalS == nil || m.FrameVersion == 0
 }
 

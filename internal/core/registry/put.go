@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -98,7 +99,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	meters, removed := known.leaveOutRemoved(meters)
-	if err := known.fillOmitted(meters); err != nil {
+	if err := cmp.Or(known.fillOmitted(meters), g.keepAppKeys(ctx, meters, known)); err != nil {
 		return nil, err
 	}
 	meters, mixed, err := g.leaveOutMixed(ctx, meters)

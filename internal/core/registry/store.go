@@ -256,7 +256,7 @@ func mends(m *api.Meter, row *api.SessionInfo) bool {
 	switch {
 	case !isLive(row):
 		return false
-	case !hasAppKey(row, m), row.NoAppSKey != (*frame.Key)(m.AppSKey).IsWithheld():
+	case !hasAppKey(row, m), !m.KeepAppSKey && row.NoAppSKey != (*frame.Key)(m.AppSKey).IsWithheld():
 		return !m.KeysChangeTogether
 	}
 	lowers := row.LastDay == 0 && m.NextFcnt > 0 && row.NextFcnt-min(row.NextFcnt, m.NextFcnt) > record.WindowBits

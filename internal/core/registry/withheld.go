@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 var errNeedsFingerprint = errors.New("with no AppSKey, frames of version 2 can be verified only by its fingerprint")
@@ -39,6 +41,30 @@ func (g Registry) standIn(ctx context.Context, meters []*api.Meter) error {
 		return nil
 	}
 	return g.requireLevel(ctx, uint32(levels.NoAppSKeys), "a meter with no AppSKey needs the upgrade to be final: run 'reweave cluster finalize' first")
+}
+
+// keepAppKeys leaves keep_app_s_key set only where a session has something to keep. The
+// stand-in then gets that key's fingerprint, so that all steps before the shard's see no change.
+func (g Registry) keepAppKeys(ctx context.Context, meters []*api.Meter, known knownMeters) error {
+	for _, m := range meters {
+		if !m.KeepAppSKey {
+			continue
+		}
+		own := record.SessionID(m)
+		at := slices.IndexFunc(known[m.DevEui], func(s *api.SessionInfo) bool {
+			return s.Session == own && isLive(s) && !s.Suspended && !lacksFingerprint(s)
+		})
+		if m.KeepAppSKey = false; at < 0 || (*frame.Key)(m.AppSKey).HasFingerprint() {
+			continue
+		}
+		has, err := g.has(ctx, levels.Corrections)
+		if err != nil {
+			return err
+		} else if has {
+			m.AppSKey, m.KeepAppSKey = new(frame.Withheld((*frame.Fingerprint)(known[m.DevEui][at].AppSKeyFingerprint)))[:], true
+		}
+	}
+	return nil
 }
 
 // lacksFingerprint reports whether a session was given neither its AppSKey nor that key's fingerprint.

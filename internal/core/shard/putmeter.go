@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
@@ -36,6 +38,10 @@ func meterOf(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstone
 		p.keep = sessions.Keeps{
 			Header: besideMeter(put.KeepSettings, i), Type: besideMeter(put.KeepType, i), Length: besideMeter(put.KeepLength, i), Interval: !besideMeter(put.SetInterval, i),
 		}
+	}
+	if p.live && p.KeepAppSKey && !l.sessions.At(p.row).Suspended() && l.level.Has(levels.Corrections) {
+		p.Meter = proto.CloneOf(p.Meter)
+		p.AppSKey = new(l.sessions.At(p.row).AppSKey())[:]
 	}
 	p.keep.Interval = p.keep.Interval || !l.level.Has(levels.Intervals)
 	if l.level.Has(levels.Ledgers) {

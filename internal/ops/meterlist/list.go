@@ -197,11 +197,11 @@ func fingerprint(m *api.Meter) uint64 {
 		intervalS  uint32
 		version    uint32
 		formats    [1 + maxOtherFormats]format
-		kept       [6]bool
+		kept       [7]bool
 	}
 	c := content{m.DevEui, keyOf(m.NwkSKey), keyOf(m.AppSKey), keyOf(m.AppSKeyFingerprint), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetExternalId(), m.GetIntervalS(), m.FrameVersion,
 		[1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}},
-		[6]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats, m.KeepProfile, m.ExternalId == nil}}
+		[7]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats, m.KeepProfile, m.KeepAppSKey, m.ExternalId == nil}}
 	for i, f := range m.OtherFormats {
 		c.formats[1+i] = format{f.ReadingBytes, f.Fport, f.Confirmed, f.Adr}
 	}

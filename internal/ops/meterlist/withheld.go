@@ -15,7 +15,7 @@ var errNeedsFingerprint = errors.New("with no AppSKey, frame_version 2 needs the
 // parseAppSKey reads a key, or what says that the operator does not hold it. Only with mayLack does a missing key say so.
 func parseAppSKey(text string, mayLack bool, m *api.Meter) error {
 	const prefix = "fingerprint:"
-	m.AppSKey, m.NoAppSKey, m.AppSKeyFingerprint = m.AppSKey[:len(frame.Key{})], false, nil
+	m.AppSKey, m.NoAppSKey, m.AppSKeyFingerprint, m.KeepAppSKey = m.AppSKey[:len(frame.Key{})], false, nil, false
 	err := decodeKey(m.AppSKey, text)
 	switch {
 	case err == nil:
@@ -31,6 +31,8 @@ func parseAppSKey(text string, mayLack bool, m *api.Meter) error {
 		return err
 	case !mayLack:
 		return fmt.Errorf("%w (if you do not hold the key, see --no-app-s-key)", err)
+	default: // it is only left out
+		m.KeepAppSKey = true
 	}
 	m.AppSKey, m.NoAppSKey = m.AppSKey[:0], true
 	return nil
