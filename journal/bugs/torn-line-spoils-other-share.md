@@ -6,6 +6,6 @@
 
 **Cause.** A torn line was ended only as a run started.
 
-**Fix.** Each batch looks at the file's last byte, under a lock on the file. That costs four system calls a batch. A share that is paused in a write now holds up the others on that file.
+**Fix.** Each batch looks at the file's last byte, under a lock on the file. That costs four system calls a batch. A share that is paused in a write holds up the others on that file [for about 2 s](tail-hangs-under-flock.md).
 
 **Test.** `ops/tail`: `TestALineThatAnotherShareHasTornSpoilsNoOther`.

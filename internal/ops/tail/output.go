@@ -12,6 +12,9 @@ import (
 	"time"
 )
 
+// A write waits so many naps for the file's lock.
+const lockNap, lockNaps = time.Millisecond, 2000
+
 // Output takes lines that will not be printed again. If they go to a regular
 // file, it sees that they are whole, and can make them outlast a power cut.
 type Output struct {
@@ -21,7 +24,8 @@ type Output struct {
 	// readable is the file opened anew, since a shell opens it only for writing. It is nil, and so fails each read, where the system refuses that.
 	readable *os.File
 
-	writes atomic.Uint64 // that have ended
+	writes     atomic.Uint64 // that have ended
+	lockIsKept atomic.Bool   // by another program
 
 	syncing  sync.Mutex
 	unsynced uint64 // the least count of writes that no sync has covered
@@ -65,13 +69,12 @@ func (o *Output) endsMidLine(size int64) bool {
 }
 
 // Write begins on a line of its own, since a share that appends to the same file may be killed in the middle of one.
-// Shares take turns by a lock, where the system has one for the file.
 func (o *Output) Write(lines []byte) (int, error) {
 	if o.file == nil {
 		return o.out.Write(lines)
 	}
-	if fd := int(o.readable.Fd()); syscall.Flock(fd, syscall.LOCK_EX) == nil {
-		defer syscall.Flock(fd, syscall.LOCK_UN) //nolint:errcheck // it was locked
+	if o.lock() {
+		defer syscall.Flock(int(o.readable.Fd()), syscall.LOCK_UN) //nolint:errcheck // it was locked
 	}
 	info, err := o.file.Stat()
 	if err == nil && o.endsMidLine(info.Size()) {
@@ -81,6 +84,22 @@ func (o *Output) Write(lines []byte) (int, error) {
 		return 0, err
 	}
 	return o.append(lines)
+}
+
+// lock has shares take turns, where the system has a lock for the file. One that is held for long may never be
+// released, as by the flock command that has started this one. So it is not waited for again until it has been free.
+func (o *Output) lock() bool {
+	for naps := lockNaps; ; naps-- {
+		if err := syscall.Flock(int(o.readable.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			o.lockIsKept.Store(false)
+			return err == nil
+		}
+		if naps == 0 || o.lockIsKept.Load() {
+			o.lockIsKept.Store(true)
+			return false
+		}
+		time.Sleep(lockNap)
+	}
 }
 
 // append takes back a batch that only partly fits, since it will be printed again. It leaves a file that another process has written to meanwhile.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"fernmoor.example/reweave/client"
 )
@@ -127,4 +129,19 @@ func TestALineThatAnotherShareHasTornSpoilsNoOther(t *testing.T) {
 	if text, read := os.ReadFile(f.Name()); errors.Join(err, torn, written, read) != nil || string(text) != "half a li\nwhole\n" {
 		t.Errorf("the file has %q", text)
 	}
+}
+
+func TestALockThatAnotherProgramKeepsDelaysOnlyTheFirstWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := appendTo(t, "")
+		if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX); err != nil {
+			t.Fatal(err)
+		}
+		output, err := NewOutput(f)
+		opened := time.Now()
+		_, written := output.Write([]byte("whole\n"))
+		if text, read := os.ReadFile(f.Name()); errors.Join(err, written, read) != nil || string(text) != "whole\n" || time.Since(opened) > 0 {
+			t.Errorf("after %v the file has %q", time.Since(opened), text)
+		}
+	})
 }
