@@ -13,9 +13,9 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// sharedRoom divides a shared agent's disk. Half is set aside for the gateways in equal parts, so that no flood takes another's
-// place. Each spool may keep what it has beyond that, and grow into a part of what nobody has. So none is full while any of that is left,
-// and a restart, which forgets the gateways' rates, changes nothing that is kept.
+// sharedRoom divides a shared agent's disk. Half is set aside for the gateways in equal parts, and half by what each has lately
+// heard, so that no flood takes another's place. A restart forgets what they have heard, and that half is then set aside only
+// as they hear more. Meanwhile each spool may keep what it has, and grow into a part of what nobody has or is due.
 //
 // Only add may be called beside another call.
 type sharedRoom struct {
@@ -97,12 +97,12 @@ func (r *sharedRoom) divide(now time.Time) error {
 // apportion divides some room among the gateways' spools of one kind.
 func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCounters)) {
 	type claim struct {
-		opened bool
-		has    int64
-		weight float64
+		opened      bool
+		has, earned int64 // earned is what its traffic adds to that, or to its equal part
+		weight      float64
 	}
 	claims, equal := make([]claim, len(shares)), room/2/int64(max(len(shares), 1))
-	spare, free, weights := room, room, 0.0
+	spare, free, weights, earned := room, room, 0.0, int64(0)
 	for i, s := range shares {
 		_, counts := of(s)
 		c := claim{opened: counts.opened.Load()} // first, since it is set last
@@ -111,10 +111,18 @@ func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCo
 		c.weight = max(s.weight, float64(c.has+counts.shelfBytes.Load())/spool.UsualReportBytes, 1)
 		claims[i], spare, free, weights = c, spare-max(c.has, equal), free-c.has, weights+c.weight
 	}
+	for i, s := range shares {
+		c := &claims[i]
+		c.earned = max(equal+int64(float64(room/2)*s.weight/weights)-max(c.has, equal), 0)
+		earned += c.earned
+	}
+	// Some may still hold more than they are due. The others then get the same part of what they have earned.
+	granted := min(earned, max(spare, 0))
 	for i, c := range claims {
+		more := float64(granted)*float64(c.earned)/float64(max(earned, 1)) + float64(max(spare-granted, 0))*c.weight/weights
 		p, _ := of(shares[i])
 		// After the room has shrunk, even the equal parts may not be there.
-		p.bytes.Store(min(max(c.has, equal)+int64(float64(max(spare, 0))*c.weight/weights), c.has+max(free, 0)))
+		p.bytes.Store(min(max(c.has, equal)+int64(more), c.has+max(free, 0)))
 		p.known.Store(c.opened)
 	}
 }

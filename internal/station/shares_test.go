@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/internal/station/spool"
 )
 
 func TestNoSpoolIsFullWhileTheSharedRoomIsNot(t *testing.T) {
@@ -56,4 +58,35 @@ func TestASpoolHasNoShareUntilItsSizeIsKnown(t *testing.T) {
 	if _, err := size.measure(); !errors.Is(err, errUndivided) || size.most != r.fixed {
 		t.Errorf("it is opened with %d bytes, and then measured: %v", size.most, err)
 	}
+}
+
+func TestAFloodLeavesEachGatewayThePartThatItsTrafficEarns(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		const room = 64 << 20
+		r, now, total := sharedRoom{fixed: room}, time.Now(), uint64(0)
+		for range rapid.IntRange(2, 30).Draw(t, "gateways") {
+			counts, heard := new(counters), rapid.Uint64Range(0, 10_000_000).Draw(t, "heard")
+			counts.cluster.opened.Store(true)
+			r.add(counts).counts.reported.Store(heard)
+			total += heard
+		}
+		flooded := r.shares[0]
+		for range 100 {
+			_ = r.divide(now) // a fixed room is not measured
+			grown := max(flooded.bytes.Load()-flooded.counts.cluster.spoolBytes.Load(), 0)
+			frames := uint64(grown/spool.UsualReportBytes + 1)
+			flooded.counts.cluster.spoolBytes.Add(grown)
+			flooded.counts.reported.Add(frames)
+			total += frames
+		}
+		_ = r.divide(now)
+		sum := flooded.bytes.Load()
+		for _, s := range r.shares[1:] {
+			due := room / 2 * (1/float64(len(r.shares)) + float64(s.counts.reported.Load())/float64(total))
+			if sum += s.bytes.Load(); float64(s.bytes.Load()) < 0.99*due || sum > room {
+				t.Fatalf("a gateway that is due %.0f bytes may have %d, and all so far %d", due, s.bytes.Load(), sum)
+			}
+		}
+	})
 }

@@ -11,6 +11,6 @@ The limits add up to the room, and no spool is full while any of the common half
 
 **Also considered.** Storing the rates needs a file, fails after a kill, and would still thin a gateway that has turned busy while room is free.
 
-**Cost.** The common half goes to whoever needs it first. A gateway whose backlog is stuck for days can take it all, and the others then have their equal parts alone. A spool that is full at a start may grow by about 2 s of reports.
+**Cost.** The common half went to whoever needed it first, which [let a flood take a busy gateway's room](flood-takes-busy-gateways-room.md). That now holds only after a start. A spool that is full at a start may grow by about 2 s of reports.
 
 **Tests.** `TestNoSpoolIsFullWhileTheSharedRoomIsNot` and `TestASpoolHasNoShareUntilItsSizeIsKnown` in `internal/station`.
