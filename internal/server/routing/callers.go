@@ -56,10 +56,9 @@ func (r *Router) vet(ctx context.Context, group int) error {
 // CatchUp returns once this node has the topology of the peers that it hears. One that hears none goes by its own,
 // and so does one whose peers send no beacons, or else a stuck peer would shut its operator out.
 func (r *Router) CatchUp(ctx context.Context) error {
-	began := r.cfg.Process.Now()
 	return r.await(ctx, func() bool {
 		s := r.compared(func(uint32) bool { return true })
-		return s == alone || s == current || s == untold && r.cfg.Process.Now()-began > beaconWithin
+		return s == alone || s == current
 	}, errBehind)
 }
 
@@ -87,19 +86,32 @@ const (
 	behind
 )
 
+// greeting is when a link was first found to lack a beacon.
+type greeting struct {
+	epoch uint32
+	since time.Duration
+}
+
 // compared goes only by beacons that came since the last break of their links, as an earlier one may be of any age.
-func (v *View) compared(counts func(peer uint32) bool) standing {
+func (r *Router) compared(counts func(peer uint32) bool) standing {
+	v := r.View
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	top, s := v.topology(), alone
 	for _, n := range top.Nodes {
-		if !v.mesh.Alive(n.Id) {
-			continue
-		}
-		s = max(s, untold)
-		if beacon := v.beacons[n.Id]; beacon.GetTopologyVersion() > top.Version {
+		switch beacon, epoch := v.beacons[n.Id], v.mesh.Epoch(n.Id); {
+		case !v.mesh.Alive(n.Id):
+		case beacon.GetTopologyVersion() > top.Version:
 			return behind
-		} else if beacon != nil && v.heardIn[n.Id] == v.mesh.Epoch(n.Id) && counts(n.Id) {
+		case beacon == nil || v.heardIn[n.Id] != epoch:
+			now := r.cfg.Process.Now()
+			if g, known := v.awaited[n.Id]; !known || g.epoch != epoch {
+				v.awaited[n.Id] = greeting{epoch, now}
+			}
+			if now-v.awaited[n.Id].since < beaconWithin {
+				s = max(s, untold)
+			}
+		case counts(n.Id):
 			s = current
 		}
 	}

@@ -31,6 +31,7 @@ type View struct {
 	sealed  map[int]bool                   // shards that are known to be, whatever the topology says
 	beacons map[uint32]*control.Beacon     // of peers
 	heardIn map[uint32]uint32              // the epoch of each one's link when it came
+	awaited map[uint32]greeting            // of the peers that have none
 	leads   map[uint32]*control.Lead       // this node's, by group
 	leaders atomic.Pointer[[]route.Leader] // by group, up to the last that has one
 	// goBetween is a peer that reaches the leaders that this node does not; or 0.
@@ -42,7 +43,7 @@ type View struct {
 func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 	v := &View{
 		self: self, mesh: m, changed: make(chan struct{}, 1), topology: top,
-		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, heardIn: map[uint32]uint32{}, leads: map[uint32]*control.Lead{},
+		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, heardIn: map[uint32]uint32{}, awaited: map[uint32]greeting{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
 	v.known.Store(&known{shards: shardmap.Even(0)})
@@ -135,6 +136,7 @@ func (v *View) Hear(from uint32, beacon *control.Beacon) {
 	defer v.mu.Unlock()
 	old := v.beacons[from]
 	v.beacons[from], v.heardIn[from] = beacon, v.mesh.Epoch(from)
+	delete(v.awaited, from)
 	if !slices.EqualFunc(old.GetLeads(), beacon.Leads, sameLead) {
 		v.reroute()
 	}
