@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [integration, faults]
+  build-tags: [integration, faults, finds]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, intrange, misspell, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]

@@ -2,6 +2,7 @@ package manual
 
 import (
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,6 +32,11 @@ func TestEachKnownIssueHasAnExpectedFailureAndEachOfThoseIsListed(t *testing.T) 
 			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
 	}
+	for script := range read(t, "/run.sh") { // experiments/finds expects those to fail that are listed
+		if name := path.Base(path.Dir(script)); strings.HasPrefix(script, "experiments/finds/") && issues[name] {
+			failures[name] = true
+		}
+	}
 	for name := range issues {
 		if !failures[name] {
 			t.Errorf("no test is expected to fail for %s", name)
@@ -38,14 +44,15 @@ func TestEachKnownIssueHasAnExpectedFailureAndEachOfThoseIsListed(t *testing.T) 
 	}
 }
 
-func TestTheFrontPageIsShortAndNamesEachIssueThatHarmsReadings(t *testing.T) {
+func TestTheFrontPageIsShortAndNamesEachKnownIssue(t *testing.T) {
 	pages := read(t, ".md")
 	front := pages["README.md"]
-	if words := len(strings.Fields(front)); words > 1000 {
-		t.Errorf("the README has %d words", words)
+	before, rest, _ := strings.Cut(front, "\n## Known issues\n")
+	_, after, _ := strings.Cut(rest, "\n## ")
+	if words := len(strings.Fields(before + after)); words > 1000 {
+		t.Errorf("the README has %d words beside its known issues", words)
 	}
-	worst, _, _ := strings.Cut(pages["docs/known-issues.md"], "\n## Security and privacy\n")
-	want := names(listed, map[string]string{"": worst})
+	want := names(listed, read(t, "docs/known-issues.md"))
 	if got := names(regexp.MustCompile("(?m)^- .*\\(`([^`]+)`\\)\\.$"), map[string]string{"": front}); !maps.Equal(got, want) {
 		t.Errorf("the README names %v, and should name %v", slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(want)))
 	}
