@@ -84,17 +84,18 @@ type member struct {
 
 // family is a shard and all that have come from it, with a router that sends again what has moved.
 type family struct {
-	t       testing.TB
-	members []*member // parents first
-	twin    *family   // gets all that this one is sent, unless it is nil
-	asked   map[leader.RequestID]request
-	lastID  leader.RequestID
-	stored  map[uint64]bool   // the reports that were acknowledged
-	results []*control.Result // of the commands on meters
+	t        testing.TB
+	members  []*member // parents first
+	twin     *family   // gets all that this one is sent, unless it is nil
+	asked    map[leader.RequestID]request
+	lastID   leader.RequestID
+	stored   map[uint64]bool   // the reports that were acknowledged
+	results  []*control.Result // of the commands on meters
+	erasures map[leader.RequestID]*control.Erase
 }
 
 func newFamily(t testing.TB, seed uint64, limits Limits) *family {
-	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}}
+	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}, erasures: map[leader.RequestID]*control.Erase{}}
 	r := (&rig{t: t, limits: limits, ample: true, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start()
 	f.add(r, codec.Range{Of: 1}, rand.New(rand.NewPCG(seed, 1)), new(follower).reset(limits), new(follower).reset(limits))
 	return f
@@ -126,7 +127,51 @@ func (f *family) send(r request) {
 	f.route(r)
 }
 
+// epoch is the latest that any live member is in.
+func (f *family) epoch() (latest record.Epoch) {
+	for _, m := range f.live() {
+		latest = max(latest, m.epoch())
+	}
+	return latest
+}
+
+func erasing(e *control.Erase) request {
+	return request{command: &control.Command{Op: &control.Command_Erase{Erase: e}}}
+}
+
+// erase ends the same epoch in every member, as the registry does.
+func (f *family) erase(asked *control.Erase) {
+	e := proto.CloneOf(asked)
+	e.Epoch = uint32(f.epoch())
+	for _, m := range f.members {
+		f.lastID++
+		f.erasures[f.lastID] = e
+		m.serve(f.lastID, erasing(e))
+	}
+}
+
+// relayErasure tells the sealed members, as the registry does, of the addresses that only a live one knew, such as those of its cold sessions.
+func (f *family) relayErasure(asked *control.Erase, found []*control.SessionRef) {
+	e := proto.CloneOf(asked)
+	e.Sessions = slices.DeleteFunc(slices.Clone(found), func(ref *control.SessionRef) bool {
+		return slices.ContainsFunc(asked.Sessions, func(known *control.SessionRef) bool { return known.DevAddr == ref.DevAddr })
+	})
+	for _, m := range f.members {
+		if m.children != nil && len(e.Sessions) > 0 {
+			m.serve(leader.Nobody, erasing(e))
+		}
+	}
+}
+
 func (f *family) route(r request) {
+	if erase := r.command.GetErase(); erase != nil {
+		f.erase(erase)
+		return
+	}
+	if r.candidates != nil && r.candidates.Epochs == nil { // as a search does, since another shard may hold the one copy
+		r.candidates = proto.CloneOf(r.candidates)
+		r.candidates.Epochs = []uint32{uint32(f.epoch())}
+	}
 	if key, one := r.key(); one {
 		f.lastID++
 		if f.owner(key).serve(f.lastID, r) {
@@ -186,6 +231,10 @@ func (f *family) hearAnswers(m *member) {
 	for len(m.answers) > 0 {
 		a := pop(&m.answers)
 		switch r := f.asked[a.To]; {
+		case f.erasures[a.To] != nil:
+			if m.children == nil {
+				f.relayErasure(f.erasures[a.To], a.Result.GetRefs())
+			}
 		case a.Moved || a.Result == Moved || a.Result == sessions.Stale:
 			f.route(r)
 		case r.report != nil && len(a.Refused) == 0:

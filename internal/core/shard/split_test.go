@@ -21,7 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-var splits = flag.Uint64("splits", 6, "on how many seeds shards are split at random moments")
+var splits = flag.Uint64("splits", 24, "on how many seeds shards are split at random moments")
 
 // newTraffic returns a medley that only makes requests, for a family.
 func newTraffic(f *family, seed uint64) *medley {
