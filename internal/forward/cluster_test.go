@@ -23,6 +23,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/pki"
@@ -53,7 +54,7 @@ func TestMain(m *testing.M) {
 // check and must are for the steps that set the scene.
 func check(err error) {
 	if err != nil {
-		panic(err)
+		failure.Raise(err)
 	}
 }
 
@@ -116,6 +117,7 @@ func startCluster(t testing.TB) *cluster {
 		c.admin.Close()
 		c.Close()
 	})
+	failure.Contain(t)
 	c.reweave("credential", "issue", "consumer", consumerName, "--out", c.dir)
 	return c
 }

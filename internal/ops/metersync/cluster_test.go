@@ -24,6 +24,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/pki"
@@ -97,6 +98,7 @@ func newSite(t testing.TB, server func(testing.TB, *fleet) mock, meters int) *si
 		s.station.Close()
 		s.admin.Close()
 	})
+	failure.Contain(t)
 	return s
 }
 

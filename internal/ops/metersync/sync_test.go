@@ -17,6 +17,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/metersync"
@@ -25,7 +26,7 @@ import (
 // check and must are for the steps that set the scene.
 func check(err error) {
 	if err != nil {
-		panic(err)
+		failure.Raise(err)
 	}
 }
 
