@@ -46,11 +46,16 @@ func (f *formerNode) Offer(stream api.Station_OfferServer) error {
 	if err := stream.Send(&api.Receipt{}); err != nil {
 		return err
 	}
-	_, err := stream.Recv()
-	if err == nil {
-		f.entrusted.Add(1)
+	batch, err := stream.Recv()
+	if err != nil {
+		return err
 	}
-	return err
+	f.entrusted.Add(1)
+	receipt := &api.Receipt{}
+	for _, report := range batch.Reports {
+		receipt.Acked = append(receipt.Acked, report.Id)
+	}
+	return stream.Send(receipt)
 }
 
 func TestClientsTrustNoRemovedNode(t *testing.T) {
@@ -103,15 +108,17 @@ func TestAStationTakesNoAcknowledgementFromARemovedNodeAlone(t *testing.T) {
 	api.RegisterStationServer(server, former)
 	go server.Serve(listener) //nolint:errcheck // it ends with the test
 	defer server.Stop()
-	station := must(client.NewStation(must(authority.Issue(pki.StationIdentity(1), []string{listener.Addr().String()}, time.Hour)), client.StationOptions{Transport: client.GRPC}))
+	var acked atomic.Bool
+	options := client.StationOptions{Transport: client.GRPC, OnAck: func([]uint64) { acked.Store(true) }}
+	station := must(client.NewStation(must(authority.Issue(pki.StationIdentity(1), []string{listener.Addr().String()}, time.Hour)), options))
 	defer station.Close()
 	knownbug.Expect(t, "V2-removed-node-believed", func() error {
 		if err := station.Offer(newMeter(1, 0).report(1), time.Time{}); err != nil {
 			t.Fatal(err)
 		}
 		for giveUp := time.Now().Add(await.Patience); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
-			if former.entrusted.Load() > 0 {
-				return errors.New("a node that no other has confirmed was given a report")
+			if acked.Load() {
+				return errors.New("a report was let go of at the word of a node that no other has confirmed")
 			}
 		}
 		return nil

@@ -43,15 +43,20 @@ func TestARestoreRefillsNoBucketOfPlain(t *testing.T) {
 	r := newRig(t)
 	backup := imageBytes(t, r.state)
 	r.sendUnderWrongKeys(400, 1) // which takes all that one station may
-	restored := newRig(t)
-	restored.state = New(frame.Default(), &restored.readings, &restored.verdicts)
-	restored.must(restored.state.Read(bytes.NewReader(backup)))
-	restored.state.Reopen()
-	restored.elect()
-	restored.sendUnderWrongKeys(400, 1)
+	const roomFor = 2            // restores, in the cap
+	var restored *rig
+	for range roomFor + 1 {
+		restored = newRig(t)
+		restored.state = New(frame.Default(), &restored.readings, &restored.verdicts)
+		restored.must(restored.state.Read(bytes.NewReader(backup)))
+		restored.state.Reopen()
+		restored.elect()
+		backup = imageBytes(t, restored.state) // so the next restore knows of this one
+		restored.sendUnderWrongKeys(400, 1)
+	}
 	knownbug.Expect(t, "restore-refills-plain", func() error {
 		if again := restored.leader.Budget.Totals().PlainFailedTrials; again > 0 {
-			return fmt.Errorf("%d trials were paid for with the same savings", again)
+			return fmt.Errorf("after the third restore, %d trials were paid for with the same savings", again)
 		}
 		return nil
 	})

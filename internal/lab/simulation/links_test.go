@@ -163,6 +163,9 @@ func TestLeadersOutlastLossOnLongRoundTrips(t *testing.T) {
 			}); err != nil {
 				t.Fatal(err)
 			}
+			if began > 30 { // on three shards and the metadata, where up to 7 are usual
+				t.Fatalf("seed %d: %d terms began in a minute, which is more than now and then", seed, began)
+			}
 			if began > 0 {
 				return fmt.Errorf("seed %d: %d terms began", seed, began)
 			}

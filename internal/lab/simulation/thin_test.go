@@ -52,6 +52,9 @@ func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
 			if cause, _, _ := strings.Cut(err.Error(), "\n"); !strings.Contains(cause, "_late") || result.Without(audit.ResolvedLate).Without(audit.DeliveredLate).Err() != nil {
 				t.Fatal(err)
 			}
+			if result.ResolveMaxMs > 32_000 {
+				t.Fatalf("seed %d: a verdict took %.0f ms, which is twice what is listed", seed, result.ResolveMaxMs)
+			}
 			return fmt.Errorf("seed %d: a verdict took %.0f ms", seed, result.ResolveMaxMs)
 		}
 		return nil
