@@ -97,6 +97,8 @@ type cluster struct {
 	nextFault func() fault
 	// leapt is the sum of the leaps, leaptAt when the last was, and auditAhead what they have added to the audit's clock.
 	leapt, leaptAt, auditAhead time.Duration
+	// clocksDisagree says that some machine's time of day has been wrong by over a day.
+	clocksDisagree bool
 	// rotations counts how often the nodes have been given new storage keys.
 	rotations byte
 	// third, fourth and fifth say that every shard is sure to have reached those levels.
@@ -118,8 +120,8 @@ type cluster struct {
 	// fleetFrames counts its transmissions, and lastOfFleet is its latest reading.
 	fleetFrames uint64
 	lastOfFleet *api.Reading
-	// aroundRejoins has its frames that depend on a replaced session, or on being kept.
-	aroundRejoins []*transmission
+	// These have its frames that depend on being kept, and on a replaced session.
+	keptOfFleet, replacedOfFleet []perishable
 	// sessions are the cohorts', and names has them by the ids under which they have been imported.
 	sessions []*session
 	names    map[uint64]*name
@@ -416,7 +418,7 @@ func (c *cluster) drain() {
 			return false
 		}
 		c.excuseAtTheEnd()
-		return c.history.Pending().Readings == 0
+		return c.history.Pending().Readings == 0 && !slices.ContainsFunc(c.sessions, (*session).owesContested)
 	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the operator's questions", c.inquire)

@@ -137,7 +137,7 @@ func (k *cohort) sendOne(s *session, spooled bool, within time.Duration) {
 	}
 	k.frames--
 	if tx := k.newFrame(s); spooled {
-		k.spool = append(k.spool, tx)
+		k.spool, tx.spooledOn = append(k.spool, tx), k.calendar()
 	} else {
 		k.broadcast(tx, k.damaged/2, within)
 	}

@@ -102,7 +102,7 @@ func address(id uint32) string { return fmt.Sprintf("node%d.invalid:7400", id) }
 
 func (c *cluster) newMachine() *machine {
 	m := &machine{c: c, id: uint32(len(c.machines) + 1), disk: fake.New(c.Uint64()), syncTime: c.usualSync, marks: map[uint32][]byte{}}
-	m.skew = c.spell(pick(c, time.Hour, time.Hour, time.Hour, 5*year)) * time.Duration(c.IntN(3)-1)
+	m.stepClock(c.spell(pick(c, time.Hour, time.Hour, time.Hour, 5*year)) * time.Duration(c.IntN(3)-1))
 	m.disk.Capacity, m.disk.Delay, m.disk.Fault = c.diskBytes, m.delay, m.fault
 	c.machines = append(c.machines, m)
 	return m
@@ -333,6 +333,7 @@ func (m *machine) stepClock(by time.Duration) {
 	if m.skew += by; m.life != nil {
 		m.life.Skew += by
 	}
+	m.c.clocksDisagree = m.c.clocksDisagree || m.skew.Abs() > 24*time.Hour
 }
 
 // leap lets time pass, in which the marks that no process renews lapse.

@@ -54,6 +54,11 @@ type transmission struct {
 	heardAt time.Duration
 	// stored says that a clean copy has been acknowledged, and forgone that its reading is not owed.
 	stored, forgone, delivered bool
+	// spooledOn is when an offline station heard it, or 0. dated says that stations give that wait.
+	spooledOn time.Duration
+	dated     bool
+	// contested says that a later frame has its counter, so that a reading of either will do.
+	contested bool
 	// closed says that a shard has been seen to have forgotten its counter.
 	closed bool
 }
@@ -185,7 +190,10 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 	}
 	c.see("meter: rejoins")
 	m.session, m.fcnt, m.unknown = c.newSession(), 0, true
-	c.aroundRejoins, m.sent = append(c.aroundRejoins, m.sent...), nil
+	for _, tx := range m.sent {
+		c.replacedOfFleet = append(c.replacedOfFleet, perishable{tx, c.calendar() + c.grace()})
+	}
+	m.sent = nil
 	c.chores.Go(func() {
 		c.transmit(m)
 		loop.Sleep(c.ctx, c.clients, late)
@@ -223,7 +231,7 @@ func (c *cluster) transmit(m *meter) {
 	tx, damaged := c.encodeUplink(m.eui, &m.session, uplink, m.unknown), c.damaged
 	m.fcnt, c.fleetFrames = m.fcnt+1, c.fleetFrames+1
 	if m.sent = append(m.sent, tx); m.unknown {
-		m.early, c.aroundRejoins, damaged = append(m.early, tx), append(c.aroundRejoins, tx), 0
+		m.early, c.keptOfFleet, damaged = append(m.early, tx), append(c.keptOfFleet, perishable{tx, c.calendar() + keptFor}), 0
 	}
 	c.broadcast(tx, damaged, time.Second)
 }

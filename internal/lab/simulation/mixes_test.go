@@ -41,6 +41,12 @@ var mixes = map[string]mix{
 			c.cohortFrames, c.leaps, c.keepHistory = slices.Repeat([]int{60}, 8), 1, 10_000*time.Hour
 		},
 	},
+	"backlogs": {
+		steps: []string{"send through a station that is offline", "join again", "are imported", "are removed", "count again"},
+		shape: func(c *cluster) {
+			c.cohortFrames, c.leaps, c.keepHistory = slices.Repeat([]int{60}, 8), 1, 10_000*time.Hour
+		},
+	},
 	"snapshots": {
 		steps:  []string{"send"},
 		faults: []string{"wiped"},

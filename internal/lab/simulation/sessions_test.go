@@ -67,6 +67,8 @@ type session struct {
 	mayBeHeard bool
 	// supersededAt is when the import of a later session was complete, or 0.
 	supersededAt time.Duration
+	// deliveredTo is past the highest counter of which a consumer has had a reading.
+	deliveredTo uint64
 	// lastReadingAt is when a consumer last got a new reading of it. Its shard made that no later.
 	lastReadingAt time.Duration
 	// renewedBy is where the leap landed that passed the end of its grace. The next grace begins only there.
@@ -77,6 +79,8 @@ type session struct {
 	otherRowEndedAt time.Duration
 	// topAtRemoval is where a tombstone would have it, after so many removals.
 	topAtRemoval, removals uint64
+	// closesOnRemoval says that it has been erased, or removed below level 5, so that a tombstone closes its unused counters too.
+	closesOnRemoval bool
 	// removedEarly says that it was removed at level 2, which lacks the mends of that, and has not been put since.
 	removedEarly bool
 	// suspended says that it may be, since it was last put with another AppSKey. From suspendedAt, if that is not 0, it surely is.
@@ -141,6 +145,16 @@ func (s *session) mayHaveKept(tx *transmission) bool {
 	return s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.wide()
 }
 
+// mayExpire reports whether a frame that was heard three days ago can have waited in vain for so long.
+// That includes a suspended session's, for the known bug leap-expires-suspended-frames.
+func (c *cluster) mayExpire(s *session, tx *transmission) bool {
+	if !c.startedAtFifth() || s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.reflashed || tx.profile == frame.Plain {
+		return s.mayHaveKept(tx)
+	}
+	// Its keys have been right all along, so only a counter that is not expected makes it wait.
+	return s.wide() && (uint64(tx.fcnt) >= s.deliveredTo+plainStep-2 || uint64(tx.fcnt)+windowCounters < s.deliveredTo)
+}
+
 // nearEnough is how close a second frame must be. One in an unexpected profile is tried only with counters that are very near.
 func (s *session) nearEnough() uint32 {
 	if s.reflashed {
@@ -176,8 +190,11 @@ func (c *cluster) newFrame(s *session) *transmission {
 	case s.ended:
 		c.forgo("its session has ended", tx)
 	case s.next < s.top: // only one of the frames of a counter is delivered, and that may be either
-		for _, rival := range append(s.sent[fcnt], tx) {
-			c.forgo("its counter is used twice", rival)
+		c.forgo("its counter is used twice", tx)
+		for _, rival := range s.sent[fcnt] { // the audit would want this very frame, and the model wants any reading of its counter
+			c.history.Forgo(rival.origin)
+			c.history.Postpone(rival.origin)
+			rival.contested = true
 		}
 	case s.next < s.closedBelow:
 		c.forgo("its counter was imported as used", tx)
@@ -239,7 +256,7 @@ func (c *cluster) afterPut(s *session) {
 	if s.lastEUI != 0 && s.lastEUI != s.row.DevEui && s.otherRowEndedAt == 0 {
 		s.otherRowEndedAt = s.removedAt
 	}
-	if s.removedAt > 0 && (c.sweeping.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
+	if s.removedAt > 0 && s.closesOnRemoval && (c.sweeping.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
 		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
 	}
 	if s.removedEarly {
@@ -263,7 +280,7 @@ func (c *cluster) afterPut(s *session) {
 // beforeRemoval and afterRemoval go round a call that removes a session's meter.
 func (c *cluster) beforeRemoval(s *session) {
 	c.tell(s, "removal begins")
-	s.removedAt = c.calendar()
+	s.removedAt, s.closesOnRemoval = c.calendar(), s.closesOnRemoval || !c.fifth || c.erasures.begun[s.eui] || c.erasures.begun[s.eui|mistyped]
 	c.postpone(s)
 }
 
@@ -282,11 +299,16 @@ func (c *cluster) afterRemoval(s *session, wasFinal bool) {
 
 // beforeReplacement must come before a later session may be listed.
 func (c *cluster) beforeReplacement(s *session) {
-	s.replacedAt, s.grace = c.calendar(), earlyGraceFor
-	if c.fourth {
-		s.grace = graceFor
-	}
+	s.replacedAt, s.grace = c.calendar(), c.grace()
 	s.mayBeHeard = slices.ContainsFunc(s.inOrder, func(tx *transmission) bool { return !tx.delivered })
+}
+
+// grace is how long a session that is replaced now is sure to be accepted.
+func (c *cluster) grace() time.Duration {
+	if c.fourth {
+		return graceFor
+	}
+	return earlyGraceFor
 }
 
 // graceOverBy is the latest end of the grace in which a replaced session had its last reading, or else of its first.
@@ -308,6 +330,18 @@ func (c *cluster) abandon(why string, s *session) {
 	c.forgoWhere(why, s, everyFrame)
 }
 
+// lapse is for a session whose grace may be over. A cold one must still deliver the spool's frames, which are then sent with their true wait.
+// Any other may reach the cluster as if heard after the lapse, and a far counter would wait for a second frame that never comes.
+func (c *cluster) lapse(s *session) {
+	s.disturbed, s.ended = true, true
+	c.forgoWhere("its session was replaced long ago", s, func(tx *transmission) bool {
+		const longestWait = 40 * 24 * time.Hour // that a batch can give
+		owed := c.startedAtFifth() && !s.wide() && !c.erasures.begun[s.eui] && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
+		tx.dated = tx.dated || owed
+		return !owed
+	})
+}
+
 // noteLeap excuses what may have expired, now that the calendar has leapt.
 func (c *cluster) noteLeap() {
 	now, seen := c.calendar(), c.slowestClock()
@@ -316,18 +350,28 @@ func (c *cluster) noteLeap() {
 			s.renewedBy = now
 		}
 		if s.replacedAt > 0 && now-s.replacedAt > s.grace-clockSlack {
-			s.disturbed = true
-			c.abandon("its session was replaced long ago", s)
+			c.lapse(s)
 		}
 		c.forgoWhere("it was kept for three days", s, func(tx *transmission) bool {
-			return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack && s.mayHaveKept(tx)
+			return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack && c.mayExpire(s, tx)
 		})
 	}
-	for _, tx := range c.aroundRejoins {
-		if now-tx.heardAt > earlyGraceFor-clockSlack {
-			c.history.Forgo(tx.origin)
+	for _, f := range c.keptOfFleet {
+		if now > f.until-clockSlack {
+			c.forgo("it is the fleet's, and may have been kept for three days", f.transmission)
 		}
 	}
+	for _, f := range c.replacedOfFleet {
+		if now > f.until-clockSlack && !f.stored {
+			c.forgo("it is the fleet's, and its session was replaced long ago", f.transmission)
+		}
+	}
+}
+
+// perishable is a frame of the fleet whose reading is owed only until some time on the calendar.
+type perishable struct {
+	*transmission
+	until time.Duration
 }
 
 // review checks a batch for the readings that must not come, and gives each its meter's true name and
@@ -369,9 +413,12 @@ func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.Re
 		}
 		for _, tx := range n.sent[r.Fcnt] {
 			if !tx.delivered {
-				tx.delivered, n.lastReadingAt = true, c.calendar()
+				if tx.delivered, n.lastReadingAt = true, c.calendar(); tx.dated && !tx.forgone {
+					c.see("meter: has a lapsed session's backlog delivered")
+				}
 			}
 		}
+		n.deliveredTo = max(n.deliveredTo, uint64(r.Fcnt)+1)
 		c.rename(&r.DevEui, &r.Session)
 	}
 	return batch
@@ -449,9 +496,17 @@ func (s *session) owes() bool {
 	return slices.ContainsFunc(s.inOrder, (*transmission).owed)
 }
 
+// owesContested reports whether a counter that was used twice has yet to give any reading.
+func (s *session) owesContested() bool {
+	return slices.ContainsFunc(s.inOrder, func(tx *transmission) bool { return tx.contested && tx.owed() })
+}
+
 // excuseAtTheEnd is for the rules that can be judged only once every frame is stored.
 func (c *cluster) excuseAtTheEnd() {
 	for _, s := range c.sessions {
+		if c.clocksDisagree {
+			c.forgoWhere("a wrong clock may date it after its session's lapse", s, func(tx *transmission) bool { return tx.dated })
+		}
 		// The search for such a counter is not paid from the risk budget, so its find needs a second frame: see docs/risk.md.
 		c.forgoWhere("it waits for a second frame near it", s, func(tx *transmission) bool {
 			return tx.owed() && tx.profile != frame.Plain && (s.reflashed || uint64(tx.fcnt)+paidBehind < s.top) && !slices.ContainsFunc(s.inOrder, func(other *transmission) bool {

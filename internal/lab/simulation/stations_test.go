@@ -55,6 +55,9 @@ func (s *station) hear(report *api.Report, of *transmission) {
 		if bytes.Equal(report.Frame, of.frame) {
 			o.clean = of
 		}
+		if of.dated {
+			o.heardAt -= s.c.calendar() - of.spooledOn
+		}
 	}
 	s.lastID++
 	report.Id, s.unjudged[s.lastID] = s.lastID, o
