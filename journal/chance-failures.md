@@ -75,3 +75,26 @@ That was [the product's fault](bugs/revoked-holder-not-told.md). The test connec
 
 The timed packages, without the pilot and the integration tests, ran on 4 saturated cores. `test/commands` ran seven times, of which four were under the race detector, and the other packages that use sockets ran up to six times.
 For the second half of the hunt, tests and nodes were also paused at random for 50 to 300 ms. None of 4,900 runs of a test failed. So few repeats would miss most faults as rare as 1 in 40.
+
+## Two failures on db888d70
+
+A whole run failed two tests, though it had the machine to itself. Its timed steps ran at once, and starved each other. They now run in turn, and a failed `must` fails only its own test.
+
+| test | cause | mend | starved, before | starved, after |
+|---|---|---|---|---|
+| `TestABrokenStreamConfirmsNothingUnsynced`, and two beside it | Each call had one try of 1 ms. | They have the default patience. | 7 of 27 runs failed | 0 of 18 |
+| `TestAFullQueueKeepsRoomForLiveReportsAndSendsThemFirst` | A live report that waits for a second lets the backlog pass. | It runs on the fake clock. | 7 of 27 | 0 of 18 |
+| `TestTheNodesOfTwoRestoresOfOneSecondRefuseEachOther` | Under the race detector, scrypt outlasted the harness's watchdog. | The detector leaves scrypt alone. | 2 of 2 | 0 of 2, in 48 and 50 s |
+
+Two copies of each ran under the race detector on one core, beside four busy loops, or eight for the last. [Another model checked the mends](runs/check-of-changed-tests-0.7.md).
+
+## Doubts that were looked at then
+
+| test | finding |
+|---|---|
+| `TestSplitShardsGiveWhatAnUnsplitOneGives`, seeds 7 and 16 | [Its router was wrong](bugs/J71-split-test-router.md). |
+| `TestNoShortCutDelaysAnElectionBeyondAllPatience` | It cannot see `patientFor` doubled, since the node's own verdict on its peer comes as soon. `TestALeaderThatIsSilentOnlyInItsGroupIsReplacedWithinAllPatience` fails for that. |
+| `TestASearchThatAlwaysGetsNewFramesDoesNotStopAllExpiry` | It has no real clock, so its thin margin can fail it only after a change of the code. |
+| `TestTwoDamagedFeedsBesideADeadNode`, `TestStalledConsumerFillsOneDisk` | The 150 to 200 s in which they did not end were a check's own limit. CI gives the fault tests two hours. |
+| `TestSlowDiskBesideCrash` | Its syncs of 1.2 s are slower than the 1 s that promise 4 covers, which may be why it has so little to spare. It is unchanged. |
+| `TestOverload`, `TestThreeSites` and the release check | They were not run, since they say nothing on a shared machine. |
