@@ -105,3 +105,45 @@ func TestARevocationBarsACredentialThatIsDatedLater(t *testing.T) {
 		return status.Code(err) == codes.Unauthenticated
 	})
 }
+
+// Each of the two vouches for the other's old topology, and the calls wait on them for a leader.
+func TestARevocationHoldsOnTwoNodesThatComeBackTogether(t *testing.T) {
+	s := newSiteOf(t, 5)
+	metadata := must(s.admin.Topology(s.oneStep())).Metadata.Nodes
+	var away, others []*localcluster.Node
+	for _, n := range s.Nodes() {
+		if slices.Contains(metadata, n.ID) {
+			others = append(others, n)
+		} else {
+			away = append(away, n)
+		}
+	}
+	former := must(client.New(s.credential("admin:former"), client.Options{Servers: []string{away[0].Address}}))
+	s.Cleanup(former.Close)
+	each := func(nodes []*localcluster.Node, do func(*localcluster.Node) error) {
+		for _, n := range nodes {
+			s.check(do(n))
+		}
+	}
+	each(away, func(n *localcluster.Node) error { return n.Stop(s.oneStep()) })
+	s.run("credential revoke admin former")
+	each(others, (*localcluster.Node).Pause)
+	each(away, (*localcluster.Node).Start)
+	must(former.Topology(s.oneStep()))
+
+	var calls sync.WaitGroup
+	for i := range 10 {
+		ctx := s.oneStep()
+		calls.Go(func() {
+			revocation := &api.Revocation{Identity: fmt.Sprint("consumer:victim", i), IssuedUpToUnix: 1}
+			_, _ = former.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Revoke{Revoke: revocation}}) // the topology tells
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	each(others, (*localcluster.Node).Resume)
+	calls.Wait()
+	s.check(s.WaitReady(s.oneStep()))
+	if slices.ContainsFunc(must(s.admin.Topology(s.oneStep())).Revoked, func(r *api.Revocation) bool { return strings.Contains(r.Identity, "victim") }) {
+		t.Fatal("a revoked admin changed the cluster")
+	}
+}

@@ -44,13 +44,30 @@ func (r *Router) vet(ctx context.Context, group int) error {
 		return nil
 	}
 	informed := func() bool {
-		asked := r.cfg.Process.Now() - c.cameAt + newsWithin
-		return r.compared(func(peer uint32) bool { return r.mesh.Echoed(peer) <= asked }) == current || r.cfg.SoleVoter(group)
+		return r.compared(func(peer uint32) bool { return r.answeredFor(c, peer) }) == current || r.cfg.SoleVoter(group)
 	}
 	if err := r.await(ctx, informed, errNoLeader(group)); err != nil {
 		return err
 	}
 	return c.check()
+}
+
+// answeredFor reports whether a peer has answered a probe that is recent enough for a call.
+func (r *Router) answeredFor(c caller, peer uint32) bool {
+	return r.mesh.Echoed(peer) <= r.cfg.Process.Now()-c.cameAt+newsWithin
+}
+
+// clearance returns what says whether a context's command may go to some leader now, or nil if it is for no client.
+// The peer whose word let it pass vet may have been away too, and a command can wait for its leader until both are back.
+func (r *Router) clearance(ctx context.Context) func(leader uint32) bool {
+	c, ok := ctx.Value(callerKey{}).(caller)
+	if !ok {
+		return nil
+	}
+	return func(leader uint32) bool {
+		s := r.compared(func(peer uint32) bool { return peer == leader && r.answeredFor(c, peer) })
+		return (s == current || leader == r.self && s != behind) && c.check() == nil
+	}
 }
 
 // CatchUp returns once this node has the topology of the peers that it hears. One that hears none goes by its own,

@@ -72,7 +72,7 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 	}
 	var reply []byte
 	served, moved, done := false, false, make(chan struct{})
-	c := call{kind: Execute, body: control.Encode(command), done: func(body []byte, ok bool) {
+	c := call{kind: Execute, body: control.Encode(command), cleared: r.clearance(ctx), done: func(body []byte, ok bool) {
 		reply, served = body, ok
 		close(done)
 	}}

@@ -73,6 +73,8 @@ type call struct {
 	done func(reply []byte, ok bool)
 	// moved is set on a call that was sorted by address or EUI. It is called in place of done if the shard has been sealed.
 	moved func()
+	// cleared is set on a client's command, and is asked before each try.
+	cleared func(leader uint32) bool
 }
 
 // New returns a router that knows of no leader.
@@ -112,6 +114,10 @@ func (r *Router) withdraw(id uint64) *route.Request[call] {
 // dispatch lets a request go with the message that ends the first phase, before which no leader serves it, unless it is late already.
 func (r *Router) dispatch(s route.Send[call], late bool) {
 	c := s.Payload
+	if c.cleared != nil && !c.cleared(s.To.Node) {
+		r.answered(s.To.Node, s.ID, false, nil) // so it is tried again soon
+		return
+	}
 	if s.To.Node == r.self {
 		r.receive(Request{router: r, From: r.self, id: s.ID, Term: s.To.Term, Kind: c.kind, Body: c.body, DatedAt: record.DatingOf(c.body).At}, s.Group)
 		return
