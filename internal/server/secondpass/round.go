@@ -251,22 +251,24 @@ func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (_ *contr
 		}
 	}
 	defer r.workedSince(r.Process.Now())
-	var others []uint32
+	var placed []uint32
 	if placements := r.Layout.Get().Shards; int(q.Shard) < len(placements) { // an accepted loss may have taken its split back
-		others = slices.DeleteFunc(slices.Clone(placements[q.Shard].GetNodes()), func(id uint32) bool { return id == r.ID })
+		placed = placements[q.Shard].GetNodes()
 	}
-	return fullest(append([]uint32{r.ID}, others...), func(id uint32) (*control.UnexplainedPage, error) {
+	return fullest(r.ID, placed, func(id uint32) (*control.UnexplainedPage, error) {
 		return peers.Ask(ctx, r.Peers, id, control.PeerClient.FindUnexplained, q)
 	})
 }
 
-// fullest returns the best page that some nodes give. more says that it lacks a part, which one that gave no answer may have.
-func fullest(nodes []uint32, ask func(node uint32) (*control.UnexplainedPage, error)) (best *control.UnexplainedPage, more bool, err error) {
-	for _, id := range nodes {
+// fullest returns the best page that this node and a shard's replicas give. more says that it lacks a part, which a replica that
+// gave no answer may have. This node counts for that only if it is placed: a shard's leader need not have the shard's parent.
+func fullest(self uint32, placed []uint32, ask func(node uint32) (*control.UnexplainedPage, error)) (best *control.UnexplainedPage, more bool, err error) {
+	others := slices.DeleteFunc(slices.Clone(placed), func(id uint32) bool { return id == self })
+	for _, id := range append([]uint32{self}, others...) {
 		page, failure := ask(id)
 		switch {
 		case failure != nil:
-			err = failure
+			err, more = failure, more || slices.Contains(placed, id)
 		case !page.Partial:
 			return page, false, nil
 		case best == nil || page.From < best.From || page.From == best.From && len(page.Reports) > len(best.Reports):
@@ -276,7 +278,7 @@ func fullest(nodes []uint32, ask func(node uint32) (*control.UnexplainedPage, er
 	if best == nil {
 		return nil, false, err
 	}
-	return best, err != nil, nil
+	return best, more, nil
 }
 
 // advance gives a pass's own leader the intact frames, and moves it on. All go into the log of one term,

@@ -18,7 +18,7 @@ func TestAPassWaitsAtAPageOnlyIfAnAbsentReplicaMayHaveMoreOfIt(t *testing.T) {
 		"all have lost a part":     {[]*control.UnexplainedPage{shorter, short, shorter}, short, false},
 		"one that is down may not": {[]*control.UnexplainedPage{shorter, nil, short}, short, true},
 	} {
-		page, more, err := fullest([]uint32{0, 1, 2}, func(node uint32) (*control.UnexplainedPage, error) {
+		page, more, err := fullest(0, []uint32{0, 1, 2}, func(node uint32) (*control.UnexplainedPage, error) {
 			if c.pages[node] == nil {
 				return nil, errors.New("no answer")
 			}
@@ -27,5 +27,18 @@ func TestAPassWaitsAtAPageOnlyIfAnAbsentReplicaMayHaveMoreOfIt(t *testing.T) {
 		if page != c.want || more != c.more || err != nil {
 			t.Errorf("%s: got %v, with more to come: %t, and %v", name, page, more, err)
 		}
+	}
+}
+
+func TestAPassDoesNotWaitForItsOwnNodeIfThatHasNoReplica(t *testing.T) {
+	short := &control.UnexplainedPage{From: 5, Partial: true}
+	page, more, err := fullest(4, []uint32{1, 2, 3}, func(node uint32) (*control.UnexplainedPage, error) {
+		if node == 4 {
+			return nil, errors.New("no replica")
+		}
+		return short, nil
+	})
+	if page != short || more || err != nil {
+		t.Errorf("got %v, with more to come: %t, and %v", page, more, err)
 	}
 }
