@@ -33,13 +33,12 @@ func (g RestoreGap) From(shard uint32) uint64 {
 	return 0
 }
 
-// unreadGaps returns those of the restores that did not read a consumer's store, and the name of the last restore.
+// restoreGaps returns those of the restores whose reports may still come, and the name of the last restore.
 // The topology is a consumer's. An earlier restore counts while stations may still have been answering it at the last one's backup.
-func unreadGaps(t *api.Topology, consumer string) (gaps []RestoreGap, last uint64) {
+func restoreGaps(t *api.Topology) (gaps []RestoreGap, last uint64) {
 	_, latest := topology.Recall(t)
 	for _, r := range t.GetRecoveries() {
-		read := slices.ContainsFunc(r.Stored, func(s *api.NamedCount) bool { return s.Name == consumer })
-		if began := time.Unix(r.BeganUnix, 0); r.Recalls && !read && time.Unix(latest.BackupUnix, 0).Sub(began) < repeats.OpenFor {
+		if began := time.Unix(r.BeganUnix, 0); r.Recalls && time.Unix(latest.BackupUnix, 0).Sub(began) < repeats.OpenFor {
 			gaps = append(gaps, RestoreGap{time.Unix(r.BackupUnix, 0), began.Add(lostClockError), r.BackupEnds})
 		}
 	}
@@ -57,7 +56,8 @@ func (k readingKey) compare(other readingKey) int {
 	return cmp.Or(cmp.Compare(k.sessionHigh, other.sessionHigh), cmp.Compare(k.sessionLow, other.sessionLow), cmp.Compare(k.fcnt, other.fcnt))
 }
 
-// repeatFilter keeps a store that a restore has not read from getting a reading twice. The cluster does that for the others.
+// repeatFilter keeps a store from getting a reading twice after a restore. The cluster leaves out those that the restore found
+// under the store's name, but that may have been in a standby that was behind, or in an earlier table, so no store is spared this.
 // It must not outlive its connection, since the store may then have lost commits.
 type repeatFilter struct {
 	from      Source
@@ -76,7 +76,7 @@ func (f *repeatFilter) apply(ctx context.Context, group []*api.ReadingBatch) err
 			}
 			if !slices.Contains(f.histories, b.History) {
 				if err := f.load(ctx, group[:at]); err != nil {
-					return fmt.Errorf("readings wait, since the restore did not read this store, and it cannot say which it already has: %w", err)
+					return fmt.Errorf("readings wait, since the cluster was restored, and the store cannot say which it already has: %w", err)
 				}
 				f.histories = append(f.histories, b.History)
 			}
@@ -96,14 +96,14 @@ func (f *repeatFilter) load(ctx context.Context, pending []*api.ReadingBatch) er
 	if err != nil {
 		return err
 	}
-	gaps, restore := unreadGaps(top, f.from.Name)
+	gaps, restore := restoreGaps(top)
 	if restore == f.restore {
 		return nil
 	}
 	f.restore, f.had = restore, nil
 	add := func(session uint64, fcnt uint32) { f.had = append(f.had, keyOf(session, fcnt)) }
 	for _, gap := range gaps {
-		f.from.Log.Info("the restore did not read this store, so the forwarder does, and will skip the readings that it has", "since", gap.Backup)
+		f.from.Log.Info("the cluster was restored, so the forwarder reads back its store, and will skip the readings that it has", "since", gap.Backup)
 		if err := f.conn.Had(ctx, gap, add); err != nil {
 			return err
 		}
