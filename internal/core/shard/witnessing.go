@@ -13,7 +13,7 @@ import (
 // the counter of each, unless a station may bring it again for a consumer that lacks it.
 type Witnessing struct {
 	s Restoring
-	// everyone is all the stores. If complete is false, some consumer has none of them.
+	// everyone is all the stores. If complete is false, some consumer has none of them, or some store has no bit to show what it has.
 	everyone record.Stores
 	complete bool
 	// open has the readings that it has listed, oldest first. Stations remember only an hour, so it keeps no more than mostOpen.
@@ -28,10 +28,11 @@ func (s Restoring) Witness(untilMs int64, stores map[string]record.Stores) *Witn
 	if w.Recalls() {
 		s.repeats.Begin(untilMs, s.clock)
 	}
+	w.complete = !slices.ContainsFunc(s.Lags(), func(consumer *api.ConsumerLag) bool { return stores[consumer.Name] == 0 })
 	for _, store := range stores {
 		w.everyone |= store
+		w.complete = w.complete && store != 0
 	}
-	w.complete = !slices.ContainsFunc(s.Lags(), func(consumer *api.ConsumerLag) bool { return stores[consumer.Name] == 0 })
 	return w
 }
 
@@ -42,7 +43,7 @@ func (w *Witnessing) allHave(stores record.Stores) bool { return w.complete && w
 
 // Add takes one of a store's readings, which come in each meter's order. Its result is that of State.Close.
 func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
-	if !w.Recalls() || store == 0 || w.allHave(store) {
+	if !w.Recalls() || w.allHave(store) {
 		return w.s.Close(d)
 	}
 	rekeyed, reading := w.s.meet(d), d.by(store)

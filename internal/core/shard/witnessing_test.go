@@ -209,3 +209,21 @@ func BenchmarkWitnessing(b *testing.B) {
 		})
 	}
 }
+
+func TestAStoreWithNoBitTakesNoReadingFromAnotherAndLosesNone(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.state.Reopen()
+	w := Restoring{r.state}.Witness(restoredAt.Milliseconds(), map[string]record.Stores{"table": table1, "ninth": 0})
+	w.Add(deliveryOf(m, 1), table1)
+	w.Add(deliveryOf(m, 2), 0)
+	w.Finish()
+	r.now += 2 * restoredAt
+	r.elect()
+	r.offerHeard(restoredAt, m, 1)
+	r.offerHeard(2*restoredAt, m, 2) // a retransmission, which only the list puts in doubt
+	if got, want := r.doubts(), (map[uint32]record.Doubt{1: {Is: true, StoredBy: table1}, 2: {Is: true}}); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	r.must(r.state.Check())
+}
