@@ -4,7 +4,10 @@ package forward_test
 
 import (
 	"context"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,4 +60,31 @@ func TestATableGetsNoRepeatThoughTheRestoreReadACopyThatWasBehind(t *testing.T) 
 	c.sendRoundHeard(fewMeters, 2, heard)
 	c.sendRound(fewMeters, 3)
 	c.fillTable(db, "live", 3)
+}
+
+func refusedRestore(t *testing.T, why, backup string, flags ...string) {
+	t.Helper()
+	dir := filepath.Join(t.TempDir(), "refused")
+	said, err := exec.CommandContext(t.Context(), binary, append([]string{"restore", backup, dir}, flags...)...).CombinedOutput()
+	if left, _ := os.ReadDir(dir); err == nil || !strings.Contains(string(said), why) || len(left) > 0 {
+		t.Errorf("restore left %d files, and said: %s", len(left), said)
+	}
+}
+
+func TestARestoreRefusesATableThatEndsBeforeTheBackupBegins(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	c.register(fewMeters)
+	c.sendRound(fewMeters, 1)
+	c.fillTable(db, "live", 1)
+	c.reweave("backup", older)
+	db.copyTable("live", "behind")
+	c.sendRound(fewMeters, 2)
+	c.fillTable(db, "live", 2)
+	c.reweave("backup", newer)
+	refusedRestore(t, "ends before this backup begins", newer, "--postgres", db.url, "--table", "behind", "--accept-repeats")
+	for backup, table := range map[string]string{older: "behind", newer: "live"} {
+		run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url, "--table", table)
+	}
 }

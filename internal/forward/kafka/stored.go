@@ -29,6 +29,7 @@ const clockError = 10 * time.Minute
 // Stored reads back which readings a topic has, and changes nothing. A topic is divided by
 // meter and a restore goes by shard, so they wait in files, at 36 bytes each.
 type Stored struct {
+	name     string
 	position position
 	consumer string
 	scratch  string
@@ -52,7 +53,7 @@ func (t *Topic) OpenStored(ctx context.Context, cluster string, since time.Time,
 	if err != nil {
 		return nil, err
 	}
-	s := &Stored{scratch: scratch, shards: map[uint32]*shardFile{}}
+	s := &Stored{name: t.String(), scratch: scratch, shards: map[uint32]*shardFile{}}
 	if err := s.load(ctx, t, cluster, since); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("the topic %s: %w", t.readings, err)
@@ -126,6 +127,9 @@ func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit 
 
 // Consumer returns the name of the forwarder that last ran.
 func (s *Stored) Consumer() string { return s.consumer }
+
+// String names the topic.
+func (s *Stored) String() string { return s.name }
 
 // Place returns the topic's cursors.
 func (s *Stored) Place() client.Place { return s.position.Place }

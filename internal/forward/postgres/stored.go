@@ -105,6 +105,9 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 // Consumer returns the name of the forwarder that last ran, if the table records it.
 func (s *Stored) Consumer() string { return s.consumer }
 
+// String names the table.
+func (s *Stored) String() string { return s.table.String() }
+
 // Place returns the table's cursors.
 func (s *Stored) Place() client.Place { return s.place }
 

@@ -37,7 +37,7 @@ func (s Shelf) WithNewest(ctx context.Context, choice Choice, use func(name stri
 		return fmt.Errorf("it has no backup %s: see 'reweave backups list'", choice.Name)
 	}
 	erasures := &erasureRecords{s, choice.Keys, contents.erasureNames(), map[string]*control.ErasureRecord{}}
-	for _, stored := range backups {
+	for i, stored := range backups {
 		file, err := s.Open(ctx, stored.Name)
 		if err != nil {
 			return err
@@ -55,6 +55,8 @@ func (s Shelf) WithNewest(ctx context.Context, choice Choice, use func(name stri
 			return fmt.Errorf("%s cannot be read: %w", stored.Name, fetched.err)
 		case errors.Is(err, errDamaged) || errors.Is(err, errNotBackup) || errors.Is(err, errKey) && s.fails(ctx, stored):
 			choice.PassedOver(stored.Name, err)
+		case errors.Is(err, errWitnessBehind) && i+1 < len(backups): // a table that is out of use must not choose an old backup for all
+			return fmt.Errorf("%s: %w. The one before is --backup %s", stored.Name, err, backups[i+1].Name)
 		default:
 			return fmt.Errorf("%s: %w", stored.Name, err)
 		}

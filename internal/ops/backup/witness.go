@@ -32,6 +32,8 @@ type Witness interface {
 	Consumer() string
 	// Place returns its cursors.
 	Place() client.Place
+	// String names it for the operator, and holds no secret.
+	String() string
 }
 
 // Witnesses are all that a restore can ask.
@@ -120,6 +122,9 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 		reached[base] = max(reached[base], cursor)
 	}
 	for i, w := range r.witnesses.All {
+		if err := r.checkReach(w, replica, number); err != nil {
+			return 0, err
+		}
 		// Two restores of one backup begin the same era, so another history's offsets may lie on either side of the end.
 		from, passedEnd := end, false
 		for _, sample := range r.samples[i] {

@@ -104,6 +104,9 @@ func (r RestoredShard) State() *shard.State { return r.s.state }
 // End returns the position after its last reading.
 func (r RestoredShard) End() uint64 { return r.s.Readings.End() }
 
+// Oldest returns the position of the first reading that it holds.
+func (r RestoredShard) Oldest() (uint64, error) { return r.s.Readings.Oldest() }
+
 // PassErased returns the first position, from one on, that is not known to have an erased reading.
 func (r RestoredShard) PassErased(position uint64) uint64 {
 	for reader := r.s.Readings.NewReader(); position < r.End(); {
