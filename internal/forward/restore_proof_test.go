@@ -88,3 +88,23 @@ func TestARestoreRefusesATableThatEndsBeforeTheBackupBegins(t *testing.T) {
 		run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url, "--table", table)
 	}
 }
+
+func TestARestoreRefusesANamelessTableThatIsBehindAnother(t *testing.T) {
+	t.Parallel()
+	c, db, backup := startCluster(t), startPostgres(t), filepath.Join(t.TempDir(), "backup")
+	copyNameless := func(to string) {
+		db.copyTable("live", to)
+		db.mustRun("ALTER TABLE " + to + "_cursors RENAME TO whole; CREATE TABLE " + to + "_cursors AS SELECT shard, next_offset, cluster FROM whole; DROP TABLE whole")
+	}
+	c.register(fewMeters)
+	c.sendRound(fewMeters, 1)
+	c.fillTable(db, "live", 1)
+	c.reweave("backup", backup)
+	copyNameless("behind")
+	c.sendRound(fewMeters, 2)
+	c.fillTable(db, "live", 2)
+	copyNameless("level")
+	refusedRestore(t, "would never get the difference", backup, "--postgres", db.url, "--table", "live,behind")
+	refusedRestore(t, "would never get the difference", backup, "--postgres", db.url, "--table", "level,behind")
+	run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url, "--table", "live,level")
+}

@@ -29,3 +29,23 @@ func (r *restorer) checkReach(w Witness, replica hosted.RestoredShard, number ui
 	return fmt.Errorf("%s lacks %d readings that nothing would bring, since %w. "+
 		"Restore a backup from before its last reading. If it is out of use, or you accept that gap, leave it out", w, oldest-next, errWitnessBehind)
 }
+
+// checkNameless fails if a witness with no name lacks a reading that another has. The nodes cannot tell
+// which stream is its forwarder's, and a forwarder that records no name gets no reading that any witness has.
+func (r *restorer) checkNameless() error {
+	for i, w := range r.witnesses.All {
+		if w.Consumer() != "" || !r.recovery.Recalls {
+			continue
+		}
+		cursors := w.Place().Cursors
+		for other, ends := range r.rowsEnd {
+			for number, end := range ends {
+				if end > max(cursors[number], r.rowsEnd[i][number]) {
+					return fmt.Errorf("%s is behind %s, and its forwarder, of release 0.5 or earlier, would never get the difference. "+
+						"Leave it out, and upgrade that forwarder before it reaches the restored cluster: it then skips the readings that it has", w, r.witnesses.All[other])
+				}
+			}
+		}
+	}
+	return nil
+}

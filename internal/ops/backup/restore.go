@@ -155,6 +155,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	r.recovery = &api.Recovery{Name: r.Topology.RestoreSalt, BeganUnix: topology.RestoreOf(r.Topology), BackupUnix: max(b.Taken.Unix(), 1)}
 	for _, w := range witnesses.All {
 		r.recovery.Stored = append(r.recovery.Stored, &api.NamedCount{Name: w.Consumer()})
+		r.rowsEnd = append(r.rowsEnd, map[uint32]uint64{})
 	}
 	if !b.stopped {
 		r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
@@ -173,6 +174,8 @@ type restorer struct {
 	shards    *shardmap.Map
 	listings  listings
 	samples   [][]*api.Reading // by witness
+	// rowsEnd has the offset after the last reading since the backup, by witness and by the shard that delivered it.
+	rowsEnd []map[uint32]uint64
 	// strays are by the shard that must ask for them.
 	strays map[uint32][]stray
 	// laterEra is the newest of the shards that the backup lacks. A split may give their numbers again, in any shard, and must then begin in a newer one.
@@ -205,6 +208,9 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 		runtime.GC() // or the next would be read in beside it
+	}
+	if err := r.checkNameless(); err != nil {
+		return err
 	}
 	if from.hasDays {
 		if err := r.restoreDays(dir, from.rest); err != nil {

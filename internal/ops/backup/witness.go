@@ -88,6 +88,7 @@ func (r *restorer) closeCounters(ctx context.Context, state *shard.Witnessing, n
 		} else {
 			others[owner] = true
 		}
+		r.rowsEnd[s.witness][s.number] = max(r.rowsEnd[s.witness][s.number], offset+1)
 		seen(offset)
 	})
 	err = cmp.Or(err, r.passOn(s, number, others))
