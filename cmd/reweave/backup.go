@@ -69,12 +69,17 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := backup.CheckReplaceable(c.File, opener, authority.Cluster()); err != nil {
+		earlier, err := backup.CheckReplaceable(c.File, opener, authority.Cluster())
+		if err != nil {
 			return err
 		}
+		var whyKept string
 		var file *renameio.PendingFile
 		var holed []uint32
 		if err := repeatIfOvertaken(func() (*api.Topology, error) { return settledTopology(ctx, admin) }, func(top *api.Topology) (err error) {
+			if earlier != nil && (earlier.RestoreSalt != top.RestoreSalt || topology.RestoreOf(earlier) != topology.RestoreOf(top)) {
+				whyKept = "is of the cluster before a restore, or of another restore" // and this one may be a rehearsal
+			}
 			file, holed, err = c.take(ctx, top, key, authority)
 			return err
 		}); err != nil {
@@ -83,7 +88,10 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
 		if len(holed) > 0 {
 			fmt.Printf("Warning: the backup lacks some readings or kept frames of the shards %v, which are damaged on every replica. It restores all the rest.\n", holed)
-			if err := c.keepEarlier(); err != nil {
+			whyKept = "may have them"
+		}
+		if whyKept != "" {
+			if err := c.keepEarlier(whyKept); err != nil {
 				return fmt.Errorf("no backup was made: %w", err)
 			}
 		}
@@ -95,8 +103,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	})
 }
 
-// keepEarlier moves aside the file that is about to be replaced, since it may have the last copy of what is damaged.
-func (c *backupCmd) keepEarlier() error {
+// keepEarlier moves aside the file that is about to be replaced, since it may have the last copy of something.
+func (c *backupCmd) keepEarlier(why string) error {
 	earlier, err := os.Stat(c.File)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -104,7 +112,7 @@ func (c *backupCmd) keepEarlier() error {
 		return err
 	}
 	name := c.File + earlier.ModTime().UTC().Format(".20060102T150405.000Z")
-	fmt.Printf("The earlier backup may have them, so it is kept as %s.\n", name)
+	fmt.Printf("The earlier backup %s, so it is kept as %s.\n", why, name)
 	return os.Rename(c.File, name)
 }
 

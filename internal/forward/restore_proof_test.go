@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/ops/provision"
 )
 
 const fewMeters = 30
@@ -107,4 +110,40 @@ func TestARestoreRefusesANamelessTableThatIsBehindAnother(t *testing.T) {
 	refusedRestore(t, "would never get the difference", backup, "--postgres", db.url, "--table", "live,behind")
 	refusedRestore(t, "would never get the difference", backup, "--postgres", db.url, "--table", "level,behind")
 	run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url, "--table", "live,level")
+}
+
+func TestARehearsalsBackupKeepsTheLiveOneAndRepeatsNoReading(t *testing.T) {
+	t.Parallel()
+	c, db, backup := startCluster(t), startPostgres(t), filepath.Join(t.TempDir(), "backup")
+	c.register(fewMeters)
+	c.sendRound(fewMeters, 1)
+	c.fillTable(db, "live", 1)
+	c.reweave("backup", backup)
+	live := must(os.ReadFile(backup))
+
+	dir, args := provision.Dir(filepath.Join(t.TempDir(), "rehearsal")), []string{binary, "restore", backup}
+	addresses := []string{must(localcluster.FreeAddress()), must(localcluster.FreeAddress()), must(localcluster.FreeAddress())}
+	run(t, slices.Concat(args, []string{string(dir)}, addresses, []string{"--postgres", db.url, "--table", "live"})...)
+	for i, address := range addresses {
+		id := uint32(101 + i)
+		start(t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", address)
+	}
+	c.open(dir)
+	run(t, binary, "backup", backup, "--credential", dir.Admin())
+	if kept := must(filepath.Glob(backup + ".*")); len(kept) != 1 || !slices.Equal(must(os.ReadFile(kept[0])), live) {
+		t.Errorf("the live cluster's backup is not among %v", kept)
+	}
+
+	c.sendRound(fewMeters, 2)
+	c.reweave("cluster", "split")
+	c.sendRound(fewMeters, 3)
+	c.fillTable(db, "live", 3)
+	heard := c.lose()
+	if said, _ := c.restore(backup, c.nodes[0].Address, c.nodes[1].Address, c.nodes[2].Address, "--postgres", db.url, "--table", "live"); !strings.Contains(said, "60 later readings") {
+		t.Errorf("restore said:\n%s", said)
+	}
+	c.sendRoundHeard(fewMeters, 2, heard)
+	c.sendRoundHeard(fewMeters, 3, heard)
+	c.sendRound(fewMeters, 4)
+	c.fillTable(db, "live", 4)
 }

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 )
 
@@ -139,23 +140,24 @@ func (s *snapshot) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// CheckReplaceable keeps a slip of the hand from writing a backup over another file, such as the
-// authority. Only decrypting a file tells a backup of this cluster from whatever else age has encrypted.
-func CheckReplaceable(path string, key age.Identity, cluster string) error {
+// CheckReplaceable keeps a slip of the hand from writing a backup over another file, such as the authority. Only decrypting
+// a file tells a backup of this cluster from whatever else age has encrypted. It returns that backup's topology, or nil if there is no file.
+func CheckReplaceable(path string, key age.Identity, cluster string) (*api.Topology, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	switch earlier, err := Open(file, key); {
+	earlier, err := Open(file, key)
+	switch {
 	case errors.Is(err, errPassphrase):
-		return fmt.Errorf("%s exists and this passphrase does not open it, so it stays as it is: name another file, or move that one away", path)
+		return nil, fmt.Errorf("%s exists and this passphrase does not open it, so it stays as it is: name another file, or move that one away", path)
 	case err != nil:
-		return fmt.Errorf("%s exists and is not a backup that can be read, so it stays as it is", path)
+		return nil, fmt.Errorf("%s exists and is not a backup that can be read, so it stays as it is", path)
 	case earlier.Authority.Cluster() != cluster:
-		return fmt.Errorf("%s is a backup of another cluster, so it stays as it is", path)
+		return nil, fmt.Errorf("%s is a backup of another cluster, so it stays as it is", path)
 	}
-	return nil
+	return earlier.Topology, nil
 }

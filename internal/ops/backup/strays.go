@@ -78,10 +78,11 @@ func (r *restorer) passOn(s stretch, reader uint32, owners map[uint32]bool) (err
 
 var errNotClosed = errors.New("the counters of some readings cannot be closed")
 
-// closeStrays asks once for each number, parents first, so that each meter's readings are in order.
-func (r *restorer) closeStrays(ctx context.Context, state *shard.Witnessing, number uint32, end uint64) error {
+// closeStrays asks once for each number, parents first, so that each meter's readings are in order. It takes each witness's parting.
+func (r *restorer) closeStrays(ctx context.Context, state *shard.Witnessing, number uint32, parted []uint64) error {
 	var wanted []stretch
 	for _, s := range r.strays[number] {
+		end := parted[s.witness]
 		// A descendant begins in its parent's era, or later. One of an earlier era was undone by a restore before the backup.
 		if s.sampled && api.Jumps(s.from, end) && slices.Contains(r.shards.All(), int(s.number)) {
 			continue

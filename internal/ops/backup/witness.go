@@ -122,12 +122,14 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 		base := numbering.BaseNear(cursor)
 		reached[base] = max(reached[base], cursor)
 	}
+	parted := make([]uint64, len(r.witnesses.All))
 	for i, w := range r.witnesses.All {
 		if err := r.checkReach(w, replica, number); err != nil {
 			return 0, err
 		}
 		// Two restores of one backup begin the same era, so another history's offsets may lie on either side of the end.
-		from, passedEnd := end, false
+		parted[i] = r.parting(i, replica, number)
+		from, passedEnd := parted[i], false
 		for _, sample := range r.samples[i] {
 			if sample.GetShard() == number && !forks.Shares(sample.Offset, replica.End()) {
 				from = min(from, beforeEraOf(sample.Offset))
@@ -149,7 +151,7 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 			resume = min(resume, owed)
 		}
 	}
-	if err := r.closeStrays(ctx, witnessing, number, end); err != nil {
+	if err := r.closeStrays(ctx, witnessing, number, parted); err != nil {
 		return 0, err
 	}
 	witnessing.Finish()
@@ -162,6 +164,36 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 	}
 	taken := max(history.GetEra(), 1) - 1
 	return max(state.Rejoin(cursors, resume, taken), r.laterEra) + 1, nil
+}
+
+// parting returns the offset from which a witness's readings of a shard are not the backup's. That is the backup's end, unless the
+// witness has never followed the backup's cluster. That may be a rehearsal, beside which the witness went on in the live one.
+func (r *restorer) parting(witness int, replica hosted.RestoredShard, number uint32) uint64 {
+	forks, _ := replica.State().Forks()
+	end, place := forks.Offset(replica.End()), r.witnesses.All[witness].Place()
+	if r.backedUp == nil || hasEntered(place, r.backedUp) {
+		return end
+	}
+	var furthest uint64
+	for _, sample := range append(slices.Clip(r.samples[witness]), &api.Reading{Shard: &number, Offset: place.Cursors[number]}) {
+		if sample.GetShard() == number && forks.Shares(sample.Offset, replica.End()) {
+			furthest = max(furthest, sample.Offset)
+		}
+	}
+	if parting, left := forks.Parting(furthest); left {
+		return parting
+	}
+	return end
+}
+
+// hasEntered goes by the era for a cursor that has no history's name, as those of release 0.5.
+func hasEntered(place client.Place, h *api.History) bool {
+	for shard, cursor := range place.Cursors {
+		if place.History(shard) == 0 && cursor>>api.EraShift >= h.Era || slices.ContainsFunc(place.Eras[shard], func(e client.Era) bool { return e.History == h.Name }) {
+			return true
+		}
+	}
+	return false
 }
 
 func beforeEraOf(offset uint64) uint64 { return max(offset>>api.EraShift<<api.EraShift, 1) - 1 }

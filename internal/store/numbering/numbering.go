@@ -98,6 +98,16 @@ func (f Forks) Shares(cursor, end uint64) bool {
 	return known && position <= end+maxLost
 }
 
+// Parting returns the offset at which this feed left the numbering of an offset that it shares, if it has. Another history may have gone on from there.
+func (f Forks) Parting(offset uint64) (_ uint64, left bool) {
+	for n, fork := range f {
+		if fork.Base > offset {
+			return f[:n].Offset(fork.At), true
+		}
+	}
+	return 0, false
+}
+
 // Around returns the offsets that a cursor's history may have given in its era, for a cursor that the feed does not share.
 // It leaves out those that the feed does share.
 func (f Forks) Around(cursor, end uint64) (from, to uint64) {
