@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -49,5 +50,26 @@ func TestNoReadingIsHeldBeforeTheFourthLevel(t *testing.T) {
 	r.beforeLostClaim()
 	if r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5}); r.state.Needed() != 5 {
 		t.Errorf("readings are needed from %d", r.state.Needed())
+	}
+}
+
+func TestARestoredShardThatWasSplitHoldsItsReadingsToo(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.ask(&control.Command{Op: &control.Command_Register{Register: "first"}})
+		r.send(m, 1, 2, 3)
+		r.halve()
+		r.state.Reopen()
+		r.elect()
+		r.state.consumers.Confirm(&control.Position{Name: "first", Offset: 3})
+		owed := uint64(3)
+		if ended {
+			r.endHold()
+			owed = 0
+		}
+		if got := r.ask(&control.Command{Op: &control.Command_Register{Register: "overlooked"}}); got.End-got.Confirmed != owed {
+			t.Errorf("the name stands at %v, and should be owed %d readings", got, owed)
+		}
 	}
 }

@@ -48,6 +48,10 @@ func (s *State) Reopen() (end uint64) {
 	if s.level.Has(levels.LostHistories) {
 		s.consumers.NoteRestore()
 	}
+	// A live shard begins its hold as it forks, which a sealed one never does.
+	if s.sealed() && s.level.Has(levels.ShutRecoveries) && s.consumers.Needed() < s.totals.Readings() {
+		s.consumers.BeginHold(s.consumers.Needed())
+	}
 	return end
 }
 

@@ -1,0 +1,15 @@
+# After a restore, a shard that was split holds nothing for an overlooked consumer
+
+**Who found it.** A tester, which was a model, showed it on real processes of db888d70.
+
+**How it showed.** A consumer that was newer than the backup started a few seconds after another, and never got the 180 readings from before a split.
+
+**The cause.** A hold began only with a fork, and a sealed shard has none.
+
+**The fix.** `restore` begins the hold in a sealed shard that has unconfirmed readings. It is part of the first state, so no log's rule changes.
+
+**What remains.** An accepted loss still begins no hold in a sealed shard. A name that comes after the hold is not told of a sealed shard's readings that it has missed. Both need a new rule of the log.
+
+**The cost.** Those readings are kept for up to an hour longer.
+
+**The test.** `TestARestoredShardThatWasSplitHoldsItsReadingsToo`.
