@@ -69,6 +69,13 @@ func (s Restoring) Resume() (end uint64) {
 // Restoring is a reopened State, as it is brought in line with the other shards and with consumers' cursors.
 type Restoring struct{ *State }
 
+// TakeUp gives a live shard the level of its backup's topology, which its log may not have brought when it was copied.
+func (s Restoring) TakeUp(level levels.Level) {
+	if !s.sealed() {
+		s.raiseTo(level)
+	}
+}
+
 // Listings yields the sessions that the shard lists as their meters' home.
 func (s Restoring) Listings() iter.Seq[*control.SessionRef] { return s.directory.All() }
 

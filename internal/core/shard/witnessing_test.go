@@ -227,3 +227,19 @@ func TestAStoreWithNoBitTakesNoReadingFromAnotherAndLosesNone(t *testing.T) {
 	}
 	r.must(r.state.Check())
 }
+
+func TestAShardThatWasCopiedBeforeItTookUpItsLevelRecalls(t *testing.T) {
+	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.state.Reopen()
+	Restoring{r.state}.TakeUp(levels.Fifth)
+	w := r.witness()
+	w.Add(deliveryOf(m, 1), table1)
+	w.Finish()
+	r.upTo = levels.Fifth
+	r.elect()
+	if r.send(m, 1); !w.Recalls() || r.doubts()[1] != (record.Doubt{Is: true, StoredBy: table1}) {
+		t.Errorf("the reading that the topic lacks has the doubts %v", r.doubts())
+	}
+	r.must(r.state.Check())
+}

@@ -133,6 +133,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, backedUp: topology.OwnHistory(b.Topology), nodes: map[uint32]hosted.Restorer{}, listings: listings{maphash.MakeSeed(), map[uint32][]uint64{}}}
+	r.level = levels.Level(topology.LevelOf(b.Topology))
 	r.Rekeyed, r.Erased, r.Consumers = map[uint64]bool{}, map[uint64]bool{}, map[string]bool{}
 	now := time.Now().Truncate(time.Second)
 	// This second names the restore, so no other may begin in it.
@@ -171,6 +172,7 @@ type restorer struct {
 	witnesses Witnesses
 	recovery  *api.Recovery // the last of the topology's
 	backedUp  *api.History  // that of the backup's cluster, or nil
+	level     levels.Level  // of the backup's topology
 	nodes     map[uint32]hosted.Restorer
 	shards    *shardmap.Map
 	listings  listings

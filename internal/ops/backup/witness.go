@@ -105,6 +105,7 @@ func (r *restorer) closeCounters(ctx context.Context, state *shard.Witnessing, n
 func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, number uint32) (era uint64, err error) {
 	state := shard.Restoring{State: replica.State()}
 	end, resume := state.Reopen(), replica.End()
+	state.TakeUp(r.level)
 	r.endUnlisted(state, number)
 	witnessing := state.Witness(topology.HeardUntilMs(r.recovery), r.stores())
 	if witnessing.Recalls() {
