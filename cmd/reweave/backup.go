@@ -170,19 +170,25 @@ type restoreCmd struct {
 	Key    []string `name:"backup-key" type:"path" sep:"none" placeholder:"FILE" help:"The key of the scheduled backups. Give it again for an earlier one."`
 	Backup string   `placeholder:"NAME" help:"One that 'backups list' shows. Default: the newest that is not damaged."`
 
-	Postgres      string   `placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
-	Table         []string `default:"reweave_readings" help:"Its tables of readings."`
+	Postgres      []string `placeholder:"URL" sep:"none" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again. Give it again for another."`
+	Table         []string `default:"reweave_readings" help:"The tables of readings. Each is read in every database that has it."`
 	AcceptRepeats bool     `help:"Go without a database or topic, or with one that lacks some readings. A reading that was delivered after the backup may be delivered again."`
 
 	Kafka      []string `group:"Kafka" placeholder:"HOST:PORT" help:"The brokers of 'forward kafka', for the same purpose as --postgres."`
 	kafkaFlags `group:"Kafka"`
 }
 
-// checkWitnessFlags keeps a script's unset variable from leaving out a table or a topic in silence.
-// It reads the words themselves, since an empty value leaves no trace in a parsed list.
+// checkWitnessFlags keeps a script's unset variable, or a second --topic, from leaving out a table or a topic in silence.
+// It reads the words themselves, since neither leaves a trace in what is parsed.
 func (c *restoreCmd) checkWitnessFlags(line *kong.Context) error {
+	var topics int
 	for i, word := range line.Args {
 		flag, value, joined := strings.Cut(word, "=")
+		if flag == "--topic" {
+			if topics++; topics > 1 {
+				return errors.New("a restore reads only one --topic: leave out the others, whose forwarders skip the readings that they have, unless they are of release 0.5")
+			}
+		}
 		if !joined && i+1 < len(line.Args) {
 			value = line.Args[i+1]
 		}
@@ -198,6 +204,7 @@ func (c *restoreCmd) Run(ctx context.Context, line *kong.Context) error {
 		return err
 	}
 	c.Table = slices.Compact(slices.Sorted(slices.Values(c.Table)))
+	c.Postgres = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.Postgres))), func(url string) bool { return url == "" })
 	debug.SetGCPercent(20) // a shard's tables have no pointers, so a collection costs little
 	restore := c.fromFile
 	if info, err := os.Stat(c.From); place.IsURL(c.From) || err == nil && info.IsDir() {
@@ -258,23 +265,44 @@ func (c *restoreCmd) failed(err error) error {
 	return nil
 }
 
+// openTables fails unless each database has one of the tables, and each table is in one of the databases. The caller closes the result, also after an error.
+func (c *restoreCmd) openTables(ctx context.Context, cluster string) (tables []*postgres.Stored, _ error) {
+	databasesWithout := map[string]int{}
+	for _, url := range c.Postgres {
+		var lacked int
+		for _, name := range c.Table {
+			table, err := postgres.New(url, name)
+			if err != nil {
+				return tables, err
+			}
+			stored, err := table.OpenStored(ctx, cluster)
+			if err == nil {
+				tables = append(tables, stored)
+				continue
+			}
+			lacked++
+			databasesWithout[name]++
+			if !errors.Is(err, postgres.ErrNoTable) || lacked == len(c.Table) || databasesWithout[name] == len(c.Postgres) {
+				return tables, err
+			}
+		}
+	}
+	return tables, nil
+}
+
 func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
-	if c.Postgres == "" && c.Kafka == nil && !c.AcceptRepeats {
+	if len(c.Postgres) == 0 && c.Kafka == nil && !c.AcceptRepeats {
 		return errors.New("the backup does not know which readings were delivered after it. " +
 			"Give --postgres URL or --kafka BROKERS to learn that from a forwarder's table or topic, or else --accept-repeats")
 	}
 	var witnesses []backup.Witness
-	for i := 0; c.Postgres != "" && i < len(c.Table); i++ {
-		table, err := postgres.New(c.Postgres, c.Table[i])
-		if err != nil {
-			return err
-		}
-		stored, err := table.OpenStored(ctx, from.Authority.Cluster())
-		if err != nil {
-			return err
-		}
+	tables, err := c.openTables(ctx, from.Authority.Cluster())
+	for _, stored := range tables {
 		defer stored.Close(ctx)
 		witnesses = append(witnesses, stored)
+	}
+	if err != nil {
+		return err
 	}
 	if c.Kafka != nil {
 		topic, err := c.topicAt(c.Kafka)

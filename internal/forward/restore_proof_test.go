@@ -147,3 +147,21 @@ func TestARehearsalsBackupKeepsTheLiveOneAndRepeatsNoReading(t *testing.T) {
 	c.sendRound(fewMeters, 4)
 	c.fillTable(db, "live", 4)
 }
+
+func TestARestoreReadsEveryDatabaseThatIsNamed(t *testing.T) {
+	t.Parallel()
+	c, one, other, backup := startCluster(t), startPostgres(t), startPostgres(t), filepath.Join(t.TempDir(), "backup")
+	c.register(fewMeters)
+	c.reweave("consumers", "register", consumerName+"/other")
+	c.reweave("backup", backup)
+	c.sendRound(fewMeters, 1)
+	c.fillTable(one, "one", 1)
+	c.fillTable(other, "other", 1)
+	both := []string{"--postgres", one.url, "--postgres", other.url, "--table"}
+	refusedRestore(t, "does not exist", backup, append(both, "one")...)
+	refusedRestore(t, "does not exist", backup, append(both, "one,other,typo")...)
+	refusedRestore(t, "only one --topic", backup, append(both, "one,other", "--topic", "a", "--topic=b")...)
+	if said := run(t, slices.Concat([]string{binary, "restore", backup, filepath.Join(t.TempDir(), "restored")}, both, []string{"one,other"})...); !strings.Contains(said, "60 later readings") {
+		t.Errorf("restore said:\n%s", said)
+	}
+}

@@ -27,6 +27,9 @@ type Stored struct {
 	fingerprint string
 }
 
+// ErrNoTable says that a database has neither the table nor its cursors.
+var ErrNoTable = errors.New("it does not exist")
+
 // OpenStored connects to a table that holds a cluster's readings. The caller closes the result.
 func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error) {
 	opening, cancel := context.WithTimeout(ctx, forward.StorePatience)
@@ -43,6 +46,12 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	if _, err := conn.BeginTx(opening, beginRead); err != nil { // it ends with the connection
 		s.Close(ctx)
 		return nil, err
+	}
+	var exists bool
+	err = conn.QueryRow(opening, "SELECT coalesce(to_regclass($1), to_regclass($2)) IS NOT NULL", t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&exists)
+	if err != nil || !exists {
+		s.Close(ctx)
+		return nil, fmt.Errorf("the table %s: %w", t.readings.Sanitize(), cmp.Or(err, ErrNoTable))
 	}
 	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	var number uint32
