@@ -11,13 +11,14 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // doubts is a bookmark's record of the readings that it has passed over, since a cluster that was lost may have given them to it.
 type doubts struct {
 	// BeganAfter names the histories that had begun before its first run. It has had nothing from the clusters that those replaced.
 	BeganAfter []string `json:"began_after,omitempty"`
-	// InDoubt has a sparse span for each shard and era.
+	// InDoubt has a sparse span for each shard, era and history. Those of a history that was given up stay, since a later restore may bring it back.
 	InDoubt []doubtfulSpan `json:"in_doubt,omitempty"`
 }
 
@@ -25,6 +26,8 @@ type doubtfulSpan struct {
 	Shard uint32 `json:"shard"`
 	From  uint64 `json:"from"`
 	To    uint64 `json:"to"`
+	// History is 0 in a span that release 0.6 listed.
+	History uint64 `json:"history,string,omitempty"`
 }
 
 func (s doubtfulSpan) span() *api.Span {
@@ -39,12 +42,32 @@ func (d *doubts) isOlderThan(history uint64) bool {
 }
 
 // list adds a reading. A run that was killed may have listed it already.
-func (d *doubts) list(shard uint32, offset uint64) {
-	at := slices.IndexFunc(d.InDoubt, func(s doubtfulSpan) bool { return s.Shard == shard && s.From>>api.EraShift == offset>>api.EraShift })
+func (d *doubts) list(shard uint32, offset, history uint64) {
+	at := slices.IndexFunc(d.InDoubt, func(s doubtfulSpan) bool {
+		return s.Shard == shard && s.History == history && s.From>>api.EraShift == offset>>api.EraShift
+	})
 	if at < 0 {
-		at, d.InDoubt = len(d.InDoubt), append(d.InDoubt, doubtfulSpan{shard, offset, offset})
+		at, d.InDoubt = len(d.InDoubt), append(d.InDoubt, doubtfulSpan{shard, offset, offset, history})
 	}
 	d.InDoubt[at].From, d.InDoubt[at].To = min(d.InDoubt[at].From, offset), max(d.InDoubt[at].To, offset+1)
+}
+
+// owed returns the spans that a cluster has. The readings of a history or a shard that a restore has undone come again, and are listed anew.
+func (d *doubts) owed(t *api.Topology) []doubtfulSpan {
+	shards := shardmap.Of(t)
+	return slices.DeleteFunc(slices.Clone(d.InDoubt), func(s doubtfulSpan) bool { return !t.Descends(s.History) || !shards.Has(int(s.Shard)) })
+}
+
+// owedNow asks the cluster only if something is listed.
+func (d *doubts) owedNow(ctx context.Context, cluster *client.Client) ([]doubtfulSpan, error) {
+	if len(d.InDoubt) == 0 {
+		return nil, nil
+	}
+	top, err := cluster.Topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return d.owed(top), nil
 }
 
 // withhold takes the readings that the reader may have had out of a batch, and lists them. They are saved with the cursor that passes them.
@@ -54,7 +77,7 @@ func (p *place) withhold(b *api.ReadingBatch) (rest []*api.Reading, some bool) {
 	rest = slices.DeleteFunc(slices.Clone(b.Readings), func(r *api.Reading) bool {
 		doubted := r.InDoubt && p.mark.isOlderThan(b.History)
 		if doubted {
-			p.mark.list(b.Shard, r.Offset)
+			p.mark.list(b.Shard, r.Offset, b.History)
 		}
 		return doubted
 	})
@@ -83,7 +106,11 @@ func (p *place) begin(ctx context.Context, cluster *client.Client) error {
 func (p *place) replayDoubts(ctx context.Context, cluster *client.Client, o Options) (expired error) {
 	printer := &Printer{Out: p.output, Relayed: o.Relayed}
 	isWanted := func(r *api.Reception) bool { return slices.Contains(o.Stations, r.Station) }
-	for _, listed := range slices.Clone(p.mark.InDoubt) {
+	owed, err := p.mark.owedNow(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	for _, listed := range owed {
 		err := cluster.Replay(ctx, listed.span(), func(b *api.ReadingBatch) error {
 			b.Readings = slices.DeleteFunc(only(o.Selection, b.Readings), func(r *api.Reading) bool { return o.Stations != nil && !slices.ContainsFunc(r.Receptions, isWanted) })
 			return printer.Readings(b)

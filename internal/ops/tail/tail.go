@@ -112,7 +112,7 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		return err
 	}
 	onLoss, onWithheld := sync.OnceFunc(o.OnLoss), sync.OnceFunc(o.OnWithheld)
-	if len(p.mark.InDoubt) > 0 {
+	if owed, err := p.mark.owedNow(ctx, cluster); err != nil || len(owed) > 0 {
 		onWithheld()
 	}
 	if err := p.resume(inShare(ctx, cluster, o.Share), o.AllowRepeats); err != nil {
