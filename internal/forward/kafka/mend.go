@@ -47,6 +47,16 @@ func (s survivors) has(shard uint32, offset uint64) bool {
 	return found
 }
 
+// pass moves each cursor up to the first reading that the topic lacks. A restored cluster no longer has those that were confirmed before its backup.
+func (s survivors) pass(cursors client.Cursors) {
+	for shard, cursor := range cursors {
+		for s.has(shard, cursor) {
+			cursor++
+		}
+		cursors[shard] = cursor
+	}
+}
+
 // forgetBefore drops the shards whose survivors are all behind the cursors.
 func (s survivors) forgetBefore(cursors client.Cursors) {
 	maps.DeleteFunc(s, func(shard uint32, offsets []uint64) bool { return offsets[len(offsets)-1] < cursors[shard] })
@@ -124,6 +134,7 @@ func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
 	for _, offsets := range found {
 		slices.Sort(offsets)
 	}
+	found.pass(p.Cursors)
 	if p.Survivors == nil {
 		p.Survivors = p.Marks
 	}
