@@ -4,6 +4,7 @@ package forward_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,9 +15,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const fewMeters = 30
@@ -164,4 +169,22 @@ func TestARestoreReadsEveryDatabaseThatIsNamed(t *testing.T) {
 	if said := run(t, slices.Concat([]string{binary, "restore", backup, filepath.Join(t.TempDir(), "restored")}, both, []string{"one,other"})...); !strings.Contains(said, "60 later readings") {
 		t.Errorf("restore said:\n%s", said)
 	}
+}
+
+// Within an era the bases are random, so a table that no restore has read may get rows below those that it has.
+func TestASecondRestoreBeginsAboveTheFirst(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t), filepath.Join(t.TempDir(), "backup")
+	c.reweave("backup", backup)
+	restoredEra := func() uint64 {
+		dir := provision.Dir(filepath.Join(t.TempDir(), "restored"))
+		run(t, binary, "restore", backup, string(dir), "--accept-repeats")
+		return topology.OwnHistory(must(layout.Stored(layout.Config{FS: vfs.System, Dir: dir.NodeData(101), Node: 101, Cluster: c.Admin.ClusterID()}))).Era
+	}
+	knownbug.Expect(t, "second-restore-stops-loading-job", func() error {
+		if first, second := restoredEra(), restoredEra(); second <= first {
+			return fmt.Errorf("they begin the eras %d and %d", first, second)
+		}
+		return nil
+	})
 }

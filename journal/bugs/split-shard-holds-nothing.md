@@ -12,4 +12,4 @@
 
 **The cost.** Those readings are kept for up to an hour longer.
 
-**The test.** `TestARestoredShardThatWasSplitHoldsItsReadingsToo`.
+**The test.** `TestARestoredShardThatWasSplitHoldsItsReadingsToo`. `TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed` is an expected failure.

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -72,4 +74,21 @@ func TestARestoredShardThatWasSplitHoldsItsReadingsToo(t *testing.T) {
 			t.Errorf("the name stands at %v, and should be owed %d readings", got, owed)
 		}
 	}
+}
+
+func TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.ask(&control.Command{Op: &control.Command_Register{Register: "first"}})
+	r.send(m, 1, 2, 3)
+	r.halve()
+	r.state.Reopen()
+	r.state.consumers.Confirm(&control.Position{Name: "first", Offset: 3})
+	r.endHold()
+	knownbug.Expect(t, "split-shard-misses-late-name", func() error {
+		if got := r.ask(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: "late"}}); got.Missed != 3 {
+			return fmt.Errorf("it is told of %d of 3 readings", got.Missed)
+		}
+		return nil
+	})
 }

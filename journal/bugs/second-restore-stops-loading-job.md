@@ -1,0 +1,15 @@
+# After a second restore, the job that loads new rows skips some shards
+
+**Who found it.** A tester, which was a model, showed it on real processes of db888d70.
+
+**How it showed.** One backup was restored twice with no table named, and the table's cursors were then deleted. The table had every reading once, but the manual's job missed 29 to 80 of 100 new ones.
+
+**The cause.** Both restores begin the same era, each at a random base, so in half of the shards the later rows have lower offsets.
+
+**It is open.** These were thought through, and none was built.
+
+- A base that rises with the time of the restore. Two histories are told apart only if their bases differ by 2^38, which leaves 512 places in an era. That orders restores only coarsely, and those that fall together would be confused.
+- An era that rises with the time. An offset has only 15 bits for all of a cluster's eras.
+- A forwarder that refuses to store rows below its own. That ends the silence, but stores nothing until a third restore names the table. It is the next to try, perhaps with a command that begins a new era in a running cluster.
+
+**The test.** `TestASecondRestoreBeginsAboveTheFirst` is an expected failure.
