@@ -117,6 +117,14 @@ func (s Share) firstShards(shards *shardmap.Map) ([]uint32, error) {
 	return mine, nil
 }
 
+// allShards returns the share's first shards and all their descendants.
+func (s Share) allShards(shards *shardmap.Map) ([]uint32, error) {
+	if _, err := s.firstShards(shards); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(shardmap.Numbers(shards.All()), func(shard uint32) bool { return !s.has(shards.Lineage(int(shard))[0]) }), nil
+}
+
 // run goes on until a leg fails.
 func (w *walk) run(ctx context.Context, shards []uint32) error {
 	w.legs, w.ctx = errgroup.WithContext(ctx)

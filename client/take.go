@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // Take takes the name from any earlier holder, as Run would, but reads nothing. It fails with ErrFenced if there is a later one.
@@ -19,18 +20,18 @@ func (s *Subscription) Take(ctx context.Context) error {
 			return err
 		}
 	}
-	shards, err := s.client.shardMap(ctx)
+	top, err := s.client.Topology(ctx) // the earlier holder may be in a child that this client has not heard of
 	if err != nil {
 		return err
 	}
-	first, err := s.options.Share.firstShards(shards)
+	shards, err := s.options.Share.allShards(shardmap.Of(top))
 	if err != nil {
 		return err
 	}
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	all, taking := errgroup.WithContext(waiting)
-	for _, shard := range first {
+	for _, shard := range shards {
 		all.Go(func() error {
 			_, err := s.hold(taking, shard, s.holder)
 			if err == nil {
