@@ -14,6 +14,7 @@ const (
 	MaxBatchReports   = 1024
 	MaxBatchBytes     = 512 << 10
 	MaxMetersPerCall  = 50_000
+	MaxSpansPerCall   = 4096
 	MaxStationsRead   = 32_768
 	MaxReadingsFound  = 256
 	MaxCopiesFound    = 16

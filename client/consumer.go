@@ -128,8 +128,13 @@ func (c Cursors) list() (all []*api.Cursor) {
 	return all
 }
 
-// Settle takes spans off a subscription's in-doubt list.
+// Settle takes spans off a subscription's in-doubt list. Many take several calls, so after an error some may be settled.
 func (c *Client) Settle(ctx context.Context, name string, spans ...*api.Span) error {
+	for ; len(spans) > api.MaxSpansPerCall; spans = spans[api.MaxSpansPerCall:] {
+		if err := c.settle(ctx, name, 0, spans[:api.MaxSpansPerCall]...); err != nil {
+			return err
+		}
+	}
 	return c.settle(ctx, name, 0, spans...)
 }
 

@@ -152,9 +152,8 @@ func (s *Server) Confirm(ctx context.Context, r *api.ConfirmRequest) (*api.Confi
 
 // Settle implements api.FeedServer.
 func (s *Server) Settle(ctx context.Context, r *api.SettleRequest) (*api.SettleResponse, error) {
-	const maxSpans = 4096
-	if len(r.Spans) > maxSpans {
-		return nil, status.Errorf(codes.InvalidArgument, "a call settles at most %d spans", maxSpans)
+	if len(r.Spans) > api.MaxSpansPerCall {
+		return nil, status.Errorf(codes.InvalidArgument, "a call settles at most %d spans", api.MaxSpansPerCall)
 	}
 	if err := s.checkHistory(ctx, r.Name, r.History); err != nil {
 		return nil, err
