@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -45,13 +46,30 @@ func (n *Node) NewTicket(ctx context.Context) *control.Ticket {
 
 // GetTicket implements api.AdminServer.
 func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
-	for id, peer := range s.Assessment().Peers {
-		dead := topology.Find(s.Layout.Get(), id).GetState() == api.NodeState_NODE_STATE_DEAD
-		if peer.CutOff() && peer.Fit && !dead { // it leads shards, and another node can get its clock
-			return nil, status.Errorf(codes.Unavailable, "node %d cannot reach node %d, which is up: ask another node", s.ID, id)
-		}
+	if err := s.checkLinks(fitness.Peer.CutOff); err != nil {
+		return nil, err
 	}
 	return &api.Ticket{Ticket: control.Encode(s.NewTicket(ctx))}, nil
+}
+
+// NewConsumerTicket leaves it to a node that hears all the others, if there is one. Most calls on
+// a name are for one shard, so a ticket that some leaders refuse is better than none.
+func (n *Node) NewConsumerTicket(ctx context.Context) (*control.Ticket, error) {
+	if err := n.checkLinks(func(peer fitness.Peer) bool { return peer.CutOff() && peer.Estranged == 0 }); err != nil {
+		return nil, err
+	}
+	return n.NewTicket(ctx), nil
+}
+
+// checkLinks fails if this node is cut off from one that leads shards, whose clock another node can get.
+func (n *Node) checkLinks(cutOff func(fitness.Peer) bool) error {
+	for id, peer := range n.Assessment().Peers {
+		dead := topology.Find(n.Layout.Get(), id).GetState() == api.NodeState_NODE_STATE_DEAD
+		if cutOff(peer) && peer.Fit && !dead {
+			return status.Errorf(codes.Unavailable, "node %d cannot reach node %d, which is up: ask another node", n.ID, id)
+		}
+	}
+	return nil
 }
 
 // underTicket makes a call on meters under its caller's ticket. Until an upgrade is final, one that is taken now stands in for none.
