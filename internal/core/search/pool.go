@@ -59,6 +59,7 @@ type Copy struct {
 	// referredTo is the address whose leader was last asked about it, if it is referred.
 	referredTo frame.NwkAddr
 	sentTo     uint32 // the node that has it as a stray; no node is 0
+	sentAfter  uint32 // so many Reroutes
 	// A copy with a vote is searched. One without is a report sent again, or one
 	// too many, and only shares the verdict. A fresh one brought new bytes.
 	votes, fresh bool
@@ -90,7 +91,8 @@ type Config struct {
 	// Resolve tells a shard what some of its copies were.
 	Resolve func(shard int, resolution *control.Resolution)
 	// Gatherer returns the node that gathers a radio channel's strays, taking the
-	// living nodes in turn. SendStray passes one to it.
+	// living nodes in turn. SendStray passes one to it. Reroutes, if set, counts the times when those may have been lost.
+	Reroutes  func() uint32
 	Gatherer  func(channel uint64) uint32
 	SendStray func(to uint32, stray *control.Stray)
 	// Seek looks a copy up in this node's index of senders, and refers it to their

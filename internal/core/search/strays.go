@@ -49,11 +49,15 @@ func CopyOf(from uint32, stray *control.Stray, r record.Report, referred []infer
 
 // sendStray sends a copy to its gatherer, unless that has it already.
 func (p *Pool) sendStray(c *Copy) {
+	var reroutes uint32
+	if p.cfg.Reroutes != nil {
+		reroutes = p.cfg.Reroutes()
+	}
 	to := p.cfg.Gatherer(channelOf(c.Report))
-	if to != p.cfg.Node && to != c.sentTo {
+	if to != p.cfg.Node && (to != c.sentTo || reroutes != c.sentAfter) {
 		p.cfg.SendStray(to, p.stray(c))
 	}
-	c.sentTo = to
+	c.sentTo, c.sentAfter = to, reroutes
 }
 
 // sendEarly sends the copies of a group that Quick has probably not solved. Most
@@ -67,7 +71,7 @@ func (p *Pool) sendEarly(g *group) {
 }
 
 // sendStrays sends the copies that have stayed unexplained, and again if their
-// gatherer changes while they are held. A pool that is short of CPU looks only once.
+// gatherer or the way to it changes while they are held. A pool that is short of CPU looks only once.
 // One that is behind waits as long here, or it would send every copy unsearched.
 func (p *Pool) sendStrays(now time.Duration) {
 	for c := range p.strays.due(now-p.Wait(), &p.index) {

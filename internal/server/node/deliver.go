@@ -29,6 +29,16 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 		if top := new(api.Topology); top.UnmarshalVT(body) == nil && topology.MetadataGroup(top) == topology.MetadataGroup(n.layout.Get()) {
 			n.layout.Adopt(top)
 		}
+	case mesh.Relayed:
+		n.router.HearRelayed(from, body, n.deliverToSearch)
+	default:
+		n.deliverToSearch(from, kind, body)
+	}
+}
+
+// deliverToSearch takes the only kinds that may be relayed. The others tell their receiver that the link works.
+func (n *Node) deliverToSearch(from uint32, kind mesh.Kind, body []byte) {
+	switch kind {
 	case mesh.Seek:
 		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil {
 			n.searcher.Seek(stray)

@@ -13,8 +13,9 @@ import (
 // When the link to a leader is cut or choked and the leader is well, no election comes.
 // Requests then go by way of a third node, and no station has to move.
 
-// FindGoBetween picks this node's own among its peers, and reports whether it can be one.
+// FindGoBetween picks this node's own among its peers, and reports whether it can be one. It also finds which nodes are in reach.
 func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (canBeOne bool) {
+	v.findReach(peers, alive)
 	silent := func(node uint32) bool {
 		return node != v.self && (v.mesh.Silence(node) > timing.Fresh || v.Choked(node))
 	}

@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
@@ -83,9 +82,9 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 		}
 	}
 	id := r.send(group, c, timing.Execute)
-	if !r.cfg.Process.Wait(ctx, done, loop.Forever) {
+	if err := r.awaitCommand(ctx, group, done); err != nil {
 		r.withdraw(id)
-		return nil, status.FromContextError(ctx.Err()).Err()
+		return nil, err
 	}
 	if moved {
 		return nil, control.Moved(command)
@@ -98,6 +97,19 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 		return nil, status.Error(codes.Internal, err.Error())
 	}
 	return result, status.Error(codes.Code(result.Code), result.Error)
+}
+
+// awaitCommand gives a command up once this node is cut off from its leader. Commands take no detour, but a client can ask another node.
+func (r *Router) awaitCommand(ctx context.Context, group int, done <-chan struct{}) error {
+	for !r.cutOffFrom(group) {
+		if r.cfg.Process.Wait(ctx, done, timing.Watch) {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return status.Errorf(codes.Unavailable, "node %d has a cut link, and does not reach the leader of group %d: ask another node", r.self, group)
 }
 
 func errNoLeader(group int) error {

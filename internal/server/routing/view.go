@@ -37,6 +37,7 @@ type View struct {
 	// goBetween is a peer that reaches the leaders that this node does not; or 0.
 	goBetween atomic.Uint32
 	living    atomic.Pointer[[]uint32]
+	reach     atomic.Pointer[reach]
 	rerouted  func() // may be nil
 }
 
@@ -46,6 +47,7 @@ func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, heardIn: map[uint32]uint32{}, awaited: map[uint32]greeting{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
+	v.reach.Store(&reach{nodes: []uint32{self}})
 	v.known.Store(&known{shards: shardmap.Even(0)})
 	v.reroute()
 	return v
@@ -191,13 +193,6 @@ func (v *View) Alive() map[uint32]*control.Beacon {
 	slices.Sort(living)
 	v.living.Store(&living)
 	return alive
-}
-
-// Gatherer picks a living node for a radio channel, taking them in turn. A death
-// moves most channels, and the strays that are still held follow.
-func (v *View) Gatherer(channel uint64) uint32 {
-	living := *v.living.Load()
-	return living[channel%uint64(len(living))]
 }
 
 // pick chooses a node by rendezvous hashing: losing one moves only that one's keys.

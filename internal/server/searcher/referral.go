@@ -35,7 +35,7 @@ func (s *Searcher) seekElsewhere(stray *control.Stray) {
 }
 
 func (s *Searcher) askPeers(kind mesh.Kind, body []byte) {
-	for _, peer := range s.node.Router.Living() {
-		s.node.Mesh.Enclose(peer, kind, body)
+	for _, peer := range s.node.Router.InReach() {
+		s.node.Router.Enclose(peer, kind, body)
 	}
 }

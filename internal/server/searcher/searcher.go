@@ -45,15 +45,18 @@ func New(node Node, cfg search.Config) *Searcher {
 	cfg.Now, cfg.Wake, cfg.Level = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Level
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, arrivals.Within(cfg.MaxBytes/8)
-	cfg.Partial, cfg.Advertise = s.wanted.partial.Load, s.advertise
+	cfg.Partial, cfg.Advertise, cfg.Reroutes = s.wanted.partial.Load, s.advertise, s.node.Router.Reroutes
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
 	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)
 	return s
 }
 
-// Dropped counts the searches of second passes that have been left out, or whose candidates found no leader.
-func (s *Searcher) Dropped() uint64 { return s.pool.DroppedAgain() + s.untriedAgain.Load() }
+// Dropped counts the searches of second passes that have been left out, or whose candidates found no leader,
+// and the times when strays may have missed their siblings.
+func (s *Searcher) Dropped() uint64 {
+	return s.pool.DroppedAgain() + s.untriedAgain.Load() + uint64(s.node.Router.Reroutes())
+}
 
 // Pool returns the copies that wait.
 func (s *Searcher) Pool() *search.Pool { return s.pool }
@@ -75,7 +78,7 @@ func (s *Searcher) try(number int, candidates *control.Candidates, found func(fi
 }
 
 func (s *Searcher) sendStray(to uint32, stray *control.Stray) {
-	s.node.Mesh.Enclose(to, mesh.Stray, control.Encode(stray))
+	s.node.Router.Enclose(to, mesh.Stray, control.Encode(stray))
 	s.straysQueued.Store(true)
 }
 

@@ -28,6 +28,7 @@ const (
 
 var (
 	errRefused = errors.New("a leader has had no time, room or risk budget for a minute")
+	errApart   = errors.New("a link is cut, so copies on different nodes may not meet")
 	errStale   = errors.New("the reports were read too long ago, and must be read again")
 )
 
@@ -70,9 +71,12 @@ type survey struct {
 	skew   time.Duration // the most that their times of day differ by
 }
 
-// survey fails while a shard has no leader, for which candidates may be waiting.
+// survey fails while a shard has no leader, for which candidates may be waiting, and while the nodes may send strays to different gatherers.
 func (r *round) survey(ctx context.Context) (survey, error) {
 	all, nodes := survey{epochs: map[uint32]epoch{}}, slices.Clone(r.Router.Living())
+	if !r.Router.GatherersAgreed() {
+		return all, errApart
+	}
 	for _, shard := range r.Router.Map().Live() {
 		nodes = append(nodes, r.Router.Leader(shard).Node)
 	}

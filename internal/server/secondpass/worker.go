@@ -50,7 +50,7 @@ type Node struct {
 	Searchers int
 	// Decision says how hard the node is driven.
 	Decision func() admit.Decision
-	// Dropped counts the searches of second passes that have been left out.
+	// Dropped rises whenever the search may have lost some work of a second pass.
 	Dropped func() uint64
 }
 

@@ -1,0 +1,119 @@
+package routing
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+// Copies in different shards meet only if their nodes choose the same gatherer, and both reach it.
+// So the search counts every node that is up, whoever hears it, and a third node relays its messages round a cut link.
+
+// A mesh.Relayed is, little-endian:
+//
+//	| sender (4) | receiver (4) | kind (1) | body |
+const relayedHeader = 9
+
+// reach is the nodes that the search can send to. It never changes.
+type reach struct {
+	nodes []uint32             // this one included, in order
+	ways  map[uint32]route.Way // the first hop to each peer among them
+	// changes counts those of ways. Each may have lost messages.
+	changes uint32
+	// common says that every node among them has the same ones.
+	common bool
+}
+
+// relays reports whether a node's release knows mesh.Relayed. That is no stored format, so it need not wait for the upgrade to be final.
+func relays(b *control.Beacon) bool { return b.GetLevel() >= levels.Sixth }
+
+// findReach is for one goroutine.
+func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
+	was := v.reach.Load()
+	now := &reach{ways: map[uint32]route.Way{}, changes: was.changes, common: true}
+	for _, peer := range peers {
+		hop := peer
+		if alive[peer] == nil {
+			witnesses := slices.DeleteFunc(slices.Clone(peers), func(id uint32) bool { return !fitness.Hears(alive[id], peer) })
+			// Only a node that hears all the others knows that none lies beyond them.
+			now.common = now.common && len(witnesses) == 0
+			if witnesses = slices.DeleteFunc(witnesses, func(id uint32) bool { return !relays(alive[id]) }); len(witnesses) == 0 {
+				continue
+			}
+			hop = pick(witnesses, uint64(peer))
+		}
+		now.ways[peer] = route.Way{Node: hop, Epoch: v.mesh.Epoch(hop)}
+	}
+	now.nodes = append(slices.Collect(maps.Keys(now.ways)), v.self)
+	slices.Sort(now.nodes)
+	for id, beacon := range alive {
+		if !relays(beacon) && slices.ContainsFunc(now.nodes, func(other uint32) bool { return other != id && !fitness.Hears(beacon, other) }) {
+			now.common = false
+		}
+	}
+	if !maps.Equal(now.ways, was.ways) {
+		now.changes++
+	}
+	v.reach.Store(now)
+}
+
+// InReach returns the nodes that this one or one of its peers hears, this one included, in order.
+func (v *View) InReach() []uint32 { return v.reach.Load().nodes }
+
+// Gatherer picks a node in reach for a radio channel, taking them in turn. A death
+// moves most channels, and the strays that are still held follow.
+func (v *View) Gatherer(channel uint64) uint32 {
+	nodes := v.InReach()
+	return nodes[channel%uint64(len(nodes))]
+}
+
+// GatherersAgreed reports whether this node knows that all in reach choose as it does.
+func (v *View) GatherersAgreed() bool { return v.reach.Load().common }
+
+// Reroutes counts the times when a gatherer has changed, or what this node enclosed or relayed may have been lost.
+func (v *View) Reroutes() uint32 { return v.reach.Load().changes }
+
+// Enclose is mesh.Enclose for any node in reach.
+func (v *View) Enclose(to uint32, kind mesh.Kind, body []byte) {
+	way, known := v.reach.Load().ways[to]
+	if !known || way.Node == to {
+		v.mesh.Enclose(to, kind, body)
+		return
+	}
+	le := binary.LittleEndian
+	v.mesh.Enclose(way.Node, mesh.Relayed, append(le.AppendUint32(le.AppendUint32(nil, v.self), to), byte(kind)), body)
+}
+
+// HearRelayed passes a mesh.Relayed on, or delivers the message in it if that is for this node.
+func (v *View) HearRelayed(from uint32, body []byte, deliver func(from uint32, kind mesh.Kind, body []byte)) {
+	if len(body) < relayedHeader {
+		return
+	}
+	switch sender, to := binary.LittleEndian.Uint32(body), binary.LittleEndian.Uint32(body[4:]); {
+	case to == v.self:
+		deliver(sender, mesh.Kind(body[8]), body[relayedHeader:])
+	case sender == from:
+		v.mesh.Enclose(to, mesh.Relayed, body)
+	}
+}
+
+// cutOffFrom reports whether a group's leader is out of this node's hearing, while some link of its own has long been cut.
+// The leader is then probably behind that link, and no election will come.
+func (v *View) cutOffFrom(group int) bool {
+	if !v.HasDetour() || v.Reachable(group) {
+		return false
+	}
+	for peer, way := range v.reach.Load().ways {
+		if way.Node != peer && v.mesh.Silence(peer) > timing.Patience {
+			return true
+		}
+	}
+	return false
+}
