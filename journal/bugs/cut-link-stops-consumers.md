@@ -1,12 +1,15 @@
-# One cut link between nodes kept forwarders from starting
+# One cut link failed subscriptions, and left a planned stop in doubt
 
-**Found** by a tester, which was a model, while it tested the fixes of the clients and forwarders on fad90bec. No release had it.
+**Found** by a model that tested the core on db888d70.
 
-**How it showed.** With four nodes and one link cut, 8 of 12 restarted forwarders stored nothing for a minute, and logged nothing.
+**How it showed.** With one link cut, a forwarder that got SIGTERM left up to 82 readings in doubt. New subscriptions failed with "the shards' leaders keep changing".
 
-**Cause.** A ticket from either end of the link lacks the other end's clock, so that node's shards refuse it. The client moved on by one node at each call, and a try is two calls. So every ticket came from the same two nodes.
+**Cause.** An end of the link held a command for the other end's shards for 5 s, which was all the time that the forwarder had. It also gave consumer tickets that lacked the other end's clock.
 
-**Fix.** Each method goes round the nodes by itself, so a refused call gets every node's ticket in turn. Repeated refusals go to `OnRetry`.
-The ends of the link could refuse to give tickets, [as they do for imports](one-cut-link-fails-imports.md). But a confirmation names one shard, so their tickets mostly serve.
+**Fix.** Once a link has been cut for 2 s, its ends give up a command whose leader they do not hear, and the client asks the next node. They give no consumer ticket while another node hears everybody.
 
-**Test.** `TestARefusedCallTriesEveryNodesTicket`.
+**Also considered.** A go-between could pass commands on, but it would repeat one after its caller had withdrawn it.
+
+**Cost.** An end of a cut link also refuses, rather than waits, during a real election. A consumer that can reach only such an end gets no new ticket until the link is back.
+
+**Test.** `TestAnEndOfACutLinkSendsConsumersElsewhereAtOnce`.

@@ -1,0 +1,85 @@
+package routing
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+// viewOver returns a node's view of five, with some links cut. Nodes in old are of release 0.6.
+func viewOver(self uint32, cuts [][2]uint32, old ...uint32) *View {
+	heardBy := func(id uint32) []uint32 {
+		return slices.DeleteFunc([]uint32{1, 2, 3, 4, 5}, func(peer uint32) bool {
+			return peer == id || slices.Contains(cuts, [2]uint32{min(id, peer), max(id, peer)})
+		})
+	}
+	alive := map[uint32]*control.Beacon{}
+	for _, peer := range heardBy(self) {
+		if alive[peer] = (&control.Beacon{Level: levels.Sixth, HearsFit: heardBy(peer)}); slices.Contains(old, peer) {
+			alive[peer].Level = levels.Fifth
+		}
+	}
+	v := newView(self, oneShard, mesh.New(mesh.Config{}))
+	v.findReach(slices.DeleteFunc([]uint32{1, 2, 3, 4, 5}, func(id uint32) bool { return id == self }), alive)
+	return v
+}
+
+func TestNodesThatSayTheyAgreeOnGatherersDo(t *testing.T) {
+	var links [][2]uint32
+	for a := uint32(1); a <= 5; a++ {
+		for b := a + 1; b <= 5; b++ {
+			links = append(links, [2]uint32{a, b})
+		}
+	}
+	for bits := range 1 << len(links) {
+		var cuts [][2]uint32
+		for i, link := range links {
+			if bits>>i&1 == 1 {
+				cuts = append(cuts, link)
+			}
+		}
+		first := viewOver(1, cuts)
+		if len(cuts) <= 2 && len(first.InReach()) < 5 {
+			t.Errorf("with %v cut, node 1 reaches only %v", cuts, first.InReach())
+		}
+		for _, id := range first.InReach() {
+			if theirs := viewOver(id, cuts).InReach(); first.GatherersAgreed() && !slices.Equal(theirs, first.InReach()) {
+				t.Errorf("with %v cut, node 1 takes its %v for agreed, and node %d has %v", cuts, first.InReach(), id, theirs)
+			}
+		}
+	}
+}
+
+func TestAnOlderNodeRelaysNothing(t *testing.T) {
+	cut := [][2]uint32{{1, 2}}
+	if way := viewOver(1, cut, 3, 4).reach.Load().ways[2]; way.Node != 5 {
+		t.Errorf("the way to node 2 is by node %d, and only node 5 relays", way.Node)
+	}
+	if viewOver(3, cut, 2).GatherersAgreed() {
+		t.Error("the gatherers count as agreed, though an end of the cut link chooses among the nodes that it hears")
+	}
+	if !viewOver(3, cut).GatherersAgreed() || !viewOver(3, nil, 1, 2).GatherersAgreed() {
+		t.Error("the gatherers do not count as agreed, though all choose alike")
+	}
+}
+
+func FuzzARelayedMessageKeepsItsSender(f *testing.F) {
+	f.Add([]byte{2, 0, 0, 0, 1, 0, 0, 0, byte(mesh.Stray), 7})
+	f.Add([]byte{3, 0, 0, 0, 2, 0, 0, 0, byte(mesh.Stray)})
+	f.Add([]byte{2, 0, 0, 0, 1, 0, 0, 0})
+	v := viewOver(1, nil)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		delivered := false
+		v.HearRelayed(3, message, func(from uint32, kind mesh.Kind, body []byte) {
+			again := append(binary.LittleEndian.AppendUint32(nil, from), 1, 0, 0, 0, byte(kind))
+			delivered = slices.Equal(append(again, body...), message)
+		})
+		if forIt := len(message) >= relayedHeader && binary.LittleEndian.Uint32(message[4:]) == 1; delivered != forIt {
+			t.Errorf("%x was delivered as it came: %t", message, delivered)
+		}
+	})
+}
