@@ -14,7 +14,7 @@ import (
 // given up on cannot undo a later call. The client's calls share one until a shard refuses it.
 func callOnName[Response any](ctx context.Context, c *Client, method string, request func(ticket []byte) api.Message) (*Response, error) {
 	var refused *api.ConsumerTicket
-	for round, giveUp := 0, time.Now().Add(c.options.Patience); ; round++ {
+	for round, giveUp, shards := 0, time.Now().Add(c.options.Patience), c.liveShards(); ; round++ {
 		ticket, err := c.ticketAfter(ctx, refused)
 		if err != nil {
 			return nil, err
@@ -23,7 +23,10 @@ func callOnName[Response any](ctx context.Context, c *Client, method string, req
 		if status.Code(err) != codes.Aborted {
 			return response, err
 		}
-		if refused = ticket; round > 0 { // the first refusal may be of a ticket from long ago
+		if now := c.liveShards(); now > shards { // each split voids tickets too, and a run of them ends by itself
+			round, giveUp, shards = 0, time.Now().Add(c.options.Patience), now
+		}
+		if refused = ticket; round > 0 { // the first refusal may be of a ticket from long ago, or from before a split
 			err = refusal{status.New(codes.Unavailable, "the shards' leaders keep changing, or do not all reach one node: try again")}
 			if time.Now().After(giveUp) || !c.retries(err) {
 				return nil, err

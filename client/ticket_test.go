@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -54,4 +56,32 @@ type blankTickets struct{ api.UnimplementedFeedServer }
 
 func (blankTickets) GetConsumerTicket(context.Context, *api.GetConsumerTicketRequest) (*api.ConsumerTicket, error) {
 	return new(api.ConsumerTicket), nil
+}
+
+// splittingFeed aborts registrations for as long as it has shards to split, and splits one for each.
+type splittingFeed struct {
+	blankTickets
+	calls  atomic.Int32
+	client atomic.Pointer[Client]
+}
+
+func (s *splittingFeed) Register(context.Context, *api.ConsumerRequest) (*api.Consumer, error) {
+	const splits = 5
+	call := s.calls.Add(1)
+	if call > splits {
+		return &api.Consumer{}, nil
+	}
+	s.client.Load().learn(&api.Topology{Version: uint64(1 + call), Shards: slices.Repeat([]*api.Placement{{}}, int(call))})
+	return nil, status.Error(codes.Aborted, "a shard has just been split")
+}
+
+func TestACallOnANameIsRepeatedForAsLongAsShardsSplit(t *testing.T) {
+	t.Parallel()
+	node, feed := newFakeNode(t), new(splittingFeed)
+	node.serveGRPC(func(s *grpc.Server) { api.RegisterFeedServer(s, feed) })
+	c := must(New(credentialFor("consumer:c", node), Options{Patience: time.Nanosecond}))
+	t.Cleanup(c.Close)
+	feed.client.Store(c)
+	_, err := c.Register(deadline(t), "c")
+	check(t, err)
 }

@@ -10,27 +10,38 @@ import (
 )
 
 const (
-	// erasureStep outlasts the time between two of an erasure's commands to a shard, even if its client must repeat the call.
-	erasureStep = 2 * time.Second
-	// splitYields is how long a split waits for erasures, at most. That raises no alert.
+	// callStep outlasts the time between two of a call's commands to a shard, even if its client must repeat the call.
+	callStep = 2 * time.Second
+	// splitYields is how long a split waits for such calls, at most. That raises no alert.
 	splitYields = 8 * time.Second
 )
 
-var erasing = &control.Result{Code: uint32(codes.Unavailable), Error: "meters are being erased"}
+var yielding = &control.Result{Code: uint32(codes.Unavailable), Error: "a call that goes to every shard is under way"}
 
-// rightOfWay has a shard's split wait for an erasure. That goes to every shard several times under
-// one ticket, and any split meanwhile makes it begin again, so it would never fit between splits that follow closely.
+// rightOfWay has a shard's split wait for a call that goes to every shard under one ticket.
+// Any split meanwhile makes such a call begin again, so it would never fit between splits that follow closely.
 // Safety does not rest on this. Its times are readings of Order's clock.
-type rightOfWay struct{ erasingUntil, yieldsUntil uint64 }
+type rightOfWay struct{ busyUntil, yieldsUntil uint64 }
 
 func (w *rightOfWay) admit(now uint64, command *control.Command) *control.Result {
 	switch {
-	case command.GetErase() != nil:
-		w.erasingUntil = now + uint64(erasureStep)
-	case command.GetSplit() != nil && now < w.erasingUntil:
+	case goesEverywhere(command):
+		w.busyUntil = now + uint64(callStep)
+	case command.GetSplit() != nil && now < w.busyUntil:
 		if w.yieldsUntil = cmp.Or(w.yieldsUntil, now+uint64(splitYields)); now < w.yieldsUntil {
-			return erasing
+			return yielding
 		}
 	}
 	return nil
+}
+
+// goesEverywhere is true of the steps of an erasure, and of removing meters, or registering or removing a name.
+func goesEverywhere(command *control.Command) bool {
+	switch command.Op.(type) {
+	case *control.Command_Erase, *control.Command_DestroyKeys, *control.Command_Register, *control.Command_Unregister:
+		return true
+	case *control.Command_GetConsumer: // under a ticket, it is the first step of a change
+		return command.Ticket != nil
+	}
+	return false
 }
