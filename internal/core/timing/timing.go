@@ -98,6 +98,8 @@ const (
 	Patience = 2 * time.Second
 	// Redial is the silence at which its connection is replaced: TCP's own backoff is far too slow.
 	Redial = 2 * time.Second
+	// Cut is the silence that a new connection has failed to end. A node then leaves to others the calls that need that link.
+	Cut = Redial + time.Second
 )
 
 // A node's judgement of itself and its peers.

@@ -70,7 +70,7 @@ func TestAnEndOfACutLinkSendsConsumersElsewhereAtOnce(t *testing.T) {
 	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 3, 6 }, func(c *cluster) {
 		c.wait(5 * time.Second) // for the leaders to be balanced
 		c.sever(c.machine(1), c.machine(2))
-		c.wait(3 * time.Second)
+		c.wait(timing.Cut + time.Second)
 		c.do("calls on a name", func() {
 			for i, want := range []codes.Code{codes.Unavailable, codes.Unavailable, codes.OK} {
 				feed := api.NewFeedClient(channel{c.clients, uint32(i + 1), operator})

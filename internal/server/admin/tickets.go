@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -55,7 +56,7 @@ func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.T
 // NewConsumerTicket leaves it to a node that hears all the others, if there is one. Most calls on
 // a name are for one shard, so a ticket that some leaders refuse is better than none.
 func (n *Node) NewConsumerTicket(ctx context.Context) (*control.Ticket, error) {
-	if err := n.checkLinks(func(peer fitness.Peer) bool { return peer.CutOff() && peer.Estranged == 0 }); err != nil {
+	if err := n.checkLinks(func(peer fitness.Peer) bool { return peer.CutOff() && peer.Silent > timing.Cut && peer.Estranged == 0 }); err != nil {
 		return nil, err
 	}
 	return n.NewTicket(ctx), nil

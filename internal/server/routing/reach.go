@@ -111,7 +111,7 @@ func (v *View) cutOffFrom(group int) bool {
 		return false
 	}
 	for peer, way := range v.reach.Load().ways {
-		if way.Node != peer && v.mesh.Silence(peer) > timing.Patience {
+		if way.Node != peer && v.mesh.Silence(peer) > timing.Cut {
 			return true
 		}
 	}
