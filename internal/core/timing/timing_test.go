@@ -37,6 +37,8 @@ func TestOrder(t *testing.T) {
 		{3 * Ping, Alive, "two lost pings do not make a peer dead"},
 		{Ping + 200*time.Millisecond, Alive, "nor does one packet that TCP sends again"},
 		{Alive, Redial, "a peer is known to be silent before its connection is dropped"},
+		{Redial, Cut, "a call waits for a stuck connection to be replaced"},
+		{Cut, Execute, "a call that a cut link holds up has time left for another node"},
 		{2 * Ping, Fresh, "one late ping does not disqualify a go-between"},
 		{Fresh + Watch - 1, Detour, "a go-between vouches for a leader only if that outlived the link"},
 		{Detour, Alive, "requests take a detour before the node can count as stranded"},
