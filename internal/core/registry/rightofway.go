@@ -38,9 +38,9 @@ func (w *rightOfWay) admit(now uint64, command *control.Command) *control.Result
 // goesEverywhere is true of the steps of an erasure, and of removing meters, or registering or removing a name.
 func goesEverywhere(command *control.Command) bool {
 	switch command.Op.(type) {
-	case *control.Command_Erase, *control.Command_DestroyKeys, *control.Command_Register, *control.Command_Unregister:
+	case *control.Command_Erase, *control.Command_DestroyKeys:
 		return true
-	case *control.Command_GetConsumer: // under a ticket, it is the first step of a change
+	case *control.Command_Register, *control.Command_Unregister, *control.Command_GetConsumer: // under a ticket, the last is the first step of a change
 		return command.Ticket != nil
 	}
 	return false
