@@ -221,6 +221,9 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	if m, ok := g.machine.(Mender); ok {
 		opts.Truncated = func() bool { return !g.spoilt && m.Truncated() }
 	}
+	if m, ok := g.machine.(Forker); ok {
+		opts.Fork = m.Fork
+	}
 	g.core = consensus.New(opts, world{g}, stored, p)
 	g.backing.awaited.Store(nil)
 	g.replayTo = g.core.Recoverable()

@@ -64,6 +64,13 @@ type Mender interface {
 	Truncated() bool
 }
 
+// Forker is a Machine that numbers what it shows to readers, and must not use a number again after an accepted loss.
+type Forker interface {
+	// Fork returns the entry that moves its numbers on for a new lineage, or nil if they are final. It is applied
+	// before any entry that the lost replicas may have replaced. It is called on the group's goroutine.
+	Fork(lineage uint64) []byte
+}
+
 // Image is a machine's state at one entry. Its methods run off the group's
 // goroutine. The group checksums both streams.
 type Image interface {

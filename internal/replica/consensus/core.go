@@ -136,6 +136,8 @@ type Options struct {
 	GivesUp func() bool
 	// Truncated, if set, tells a replica that is forced whether its machine's side files seem to have lost their start.
 	Truncated func() bool
+	// Fork, if set, returns the proposal that tells the machine of a new lineage, or nil if it need not hear. See doubt.go.
+	Fork func(lineage uint64) []byte
 	// Explain, if set, is told why the replica asks for votes in a term, or gives one up.
 	Explain func(term uint64, cause Cause)
 }

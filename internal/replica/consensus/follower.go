@@ -29,8 +29,9 @@ type peer struct {
 	// streaming says that a snapshot is on its way to it.
 	streaming bool
 
-	// last, config, led and lends come from its latest Hello, at greeted.
+	// last, config, commit, led and lends come from its latest Hello, at greeted.
 	greeted      ticks
+	commit       uint64
 	last, config EntryID
 	led, lends   bool
 	// echoed is when it last answered one.
@@ -156,7 +157,7 @@ func (c *Core) hello(to NodeID, flags Flags) {
 	if c.role == raft.StateLeader && !c.members.Has(to) {
 		flags |= flagOutsider
 	}
-	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.usefulLast(), Config: c.members.id})
+	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.usefulLast(), Hint: c.commit, Config: c.members.id})
 }
 
 func (c *Core) helloAll() {
@@ -168,7 +169,7 @@ func (c *Core) helloAll() {
 func (c *Core) onHello(from NodeID, m *Message) {
 	p := c.peer(from)
 	p.greeted, p.last, p.config, p.led, p.lends = c.now, m.Log, m.Config, m.has(flagLed), m.has(flagLends)
-	c.review = true
+	p.commit, c.review = m.Hint, true
 	removed := m.has(flagOutsider) && m.Config.Index >= c.members.id.Index
 	if from == c.leader && (removed || !p.led && (m.Term >= c.Term || m.Trust == quorum.Suspect)) {
 		c.leaderLost(leaderLeft)

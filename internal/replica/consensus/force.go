@@ -119,7 +119,7 @@ func (c *Core) tickForce() {
 		case gatheredSome:
 			c.forceAt = c.now + 1
 		case gatheredAll:
-			if c.fourth && c.Urgency() != NoReplay { // it may yet have to yield
+			if !c.settleDoubts() || c.fourth && c.Urgency() != NoReplay { // it may yet have to yield
 				c.forceAt = c.now + 1
 			} else {
 				c.goOn()
@@ -159,10 +159,18 @@ func (c *Core) beginLineage() {
 	if c.opts.TakenEra != nil {
 		count = max(count, c.opts.TakenEra(last.Index == 0))
 	}
-	id := EntryID{firstTerm(count+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
-	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
-	c.mark.roster, c.mark.backed = quorum.Roster{From: id.Term, Told: id.Term}, 0
-	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, c.acquaintances())})
+	term := firstTerm(count+1, c.rand.Uint64N(1<<lineageSalt))
+	kept, proposals := c.carryOver(Lineage(term))
+	// The decree comes first, so that any log with an entry of the lineage has its members.
+	id := EntryID{term, kept.Index + 1}
+	entries := []*pb.Entry{decree(id, []NodeID{c.opts.ID}, c.acquaintances())}
+	for _, data := range proposals {
+		id.Index++
+		entries = append(entries, newEntry(id, pb.EntryNormal, data))
+	}
+	c.Promises, c.commit, c.forced = Promises{Term: term}, id.Index, true
+	c.mark.roster, c.mark.backed = quorum.Roster{From: term, Told: term}, 0
+	c.write(kept, entries)
 	c.restartRaft()
 }
 

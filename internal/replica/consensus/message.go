@@ -90,7 +90,7 @@ type Message struct {
 	Log EntryID
 	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64
-	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index; in the reply,
+	// Hint is Raft's RejectHint; in a Hello or a Heartbeat, the sender's own commit index; in a HeartbeatReply,
 	// the end of a gap that no snapshot is filling yet.
 	Hint uint64
 	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.

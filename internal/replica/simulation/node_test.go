@@ -142,7 +142,7 @@ func (n *node) begin(stored consensus.Stored) {
 		n.release(stored.Needs(p))
 	}
 	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Process: n.process, Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
-	opts.GivesUp = func() bool { return n.givesUp }
+	opts.GivesUp, opts.Fork = func() bool { return n.givesUp }, n.fork
 	opts.Absentee, opts.TakenEra = n.absentee, func(bool) uint64 { return n.takenEra }
 	if n.mark != nil {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))

@@ -97,6 +97,8 @@ type world struct {
 	members         []id
 	size, badDisks  int // the voters that it should have, and the disks that may be bad at once
 	preferred, heir id
+	// fork, if set, is each replica's Options.Fork.
+	fork func(lineage uint64) []byte
 	// onMilestone hears of each vote, election and membership change as it is written.
 	onMilestone func(n *node, membership bool)
 	// intercept sees each message, and says whether to take it off the network.

@@ -4,7 +4,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
@@ -17,6 +19,14 @@ func (env *env) baseOf(shard int, lineage uint64) uint64 {
 		era, salt = loss.Era, loss.Name%consensus.Salts
 	}
 	return numbering.Base(era, salt)
+}
+
+// Fork implements replica.Forker. A sealed shard's feeds have ended for good.
+func (s *Shard) Fork(lineage uint64) []byte {
+	if s.state.Children() != nil {
+		return nil
+	}
+	return entry.Fork(s.env.baseOf(s.number, lineage))
 }
 
 // withNewestEra returns a topology that records the newest era in which a shard has a leader, or the same one if it does.
@@ -34,3 +44,5 @@ func (env *env) withNewestEra(top *api.Topology) *api.Topology {
 	next.Version, next.NewestEra = top.Version+1, newest
 	return next
 }
+
+var _ replica.Forker = (*Shard)(nil)
