@@ -13,6 +13,7 @@ import (
 //
 //   - A replaced one has its waiting frames delivered. It stays accepted for as long as no reading speaks against it.
 //   - A removed one displaces nothing, and does not become pending beside another, since its keys may have leaked.
+//   - A disabled one is no such session. Its meter's return would have woken it, so beside a live one it shows that a loss has undone that.
 //   - One that was pending when its meter was removed may take over from the session beside which it was, and from no other. That
 //     session's return has undone the removal.
 
@@ -114,7 +115,7 @@ func (f formers) stale(listed enrolment, k kin) (stale []*control.SessionRef) {
 		return row != nil && !isLive(row) && !f.takenUp[own] && (wasRemoved(row) || f.told[own].GetEnded() && listed.standings[i] != control.Standing_STANDING_SUPERSEDED)
 	}
 	for i, ref := range listed.refs {
-		if !ref.Pending && returns(i) && slices.ContainsFunc(displaced[ref.DevEui], func(n name) bool { return !k.pending[n] }) {
+		if !ref.Pending && returns(i) && !f.told[nameOf(ref)].GetDormant() && slices.ContainsFunc(displaced[ref.DevEui], func(n name) bool { return !k.pending[n] }) {
 			stale, refused[ref.DevEui] = append(stale, ref), true
 		} else if listed.standings[i] == control.Standing_STANDING_SUPERSEDED { // the first try of this call has stored it, and failed before the next
 			displaced[ref.DevEui] = slices.DeleteFunc(displaced[ref.DevEui], func(n name) bool { return n == nameOf(ref) })
