@@ -24,7 +24,7 @@ func Majority(voters int) int { return voters/2 + 1 }
 // Tolerance returns how many of them may be down, or have bad disks.
 func Tolerance(voters int) int { return voters - Majority(voters) }
 
-// Trust says how far a replica has come since it started. It only rises. The numbers are part of the wire format.
+// Trust says how far a replica has come since it started. It only rises, for one boot. The numbers are part of the wire format.
 type Trust uint8
 
 const (

@@ -12,6 +12,7 @@ const (
 	askedToLead  Cause = "its leader asked it to take over"
 
 	majoritySilent  Cause = "it steps down, since no majority answers"
+	outlived        Cause = "this node has run elsewhere while this process was suspended"
 	memberRestarted Cause = "it asks for new votes, since a member has restarted"
 	cannotApply     Cause = "it hands over, since it cannot apply entries"
 	diskStalled     Cause = "it hands over, since its disk has stalled"

@@ -21,6 +21,7 @@
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
 //     nothing: by the operator's Vouch, or by its Mark and the roster of another
 //     voter of that half, who among three would know if it had lived elsewhere since.
+//  7. A life that hears of a later one of its node is Suspect again: see outlived.go.
 //
 // A bad disk stays so until its replica is also whole: see gap.go.
 package consensus
@@ -210,7 +211,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		now:   retainEntriesFor, // so that tick 0 is long ago
 	}
 	c.Dropped, c.loading, c.absentee = false, opts.Loading, opts.Absentee
-	c.boot = c.rand.Uint64()<<32 | uint64(opts.Process) | 1
+	c.boot = c.newBoot()
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.startAt(p)

@@ -123,7 +123,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		if c.mark.roster.Told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
 		}
-		if c.receiving {
+		if c.receiving || c.mayBeOutlived(m.Term) {
 			m.Commit = 0
 		}
 		if c.blank() && m.Config.Index > 0 && c.Floor.Before(m.Config) { // invariant 5

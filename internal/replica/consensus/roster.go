@@ -87,6 +87,7 @@ func (c *Core) witness(from NodeID, m *Message) {
 	if c.inherited {
 		c.judgeMark(theirs)
 	}
+	c.judgeLife(theirs)
 	if c.mark.roster != before {
 		c.renewMark()
 	}
