@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/quorum"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/provision"
 )
@@ -133,7 +134,11 @@ type clusterReplicasCmd struct {
 }
 
 func (c *clusterReplicasCmd) Run(ctx context.Context) error {
-	return c.operate(ctx, provision.Operator{}, func(o *provision.Operator) error { return o.Resize(ctx, c.Count) })
+	var o provision.Operator
+	if c.Count == quorum.MaxSize {
+		o.Voters = quorum.MaxSize
+	}
+	return c.operate(ctx, o, func(o *provision.Operator) error { return o.Resize(ctx, c.Count) })
 }
 
 type clusterRemoveCmd struct {

@@ -21,6 +21,8 @@ type Health interface {
 	Current(NodeID) bool
 	// Following ones answer the leader and are not blank, however far behind they are.
 	Following(NodeID) bool
+	// Abreast ones have stored the present membership, or have no log, and so no earlier one.
+	Abreast(NodeID) bool
 	// Forfeits says that a dead voter has been away for long enough to lose its vote to nobody.
 	Forfeits(NodeID) bool
 	// Zone names the nodes that may fail together.
@@ -56,7 +58,7 @@ func (v View) Next() Change {
 	dead := First(m.Voters, v.Dead)
 	switch {
 	case len(ready) == 0:
-	case len(m.Voters) < v.Placement.Size:
+	case v.grows(ready[0]):
 		return Change{Promote: ready[0]}
 	case dead != 0:
 		return Change{Promote: ready[0], Demote: dead}
@@ -79,8 +81,16 @@ func (v View) Next() Change {
 // Any other would hold up commits, or take the place of a good voter.
 func (v View) ready(id NodeID) bool {
 	voters := len(v.Members.Voters)
-	free := voters < v.Placement.Size && Majority(voters+1) == Majority(voters)
-	return !v.Members.Votes(id) && (v.Current(id) || free && v.Following(id))
+	free := Majority(voters+1) == Majority(voters)
+	return !v.Members.Votes(id) && (v.Current(id) || free && v.grows(id) && v.Following(id))
+}
+
+// grows says whether a learner may be one more voter. With the fifth, two disks may be bad. Those two and a
+// replica that still knew only the three voters of old would elect a leader that lacks all that came since.
+func (v View) grows(id NodeID) bool {
+	voters := v.Members.Voters
+	behind := func(id NodeID) bool { return !v.Abreast(id) }
+	return len(voters) < v.Placement.Size && (len(voters)+1 < MaxSize || !behind(id) && !slices.ContainsFunc(voters, behind))
 }
 
 // complete says whether the group has all the voters that it is meant to.

@@ -26,6 +26,7 @@ type health struct {
 func (h *health) Dead(id NodeID) bool      { return h.of[id] >= dead }
 func (h *health) Current(id NodeID) bool   { return h.of[id] == current }
 func (h *health) Following(id NodeID) bool { return h.of[id] <= following }
+func (h *health) Abreast(id NodeID) bool   { return h.of[id] < dead }
 func (h *health) Forfeits(id NodeID) bool  { return h.of[id] == forfeit }
 func (h *health) Zone(id NodeID) string    { return h.zones[id] }
 
@@ -72,6 +73,8 @@ func fault(v View, h *health, c Change) string {
 		return "only an unwanted follower is demoted" // so no step undoes another
 	case c.Promote != 0 && c.Demote == 0 && voters >= size:
 		return "the voters do not grow past the size"
+	case c.Promote != 0 && c.Demote == 0 && voters+1 == MaxSize && First(m.Voters, h.Dead) != 0:
+		return "no fifth vote is given while a voter may know only of three"
 	case c.Promote != 0 && h.of[c.Promote] != current && (h.of[c.Promote] != following || c.Demote != 0 || voters%2 == 1):
 		return "no new voter is blank, or holds up a commit"
 	case unreplaced && First(m.Voters, func(id NodeID) bool { return id != c.Demote && h.of[id] != current }) != 0:

@@ -23,7 +23,7 @@ type Moves struct {
 	Cut [2]uint32
 	// Lost counts the groups of which no node has any data, and their unsettled children. They wait for an operator.
 	Lost int
-	// awaited says that the newcomer has yet to be marked active, and heldBack that it answers all the same.
+	// awaited says that the newcomer, or a node that a growth needs, has yet to be marked active, and heldBack that it answers all the same.
 	awaited, heldBack bool
 }
 
@@ -63,6 +63,7 @@ func (o Operator) Wait(ctx context.Context) error {
 			return err
 		}
 		m := movesOf(t, status.Nodes, o.Newcomer)
+		m.awaitVoters(t, status.Nodes, o.Voters)
 		if m != last && o.Progress != nil {
 			o.Progress(m)
 		}
@@ -123,6 +124,23 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus, newcomer uint32) Moves {
 		}
 	}
 	return m
+}
+
+// awaitVoters holds a growth open for a dead node, which gets its vote only once it is back.
+func (m *Moves) awaitVoters(t *api.Topology, nodes []*api.NodeStatus, voters int) {
+	for _, n := range nodes {
+		for _, r := range n.Replicas {
+			groups := topology.Groups(t)
+			if r.Leader != n.Id || len(r.Voters) >= voters || int(r.Group) >= len(groups) {
+				continue
+			}
+			for _, id := range groups[r.Group].Nodes {
+				if topology.Find(t, id).GetState() == api.NodeState_NODE_STATE_DEAD {
+					m.Absent, m.awaited = id, true
+				}
+			}
+		}
+	}
 }
 
 // nothingToMove is false during a drain, whose end may bar a node that has the group.

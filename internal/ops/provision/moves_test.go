@@ -44,3 +44,18 @@ func TestANewcomerDoesNotWaitForTheChildOfALostParent(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrowthIsNotDoneWhileADeadNodeLacksItsVote(t *testing.T) {
+	five := []uint32{1, 2, 3, 4, 5}
+	top := &api.Topology{Metadata: &api.Placement{Nodes: five}, Nodes: []*api.Node{{Id: 5, State: api.NodeState_NODE_STATE_DEAD}}}
+	for _, voters := range [][]uint32{five[:4], five} {
+		var nodes []*api.NodeStatus
+		for _, id := range five[:4] {
+			nodes = append(nodes, &api.NodeStatus{Id: id, Replicas: []*api.ReplicaStatus{{Ready: true, Leader: 1, Voters: voters}}})
+		}
+		m := movesOf(top, nodes, 0)
+		if m.awaitVoters(top, nodes, len(five)); m.done() != (len(voters) == len(five)) || m.done() == (m.Absent == 5) {
+			t.Errorf("with the voters %v: %v", voters, m)
+		}
+	}
+}

@@ -21,6 +21,8 @@ type Operator struct {
 	Dir       Dir
 	// Newcomer, if set, is a node that has been brought in. Wait waits for it even once the cluster has given it up as dead.
 	Newcomer uint32
+	// Voters, if set, is how many each group must have before Wait returns, even if a node is dead.
+	Voters int
 	// Progress, if set, is told how the moves stand, whenever that changes.
 	Progress func(Moves)
 	// Warn, if set, is told of each zone that a change will give a majority of some groups, before the change is made.

@@ -13,7 +13,12 @@ func (h health) Dead(id NodeID) bool      { return h.c.dead(id) }
 func (h health) Current(id NodeID) bool   { return h.c.current(id, second) }
 func (h health) Following(id NodeID) bool { return h.c.working(id) && !h.c.peer(id).blank }
 func (h health) Forfeits(id NodeID) bool  { return h.c.forfeits(id) && !h.c.forbearing() }
-func (h health) Zone(id NodeID) string    { return h.c.env.Zone(id) }
+func (h health) Abreast(id NodeID) bool {
+	c, p := h.c, h.c.peer(id)
+	return id == c.opts.ID || c.progress(id).Match >= c.members.id.Index || p.greeted != 0 && p.last.Index == 0
+}
+
+func (h health) Zone(id NodeID) string { return h.c.env.Zone(id) }
 
 func (c *Core) view() quorum.View {
 	return quorum.View{Members: &c.members.Members, Placement: c.placement(), Leader: c.opts.ID, Health: health{c}}
