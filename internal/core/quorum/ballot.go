@@ -79,6 +79,9 @@ func (b *Ballot) Won(m *Members, own Proof, proven uint64) bool {
 // Has says whether a node's vote has been counted.
 func (b *Ballot) Has(id NodeID) bool { _, ok := b.votes[id]; return ok }
 
+// HasBlank says whether any of them was blank.
+func (b *Ballot) HasBlank() bool { return slices.ContainsFunc(b.blanks, b.Has) }
+
 // Voters lists those nodes in order.
 func (b *Ballot) Voters() []NodeID { return slices.Sorted(maps.Keys(b.votes)) }
 

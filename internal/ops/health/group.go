@@ -118,6 +118,9 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.Leader = g.Furthest.GetLeader() // it changed hands between two nodes' answers
 		}
 		g.Leader = cmp.Or(g.Leader, leaderSinceItAnswered(views[i]), slowLeaders[g.ID])
+		if len(g.vouchable) == 1 && besideEmptyVoter(g.vouchable[0], views[i]) {
+			g.majority = 1
+		}
 		g.spare = spareVoters(g.Leader, views[i], status.Nodes)
 		if g.Leader != 0 && g.takesReports() {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
@@ -169,4 +172,10 @@ func followSplits(groups []Group) []Group {
 		}
 	}
 	return slices.DeleteFunc(groups, func(g Group) bool { return slices.Contains(unborn, g.ID) })
+}
+
+// besideEmptyVoter says whether a node is one of two voters, and the other has no log. An empty replica takes no word, and needs none.
+func besideEmptyVoter(node uint32, views map[uint32]*api.ReplicaStatus) bool {
+	voters := views[node].Voters
+	return len(voters) == 2 && slices.ContainsFunc(voters, func(id uint32) bool { return views[id] != nil && views[id].LastIndex == 0 })
 }

@@ -83,3 +83,19 @@ func TestARevokedCredentialDoesNotStandForASoundOne(t *testing.T) {
 		t.Errorf("behind are %v", behind)
 	}
 }
+
+func TestOneOfTwoVotersCanBeVouchedForBesideAnEmptyOne(t *testing.T) {
+	s := sound()
+	kill(s, 3)
+	for _, r := range s.Nodes[0].Replicas {
+		r.Leader, r.Ready, r.Vouchable, r.Voters, r.LastIndex = 0, false, true, []uint32{1, 2}, 9
+	}
+	for lastIndex, want := range map[uint64][]uint32{0: {1}, 9: nil} {
+		for _, r := range s.Nodes[1].Replicas {
+			r.Leader, r.Ready, r.LastIndex = 0, false, lastIndex
+		}
+		if got := VouchFor(s).Nodes; !slices.Equal(got, want) {
+			t.Errorf("beside a log of %d entries, the nodes to vouch for are %v", lastIndex, got)
+		}
+	}
+}

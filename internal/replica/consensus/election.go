@@ -255,7 +255,7 @@ func (c *Core) voteOf(from NodeID, m *Message) quorum.Vote {
 }
 
 func (c *Core) won() bool {
-	return c.ballot.Won(&c.members.Members, proofOf(c.intact, c.inherited), c.mark.proven)
+	return c.ballot.Won(&c.members.Members, proofOf(c.intact, c.inherited), c.mark.proven) && (!c.ballot.HasBlank() || !c.needsThird())
 }
 
 // givesWay keeps two replicas that have granted each other a pre-vote from splitting

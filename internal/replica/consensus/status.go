@@ -159,6 +159,13 @@ func (c *Core) waitingForLeader() string {
 	if c.gap != nil && missing != "" && m.Elects(c.present) && !c.couldPassOn() {
 		return fmt.Sprintf("waiting for %s, or for another node to win an election: this replica skipped some entries", missing)
 	}
+	if c.awaitsThird() && c.outdated() {
+		return "waiting for a node with a newer log: this replica's disk is old, and the other voter's is empty"
+	}
+	if c.awaitsThird() {
+		return fmt.Sprintf("waiting for %s: node %d restarted beside an empty voter, and cannot know that no acknowledged write is missing",
+			nodes(m.Learners, "or"), c.opts.ID)
+	}
 	if m.Elects(c.present) {
 		return "electing a leader"
 	}

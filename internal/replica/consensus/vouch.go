@@ -43,8 +43,11 @@ func (c *Core) credible() bool {
 
 // vouchable says whether the group waits, and a Vouch to the replicas in reach would end that.
 func (c *Core) vouchable() bool {
-	if c.leader != 0 || c.replaying || !c.credible() || c.members.Elects(c.present) && c.outvoted() == 0 {
+	if c.leader != 0 || c.replaying || !c.credible() {
 		return false
+	}
+	if c.members.Elects(c.present) && c.outvoted() == 0 {
+		return c.awaitsThird() && !c.outdated()
 	}
 	wide, ok := c.members.widened()
 	return c.members.Majority(c.here) || ok && wide.Majority(c.here)
@@ -58,7 +61,7 @@ func (c *Core) outvoted() NodeID {
 	}
 	return quorum.First(c.members.All, func(id NodeID) bool {
 		p := c.peers[id]
-		return p != nil && c.here(id) && !p.led && p.config.Index > c.members.id.Index && !c.log.holds(p.config)
+		return p != nil && c.here(id) && !p.led && c.knowsLaterMembers(id)
 	})
 }
 
