@@ -20,6 +20,7 @@ func (n *node) suspend() (thaw func()) {
 		n.spoil("that of the suspended machine", frozen.disk)
 		n.life, n.mark, frozen.life.node = frozen.life, frozen.mark, n
 		n.resume()
+		n.do(func(l *life) { l.core.Place(n.placement(), n.preferred) })
 	}
 }
 
