@@ -12,7 +12,8 @@ func TestAPutBringsBackADeviceWhateverALossHasUndone(t *testing.T) {
 	const shards = 3
 	_, layout := newCluster(shards)
 	addrOutside := func(taken ...int) (addr uint32) {
-		for addr = 1; slices.Contains(taken, layout.shardOf(addr)); addr += 4099 {
+		for addr = 1; slices.Contains(taken, layout.shardOf(addr)); {
+			addr += 4099
 		}
 		return addr
 	}
