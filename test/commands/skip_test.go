@@ -2,14 +2,18 @@ package commands_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"os"
 	"regexp"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/tail"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // skip returns the span that billing has been moved past.
@@ -46,4 +50,52 @@ func TestSkipPassesOnlyLostReadings(t *testing.T) {
 		t.Errorf("%v is lost, and it skipped %v", lost, skipped)
 	}
 	owes(readings - skipped.To)
+}
+
+// pack is where one lies in a feed's file, and the offsets of its readings. See internal/store/feed/packs.go.
+type pack struct {
+	body       int
+	first, end uint64
+}
+
+func packsIn(file []byte) (whole []pack) {
+	const headerBytes, firstAt, endAt, sizeAt = 48, 16, 24, 32
+	for at := 0; at+headerBytes <= len(file); {
+		size := int(binary.LittleEndian.Uint32(file[at+sizeAt:]))
+		end := at + headerBytes + size
+		if size == 0 || end > len(file) {
+			break
+		}
+		whole, at = append(whole, pack{end - size/2, binary.LittleEndian.Uint64(file[at+firstAt:]), binary.LittleEndian.Uint64(file[at+endAt:])}), end+-end&(vfs.Align-1)
+	}
+	return whole
+}
+
+func TestSkipStopsBetweenTwoLosses(t *testing.T) {
+	s := newSite(t)
+	const readings = 32000 // enough for three packs to leave memory
+	m := s.register(1)[0]
+	s.run("consumers register billing")
+	number, paths := s.fillFeed(m, readings)
+	for _, path := range paths {
+		await.Until(s, "three packs are written", func() bool { return len(packsIn(must(os.ReadFile(path)))) >= 3 })
+	}
+	s.loseForGood(nil)
+	var packs []pack
+	for _, path := range paths {
+		packs = packsIn(must(os.ReadFile(path)))
+		file := must(os.OpenFile(path, os.O_WRONLY, 0))
+		for _, lost := range []pack{packs[0], packs[2]} {
+			must(file.WriteAt([]byte("a bad sector"), int64(lost.body)))
+		}
+		s.check(file.Close())
+	}
+	sound := &api.Span{Shard: number, From: packs[1].first, To: packs[2].first}
+	s.check(s.admin.Replay(s.oneStep(), sound, func(*api.ReadingBatch) error { return nil }))
+	knownbug.Expect(t, "skip-joins-two-losses", func() error {
+		if skipped := s.skip(fmt.Sprintf("%d:0-%d", number, packs[2].end)); skipped.To > sound.From {
+			return fmt.Errorf("it skipped %v, though %v can be read", skipped, sound)
+		}
+		return nil
+	})
 }

@@ -1,10 +1,15 @@
 package registry
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func leanJoin(join, port uint32) *api.Meter {
@@ -92,5 +97,40 @@ func TestAnAppSKeyThatIsLeftOutIsKept(t *testing.T) {
 				t.Errorf("step %d gave %v, and left %v", i, r, s)
 			}
 		}
+	}
+}
+
+// The meter gets firmware that uses port 1, and joins again before anybody says so.
+func TestAHeaderThatChangedWithinAReplacedSessionIsCorrected(t *testing.T) {
+	c, g := newCluster(3)
+	c.keepFrames()
+	mustPut(t, g, leanJoin(1, 9))
+	first := leanJoin(1, 9)
+	s := frame.Session{Addr: frame.DevAddr(first.DevAddr), NwkSKey: frame.Key(first.NwkSKey), AppSKey: frame.Key(first.AppSKey), Profile: frame.Lean, Usual: frame.Header{Port: 9}}
+	data, _, err := frame.Default().Encode(nil, &s, frame.Uplink{Header: s.Usual, Payload: payloadOf(0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.leaders[g.shardOf(first.DevAddr)].Admit(c.now, leader.Nobody, record.AppendReport(nil, &api.Report{Frame: data, DataRate: 9}, 1, 100*api.DayMs))
+	c.hear(t, g, first, 100, 1, 2)
+	mustPut(t, g, joined(1, 2))
+	c.hear(t, g, joined(1, 2), 100, 0)
+	readings := func() uint64 {
+		for range 5 {
+			c.pass(t, time.Second)
+		}
+		return c.readings()
+	}
+	if err := setPort(t, g, 1); err != nil || readings() < 2 {
+		t.Fatalf("%v, and %d readings", err, readings())
+	}
+	knownbug.Expect(t, "set-spares-proved-header", func() error {
+		if got := readings(); got != 4 {
+			return fmt.Errorf("%d of 4 readings came", got)
+		}
+		return nil
+	})
+	if mustPut(t, g, leanJoin(1, 1)); readings() != 4 {
+		t.Errorf("the old session's own row gave %d of 4 readings", readings())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // confirmed is a put of a pair in which only one key is new.
@@ -113,4 +114,26 @@ func TestARemovalErasesFormerAppSKeys(t *testing.T) {
 	if d.remove(&api.RemoveMetersRequest{DevEuis: []uint64{1}}); !before || stored() {
 		t.Errorf("the former key is stored before the removal: %t, and after it: %t", before, stored())
 	}
+}
+
+// Its server had a mistyped AppSKey. A round's answers are those of TestWhatADisabledDeviceSentKeepsItsAppSKey.
+func TestAMistypedAppSKeyIsCorrectedWhileItsDeviceIsDisabled(t *testing.T) {
+	correct := func(removed bool) *depot {
+		d, mistyped, right := newDepot(t, levels.Newest, 0), lean(1, 1, 1), lean(1, 1, 2)
+		d.enabled(mistyped)
+		d.disabled(mistyped)
+		d.send(right)
+		if d.disabled(mistyped); removed {
+			d.remove(&api.RemoveMetersRequest{DevEuis: []uint64{1}})
+		}
+		d.confirmed(right)
+		return d
+	}
+	correct(true).expect("after a removal", []uint32{0, 1, 2})
+	knownbug.Expect(t, "mistyped-key-outlives-correction", func() error {
+		if d := correct(false); len(d.right) != 3 {
+			return fmt.Errorf("%v came right, and %v as garbage", d.right, d.garbled)
+		}
+		return nil
+	})
 }

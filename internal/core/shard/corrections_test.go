@@ -9,6 +9,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func listedAt(next uint32) meter {
@@ -138,4 +140,31 @@ func TestTheRightListMendsOneWithTooManyTypes(t *testing.T) {
 			t.Errorf("the last meter has %v, and a later one %v", last, r.describe(gas))
 		}
 	}
+}
+
+// Each story ends with the right counter, from which the meter then sends.
+func TestTheRightCounterMendsOneThatHasClosedCounters(t *testing.T) {
+	const right, wrong = 20_000, 2_000_000
+	after := func(story func(*rig, meter)) func() error {
+		return func() error {
+			r, m := newArchivingRig(t), listedAt(right)
+			story(r, m)
+			r.put(m)
+			r.bring(m, right, 1, 100)
+			if r.run(5 * time.Second); len(r.readings) != 1 {
+				return fmt.Errorf("its frame is not delivered, and %d is expected", r.describe(m).NextFcnt)
+			}
+			return nil
+		}
+	}
+	knownbug.Expect(t, "handover-closes-too-much", after(func(r *rig, _ meter) { r.put(newMeter(1, frame.Lean, wrong)) }))
+	knownbug.Expect(t, "tombstone-keeps-wrong-counter", after(func(r *rig, m meter) {
+		r.put(listedAt(wrong))
+		r.remove(m)
+		r.wait(counters.OpenFor)
+		if r.put(m); r.describe(m).NextFcnt != right {
+			t.Fatalf("the first return gave %v", r.describe(m))
+		}
+		r.remove(m)
+	}))
 }
