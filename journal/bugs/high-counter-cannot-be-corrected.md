@@ -12,6 +12,7 @@
 
 **Cost.** Such a meter's next 128 readings are taken as late ones. They count as lost until they come, and a rescued one is not acknowledged to the meter. An export that is over 128 counters old lowers a silent meter's counter too, and its losses are counted again at its next reading.
 
-**Limits.** Counters that `--handover` closed stay closed. So do those below an archived tombstone, which shows only if the meter is removed for over a week with the wrong counter, and after its correction is removed and added once more. Both were found by reading.
+**Limits.** Counters that `--handover` closed stay closed. So do those below an archived tombstone, which shows only if the meter is removed for over a week with the wrong counter, and after its correction is removed and added once more. `TestTheRightCounterMendsOneThatHasClosedCounters` expects both to fail, as `handover-closes-too-much` and `tombstone-keeps-wrong-counter`.
+Neither is fixed, since a shard does not record why a counter was closed, and to open the wrong one would deliver a reading twice.
 
 **Tests.** `TestTheRightCounterMendsOneThatWasTooHigh` and `TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel` in `internal/core/shard`, and `TestTheRightCounterReachesAReplacedSession` in `internal/core/registry`. `TestASetIsAMapOfItsCounters` now mixes corrections in.

@@ -11,6 +11,6 @@
 
 **Cost.** `meters set` takes one more round of commands if any meter has another session. If a meter really changes its header at a join, and no frame of the old session had come, that session's backlog is kept in place of being delivered. Setting the old header for a moment delivers it.
 
-**Limit.** If the firmware changed within a session that had readings, and the meter then joined, only an import with that session's keys corrects it.
+**Limit.** If the firmware changed within a session that had readings, and the meter then joined, only an import with that session's keys corrects it. `TestAHeaderThatChangedWithinAReplacedSessionIsCorrected` expects that to fail, as `set-spares-proved-header`, and shows the import.
 
 **Tests.** `TestACorrectedHeaderReachesTheFramesFromBeforeAJoin` and `TestAReplacedSessionKeepsAHeaderThatItsReadingsNeeded` in `internal/core/registry`.

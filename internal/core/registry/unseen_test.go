@@ -3,7 +3,10 @@ package registry
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -240,4 +244,44 @@ func TestADeviceIsDisabledBeforeTheUpgradeIsFinal(t *testing.T) {
 	d.disabled(paired(2, 2, 2))
 	d.send(lean(1, 1, 1))
 	d.expect("once it is disabled")
+}
+
+// A round that finds a missed join on a disabled device is held up before any one of its commands, while its meter is removed.
+func TestARoundKeepsNoKeysOfAMeterThatIsRemovedMeanwhile(t *testing.T) {
+	for variant := range 2 * 40 {
+		d, pauseAt := newDepot(t, levels.Newest, 0), int32(variant/2)
+		d.enabled(lean(1, 1, 1))
+		roundTicket, removalTicket := d.ticket(), d.ticket()
+		if variant%2 == 0 {
+			roundTicket, removalTicket = removalTicket, roundTicket
+		}
+		remove := func(shards control.Shards, ticket *control.Ticket, r *api.RemoveMetersRequest) error {
+			g := d.g
+			g.Shards = shards.Under(ticket, time.UnixMilli(d.now.Milliseconds()))
+			_, err := g.RemoveMeters(t.Context(), r)
+			return err
+		}
+		removal := func(ticket *control.Ticket) error {
+			return remove(d.g.Shards, ticket, &api.RemoveMetersRequest{DevEuis: []uint64{1}})
+		}
+		var commands atomic.Int32
+		removalErr, slow := errors.New("not tried"), d.g.Shards
+		slow.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+			if commands.Add(1) == pauseAt+1 {
+				if removalErr = removal(removalTicket); removalErr != nil {
+					removalErr = removal(d.ticket())
+				}
+			}
+			return d.execute(ctx, number, command)
+		}
+		_ = remove(slow, roundTicket, &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: true, Sessions: []*api.Meter{paired(2, 2, 2)}})
+		if removalErr != nil {
+			d.remove(&api.RemoveMetersRequest{DevEuis: []uint64{1}})
+		}
+		d.disabled(paired(2, 2, 2))
+		d.send(lean(1, 1, 1))
+		d.send(lean(2, 2, 2))
+		d.enabled(lean(3, 3, 3))
+		d.expect(fmt.Sprintf("in variant %d", variant))
+	}
 }
