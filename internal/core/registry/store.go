@@ -259,7 +259,7 @@ func mends(m *api.Meter, row *api.SessionInfo) bool {
 	case !hasAppKey(row, m), !m.KeepAppSKey && row.NoAppSKey != (*frame.Key)(m.AppSKey).IsWithheld():
 		return !m.KeysChangeTogether
 	}
-	lowers := row.LastDay == 0 && m.NextFcnt > 0 && row.NextFcnt-min(row.NextFcnt, m.NextFcnt) > record.WindowBits
+	lowers := row.LastDay == 0 && m.NextFcnt > 0 && !m.InUse && row.NextFcnt-min(row.NextFcnt, m.NextFcnt) > record.WindowBits
 	return row.Suspended || lowers || changeFrom(row, m) != nil
 }
 

@@ -32,9 +32,10 @@ func settingsIn(changes []*control.SettingsChange) (given []*api.Meter) {
 }
 
 // lowerCounter has a session's frames looked for where a put says. The counter 0 says nothing, since it is given for any join.
+// A network server's is only a lower bound, since that may see none of the meter's frames.
 func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 	was := c.sessions.At(r).Next()
-	if c.level.Has(levels.Corrections) && m.NextFcnt > 0 && !m.CounterUnknown && counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
+	if c.level.Has(levels.Corrections) && m.NextFcnt > 0 && !m.CounterUnknown && !m.InUse && counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
 		stats.AfterLowering(c.accounts, r, was, m.NextFcnt)
 		c.sessionChanged(r)
 	}

@@ -80,8 +80,8 @@ func TestARightCounterTakesBackOnlyTheLossesThatTheWrongOneMadeUp(t *testing.T) 
 }
 
 func TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel(t *testing.T) {
-	unknown := listedAt(5)
-	unknown.CounterUnknown = true
+	unknown, synced := listedAt(5), listedAt(5)
+	unknown.CounterUnknown, synced.InUse = true, true
 	for name, c := range map[string]struct {
 		level levels.Level
 		heard bool
@@ -91,6 +91,7 @@ func TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel(t *testing.T) {
 		"a correction":           {given: listedAt(5), want: 5},
 		"a join's counter":       {given: listedAt(0), want: 9000},
 		"a lower bound":          {given: unknown, want: 9000},
+		"a network server's":     {given: synced, want: 9000},
 		"yesterday's export":     {given: listedAt(8904), want: 9000},
 		"one that is borne out":  {given: listedAt(5), heard: true, want: 9000},
 		"an upgrade that is due": {given: listedAt(5), level: levels.Fifth, want: 9000},
