@@ -1,6 +1,7 @@
 package commands_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -19,7 +20,17 @@ import (
 // skip returns the span that billing has been moved past.
 func (s *site) skip(span string) *api.Span {
 	s.Helper()
-	return must(tail.ParseSpan(regexp.MustCompile(`is past (\S+)\. `).FindStringSubmatch(s.run("consumers skip billing "+span, "is past"))[1]))
+	var out []byte
+	var err error
+	await.Until(s, "the shard to answer in the 2 s that the command gives it", func() bool {
+		out, err = s.command("consumers skip billing " + span).CombinedOutput()
+		return !bytes.Contains(out, []byte("does not answer for what follows"))
+	})
+	past := regexp.MustCompile(`is past (\S+)\. `).FindSubmatch(out)
+	if err != nil || past == nil {
+		s.Fatalf("the skip of %s: %v\n%s", span, err, out)
+	}
+	return must(tail.ParseSpan(string(past[1])))
 }
 
 func TestSkipPassesOnlyLostReadings(t *testing.T) {
