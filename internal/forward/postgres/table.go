@@ -78,7 +78,7 @@ func New(url, table string) (*Table, error) {
 	if holdsPassword.MatchString(url) {
 		return nil, errors.New("other users can read a command line: put the password in PGPASSWORD or ~/.pgpass, not in the URL")
 	}
-	config, err := pgx.ParseConfig(url)
+	config, err := parseConfig(url)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ type connection struct {
 
 // toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.
 func (t *Table) toPrimary() *pgx.ConnConfig {
-	config, err := pgx.ParseConfig(t.config.ConnString()) // again, since a password file or a certificate may have been renewed
+	config, err := parseConfig(t.config.ConnString()) // again, since a password file or a certificate may have been renewed
 	if err != nil {
 		config = t.config.Copy()
 	}

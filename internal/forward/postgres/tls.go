@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// parseConfig gives sslmode the meaning that it has for libpq. pgx alone knows no revocations, and no name but a subjectAltName.
+func parseConfig(url string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	lists := takeRevocations(config.RuntimeParams)
+	verifyAsLibpq(config.TLSConfig, lists)
+	for _, other := range config.Fallbacks {
+		verifyAsLibpq(other.TLSConfig, lists)
+	}
+	return config, nil
+}
+
+// verifyAsLibpq replaces the check of the server's certificate, in the modes that have one.
+func verifyAsLibpq(config *tls.Config, lists revocations) {
+	if config == nil || config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
+		return
+	}
+	checksName := !config.InsecureSkipVerify
+	config.InsecureSkipVerify, config.VerifyPeerCertificate = true, nil
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
+		for _, cert := range state.PeerCertificates[1:] {
+			options.Intermediates.AddCert(cert)
+		}
+		chains, err := state.PeerCertificates[0].Verify(options)
+		if err == nil && checksName {
+			err = checkName(chains[0], config.ServerName)
+		}
+		return cmp.Or(err, lists.check(chains))
+	}
+}
+
+// checkName takes the Common Name if no subjectAltName is of the host's kind, unless an
+// authority is limited to certain names: Verify does not hold a Common Name to those limits.
+func checkName(chain []*x509.Certificate, host string) error {
+	server := chain[0]
+	err := server.VerifyHostname(host)
+	if err == nil || slices.ContainsFunc(chain, limitsNames) {
+		return err
+	}
+	named := x509.Certificate{}
+	if net.ParseIP(host) == nil && len(server.DNSNames) == 0 {
+		named.DNSNames = []string{server.Subject.CommonName}
+	} else if len(server.IPAddresses) == 0 {
+		named.IPAddresses = []net.IP{net.ParseIP(server.Subject.CommonName)}
+	}
+	if named.VerifyHostname(host) == nil {
+		return nil
+	}
+	return err
+}
+
+func limitsNames(c *x509.Certificate) bool {
+	return len(c.PermittedDNSDomains)+len(c.ExcludedDNSDomains)+len(c.PermittedIPRanges)+len(c.ExcludedIPRanges) > 0
+}
