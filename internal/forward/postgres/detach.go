@@ -22,7 +22,7 @@ FROM pg_inherits WHERE inhparent = to_regclass($1) AND to_jsonb(pg_inherits) ->>
 func (c *connection) finishDetach(ctx context.Context) (bool, error) {
 	var partition string
 	var running bool
-	if err := c.conn.QueryRow(ctx, detachingQuery, c.readings.Sanitize()).Scan(&partition, &running); errors.Is(err, pgx.ErrNoRows) {
+	if err := c.conn.QueryRow(ctx, detachingQuery, c.parent.name).Scan(&partition, &running); errors.Is(err, pgx.ErrNoRows) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -30,8 +30,8 @@ func (c *connection) finishDetach(ctx context.Context) (bool, error) {
 		return false, fmt.Errorf("the partition %s is being detached, and readings wait until that has ended", partition)
 	}
 	finish := " DETACH PARTITION " + partition + " FINALIZE"
-	if _, err := c.conn.Exec(ctx, shortLockWait+"ALTER TABLE "+c.readings.Sanitize()+finish); err != nil {
-		return false, fmt.Errorf("a partition was left half detached, and the forwarder cannot finish that: %w. The table's owner can run: ALTER TABLE %s%s; readings wait until then", err, c.Table, finish)
+	if _, err := c.conn.Exec(ctx, shortLockWait+"ALTER TABLE "+c.parent.name+finish); err != nil {
+		return false, fmt.Errorf("a partition was left half detached, and the forwarder cannot finish that: %w. The table's owner can run: ALTER TABLE %s%s; readings wait until then", err, c.parent.advice, finish)
 	}
 	c.log.Warn("finished an interrupted DETACH CONCURRENTLY, which held up readings", "partition", partition)
 	return true, nil

@@ -65,14 +65,14 @@ func (c *connection) addPartitions(ctx context.Context, options pgx.TxOptions, t
 	return pgx.BeginTxFunc(ctx, c.conn, options, func(tx pgx.Tx) error {
 		var byTime bool
 		err := tx.QueryRow(ctx, `SELECT pg_get_partkeydef(to_regclass($1)) IS NOT DISTINCT FROM 'RANGE ("time")'
-			FROM set_config('datestyle', 'ISO', true)`, c.readings.Sanitize()).Scan(&byTime) // in which a time names its offset
+			FROM set_config('datestyle', 'ISO', true)`, c.parent.name).Scan(&byTime) // in which a time names its offset
 		if err != nil || !byTime {
 			return err
 		}
 		if err := c.lockSchema(ctx, tx); err != nil {
 			return err
 		}
-		rows, _ := tx.Query(ctx, spansQuery, c.readings.Sanitize()) // CollectRows has the error
+		rows, _ := tx.Query(ctx, spansQuery, c.parent.name) // CollectRows has the error
 		partitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[span])
 		if err != nil {
 			return err
@@ -100,15 +100,15 @@ func (c *connection) addPartition(ctx context.Context, tx pgx.Tx, gap span) erro
 	}
 	bounds := fmt.Sprintf("FOR VALUES FROM ('%s') TO ('%s')", gap.Start.Format(time.RFC3339Nano), gap.End.Format(time.RFC3339Nano))
 	var tablespace, owner string
-	if err := tx.QueryRow(ctx, placeQuery, c.readings.Sanitize()).Scan(&tablespace, &owner); err != nil {
+	if err := tx.QueryRow(ctx, placeQuery, c.parent.name).Scan(&tablespace, &owner); err != nil {
 		return err
 	}
 	// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table. It adds the indexes.
 	_, err = tx.Exec(ctx, fmt.Sprintf(`CREATE TABLE %[1]s (LIKE %[2]s INCLUDING ALL EXCLUDING INDEXES EXCLUDING IDENTITY) %[4]s;
-		ALTER TABLE %[1]s OWNER TO %[5]s; ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s`, name.Sanitize(), c.readings.Sanitize(), bounds, tablespace, owner))
+		ALTER TABLE %[1]s OWNER TO %[5]s; ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s`, name.Sanitize(), c.parent.name, bounds, tablespace, owner))
 	if err != nil {
 		return fmt.Errorf("a partition is missing, and the forwarder cannot make it: %w. The table's owner can run: CREATE TABLE %s PARTITION OF %s %s; readings wait until then",
-			err, strings.Join(name, "."), c.Table, bounds)
+			err, strings.Join(name, "."), c.parent.advice, bounds)
 	}
 	return nil
 }
@@ -123,12 +123,10 @@ func (c *connection) freeName(ctx context.Context, tx pgx.Tx, start time.Time) (
 	}
 }
 
-func (t *Table) partitionName(start time.Time, n int) pgx.Identifier {
-	name, last := slices.Clone(t.readings), len(t.readings)-1
-	table, suffix := name[last], start.Format("_060102")
+func (c *connection) partitionName(start time.Time, n int) pgx.Identifier {
+	table, suffix := c.readings[len(c.readings)-1], start.Format("_060102")
 	if n > 1 {
 		suffix += fmt.Sprint("_", n)
 	}
-	name[last] = table[:min(len(table), maxNameBytes-len(suffix))] + suffix
-	return name
+	return append(slices.Clone(c.parent.schema), table[:min(len(table), maxNameBytes-len(suffix))]+suffix)
 }

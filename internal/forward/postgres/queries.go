@@ -30,13 +30,13 @@ AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = to_regclass($1) AND age(pg
 // changed them, it waits for the queries that are under way to get their snapshots.
 func (c *connection) awaitEarlierQueries(ctx context.Context, tx pgx.Tx) error {
 	var partitions string
-	if err := tx.QueryRow(ctx, partitionsQuery, c.readings.Sanitize()).Scan(&partitions); err != nil || partitions == c.partitions {
+	if err := tx.QueryRow(ctx, partitionsQuery, c.parent.name).Scan(&partitions); err != nil || partitions == c.partitions {
 		return err
 	}
 	var readers []string
 	var blocked []int32
 	for since := time.Now(); time.Since(since) < longestPlanning; time.Sleep(askEvery) {
-		if err := tx.QueryRow(ctx, readersQuery, c.readings.Sanitize(), readers).Scan(&readers, &blocked); err != nil {
+		if err := tx.QueryRow(ctx, readersQuery, c.parent.name, readers).Scan(&readers, &blocked); err != nil {
 			return fmt.Errorf("readings wait for the queries of the pids %v, which are blocked by locks and may not know of a new partition: %w", blocked, err)
 		} else if len(readers) == 0 {
 			break

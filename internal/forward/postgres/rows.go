@@ -10,19 +10,11 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// traitsQuery says whether COPY can write to a table, and names any part of it that a crash would empty. Its owner may change either at any time.
-const traitsQuery = `WITH RECURSIVE parts (part) AS (SELECT to_regclass($1)::oid UNION SELECT inhrelid FROM pg_inherits JOIN parts ON inhparent = part)
-SELECT NOT row_security_active($1::text) AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = to_regclass($1)),
-(SELECT min(part::regclass::text) FROM parts WHERE (SELECT relpersistence = 'u' AND relkind = 'r' FROM pg_class WHERE oid = part))`
-
 // addRows fails unless the table will keep every row, since the cluster may delete the readings after the commit.
 func (c *connection) addRows(ctx context.Context, tx pgx.Tx, rows []row, stamp time.Time) error {
-	var takesCopy bool
-	var unlogged *string
-	if err := tx.QueryRow(ctx, traitsQuery, c.readings.Sanitize()).Scan(&takesCopy, &unlogged); err != nil {
+	takesCopy, err := c.checkTraits(ctx, tx)
+	if err != nil {
 		return err
-	} else if unlogged != nil {
-		return fmt.Errorf("a crash would empty %s, which is unlogged. The table's owner can run: ALTER TABLE %[1]s SET LOGGED; readings wait until then", *unlogged)
 	}
 	for i := range rows {
 		rows[i].stamp = stamp

@@ -98,6 +98,7 @@ type connection struct {
 	cluster   string
 	log       *slog.Logger
 	filled    []column
+	parent    parent    // as of the last rows
 	migrateAt time.Time // zero if the table lacks no column
 	reopened  bool
 	takesOver bool           // from a forwarder that may have frozen with the cursors locked
@@ -151,7 +152,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
+	c := &connection{Table: t, conn: conn, parent: t.ownParent(), cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
 	c.takesOver = from.TakesOver()
 	cursors, err := c.prepare(ctx, from, initial)
 	c.takesOver = false
