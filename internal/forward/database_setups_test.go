@@ -38,3 +38,13 @@ func TestPartitionsAreMadeBehindAView(t *testing.T) {
 	check(commit(batchAt(0)))
 	db.awaitCount(t, 1, `private."All" WHERE tableoid::regclass::text LIKE 'private.reweave_readings_%'`)
 }
+
+func TestPartitionsAreMadeUnderLegacyStrings(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t, "-c", "standard_conforming_strings=off")
+	commit := connectTable(t, db.url)
+	db.exec("CREATE TABLE past PARTITION OF reweave_readings FOR VALUES FROM ('2020-01-01') TO ('2020-01-02')")
+	if err := commit(batchAt(0)); err != nil || db.stored() != 1 {
+		t.Errorf("the cursor is at %d: %v", db.stored(), err)
+	}
+}

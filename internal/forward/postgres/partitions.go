@@ -28,8 +28,9 @@ type span struct{ Start, End time.Time }
 
 // spansQuery reads the bounds of a table's partitions. The catalog gives them only as SQL. A bound
 // that is no time is MINVALUE, MAXVALUE or infinite. A default partition has none, and takes all.
+// No SQL here may hold a backslash, whose meaning depends on standard_conforming_strings.
 const spansQuery = `
-SELECT coalesce(substring(bound FROM 'FROM \(''(\d[^'']*)''')::timestamptz, '0001-01-01'), coalesce(substring(bound FROM 'TO \(''(\d[^'']*)''')::timestamptz, '9999-01-01')
+SELECT coalesce(substring(bound FROM 'FROM [(]''([0-9][^'']*)''')::timestamptz, '0001-01-01'), coalesce(substring(bound FROM 'TO [(]''([0-9][^'']*)''')::timestamptz, '9999-01-01')
 FROM pg_inherits JOIN pg_class ON oid = inhrelid, pg_get_expr(relpartbound, oid) AS bound WHERE inhparent = to_regclass($1)`
 
 // gapAt returns the part of a time's UTC day that lies between partitions, or false if one covers the time.
