@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 const behindViews = `CREATE SCHEMA private; ALTER TABLE reweave_readings SET SCHEMA private; ALTER TABLE private.reweave_readings RENAME TO "All";
@@ -47,4 +51,28 @@ func TestPartitionsAreMadeUnderLegacyStrings(t *testing.T) {
 	if err := commit(batchAt(0)); err != nil || db.stored() != 1 {
 		t.Errorf("the cursor is at %d: %v", db.stored(), err)
 	}
+}
+
+func TestReadingsWaitForTheEndOfADumpsRestore(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	bill := trigger("AFTER INSERT", "reweave_readings", "INSERT INTO billing VALUES (NEW.feed_offset); RETURN NULL;")
+	db.exec("CREATE TABLE billing (place bigint); %s", bill)
+	check(commit(batchAt(0)))
+
+	db.exec(`DROP FUNCTION owners CASCADE; ALTER TABLE reweave_readings_cursors RENAME TO dumped;
+		CREATE TABLE reweave_readings_cursors (LIKE dumped INCLUDING ALL); INSERT INTO reweave_readings_cursors TABLE dumped`)
+	expectRefusal(t, commit(batchAt(1)), "lacks its trigger owners")
+	restore := must(pgx.Connect(t.Context(), db.url+"?application_name=pg_restore"))
+	expectRefusal(t, connectTable(t, db.url)(batchAt(1)), "pg_restore is at work") // as a standby, which never saw the trigger
+	db.exec("%s", bill)
+	check(restore.Close(t.Context()))
+	await.Until(t, "the next reading to be stored", func() bool { return commit(batchAt(1)) == nil })
+	db.awaitCount(t, 2, "billing")
+
+	// Neither a dropped trigger nor the restore of other tables holds up a forwarder that knows its own.
+	db.exec("DROP FUNCTION owners CASCADE")
+	defer must(pgx.Connect(t.Context(), db.url+"?application_name=pg_restore")).Close(t.Context())
+	check(commit(batchAt(2)))
 }

@@ -65,6 +65,7 @@ type Table struct {
 	// connection waited anew, with the cursors locked, forwarders would keep timing each other out.
 	partitions  string
 	lookedAhead time.Time
+	setup       setup // as of the last transaction that found the tables whole
 }
 
 // PostgreSQL cuts names at 63 bytes, and the cursor table's is 8 longer.
@@ -308,7 +309,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 			if err != nil {
 				return err
 			}
-			return checkNotRewound(read, stored)
+			return cmp.Or(checkNotRewound(read, stored), c.checkRestored(ctx, tx))
 		})
 	}
 	if err := c.spellTypes(ctx, batches); err != nil {
@@ -367,6 +368,9 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 			return err
 		}
 		if err := checkNotRewound(read, stored); err != nil {
+			return err
+		}
+		if err := c.checkRestored(ctx, tx); err != nil {
 			return err
 		}
 		if err := c.checkCanName(batches); err != nil {
