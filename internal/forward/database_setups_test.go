@@ -4,11 +4,15 @@ package forward_test
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
+	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/lab/await"
 )
 
@@ -75,4 +79,30 @@ func TestReadingsWaitForTheEndOfADumpsRestore(t *testing.T) {
 	db.exec("DROP FUNCTION owners CASCADE")
 	defer must(pgx.Connect(t.Context(), db.url+"?application_name=pg_restore")).Close(t.Context())
 	check(commit(batchAt(2)))
+}
+
+func TestADatabaseIsWithinReachOnlyIfItTakesWrites(t *testing.T) {
+	t.Parallel()
+	pooler := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer pooler.Close()
+	go func() { // it answers the login, and has lost its database
+		conn := must(pooler.Accept())
+		defer conn.Close()
+		backend := pgproto3.NewBackend(conn, conn)
+		must(backend.ReceiveStartupMessage())
+		backend.Send(&pgproto3.AuthenticationOk{})
+		backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+		check(backend.Flush())
+		_, _ = io.Copy(io.Discard, conn) // until the forwarder gives up
+	}()
+	db := startPostgres(t)
+	for url, want := range map[string]bool{
+		db.url: true,
+		db.url + "?default_transaction_read_only=on":                              false,
+		fmt.Sprintf("postgres://test@%s/postgres?sslmode=disable", pooler.Addr()): false,
+	} {
+		if err := must(postgres.New(url, "readings")).Reach(t.Context()); (err == nil) != want {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
 }

@@ -136,10 +136,13 @@ func (t *Table) toPrimary() *pgx.ConnConfig {
 	return config
 }
 
-// Reach sees whether the database takes a login.
+// Reach sees whether the database takes writes. A login would not show that, since a pooler answers it by itself.
 func (t *Table) Reach(ctx context.Context) error {
 	config := t.toPrimary()
 	config.ConnectTimeout = forward.ReachWithin // for each address
+	if config.ValidateConnect == nil {          // each of them runs a statement
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err == nil {
 		conn.Close(ctx)
