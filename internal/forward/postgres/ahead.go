@@ -26,8 +26,8 @@ func (c *connection) lookAhead(ctx context.Context) {
 		return
 	}
 	var own bool
-	err := c.conn.QueryRow(ctx, "SELECT count(*) > 0 FROM pg_inherits WHERE inhparent = to_regclass($1) AND inhrelid = to_regclass($2)",
-		c.parent.name, c.partitionName(now, 1).Sanitize()).Scan(&own)
+	err := c.conn.QueryRow(ctx, "SELECT count(*) > 0 FROM pg_inherits WHERE inhparent = $1::oid AND inhrelid = to_regclass($2)",
+		c.parent.oid, c.partitionName(now, 1).Sanitize()).Scan(&own)
 	if err == nil && own {
 		_ = c.addPartitions(ctx, beginAhead, []time.Time{midnight}) // the next look tries again, and the first reading that needs it tells of a failure
 	}

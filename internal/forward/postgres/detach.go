@@ -16,13 +16,13 @@ import (
 const detachingQuery = `
 SELECT inhrelid::regclass::text, EXISTS (SELECT FROM pg_locks waiter JOIN pg_locks holder ON holder.virtualtransaction = waiter.virtualxid
 	WHERE NOT waiter.granted AND holder.relation = inhparent)
-FROM pg_inherits WHERE inhparent = to_regclass($1) AND to_jsonb(pg_inherits) ->> 'inhdetachpending' = 'true'`
+FROM pg_inherits WHERE inhparent = $1::oid AND to_jsonb(pg_inherits) ->> 'inhdetachpending' = 'true'`
 
 // finishDetach reports whether it has finished one that was interrupted.
 func (c *connection) finishDetach(ctx context.Context) (bool, error) {
 	var partition string
 	var running bool
-	if err := c.conn.QueryRow(ctx, detachingQuery, c.parent.name).Scan(&partition, &running); errors.Is(err, pgx.ErrNoRows) {
+	if err := c.conn.QueryRow(ctx, detachingQuery, c.parent.oid).Scan(&partition, &running); errors.Is(err, pgx.ErrNoRows) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -31,7 +31,7 @@ func (c *connection) finishDetach(ctx context.Context) (bool, error) {
 	}
 	finish := " DETACH PARTITION " + partition + " FINALIZE"
 	if _, err := c.conn.Exec(ctx, shortLockWait+"ALTER TABLE "+c.parent.name+finish); err != nil {
-		return false, fmt.Errorf("a partition was left half detached, and the forwarder cannot finish that: %w. The table's owner can run: ALTER TABLE %s%s; readings wait until then", err, c.parent.advice, finish)
+		return false, fmt.Errorf("a partition was left half detached, and the forwarder cannot finish that: %w. The table's owner can run: ALTER TABLE %s%s; readings wait until then", err, c.parent.name, finish)
 	}
 	c.log.Warn("finished an interrupted DETACH CONCURRENTLY, which held up readings", "partition", partition)
 	return true, nil

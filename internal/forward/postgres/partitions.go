@@ -31,7 +31,7 @@ type span struct{ Start, End time.Time }
 // No SQL here may hold a backslash, whose meaning depends on standard_conforming_strings.
 const spansQuery = `
 SELECT coalesce(substring(bound FROM 'FROM [(]''([0-9][^'']*)''')::timestamptz, '0001-01-01'), coalesce(substring(bound FROM 'TO [(]''([0-9][^'']*)''')::timestamptz, '9999-01-01')
-FROM pg_inherits JOIN pg_class ON oid = inhrelid, pg_get_expr(relpartbound, oid) AS bound WHERE inhparent = to_regclass($1)`
+FROM pg_inherits JOIN pg_class ON oid = inhrelid, pg_get_expr(relpartbound, oid) AS bound WHERE inhparent = $1::oid`
 
 // gapAt returns the part of a time's UTC day that lies between partitions, or false if one covers the time.
 func gapAt(at time.Time, partitions []span) (span, bool) {
@@ -65,15 +65,15 @@ func timesOf(batches []*api.ReadingBatch) (times []time.Time) {
 func (c *connection) addPartitions(ctx context.Context, options pgx.TxOptions, times []time.Time) error {
 	return pgx.BeginTxFunc(ctx, c.conn, options, func(tx pgx.Tx) error {
 		var byTime bool
-		err := tx.QueryRow(ctx, `SELECT pg_get_partkeydef(to_regclass($1)) IS NOT DISTINCT FROM 'RANGE ("time")'
-			FROM set_config('datestyle', 'ISO', true)`, c.parent.name).Scan(&byTime) // in which a time names its offset
+		err := tx.QueryRow(ctx, `SELECT pg_get_partkeydef($1::oid) IS NOT DISTINCT FROM 'RANGE ("time")'
+			FROM set_config('datestyle', 'ISO', true)`, c.parent.oid).Scan(&byTime) // in which a time names its offset
 		if err != nil || !byTime {
 			return err
 		}
 		if err := c.lockSchema(ctx, tx); err != nil {
 			return err
 		}
-		rows, _ := tx.Query(ctx, spansQuery, c.parent.name) // CollectRows has the error
+		rows, _ := tx.Query(ctx, spansQuery, c.parent.oid) // CollectRows has the error
 		partitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[span])
 		if err != nil {
 			return err
@@ -92,24 +92,23 @@ func (c *connection) addPartitions(ctx context.Context, options pgx.TxOptions, t
 
 // placeQuery gives a new partition the table's tablespace, and its owner, who could not drop it otherwise. Each takes a right that may be lacking.
 const placeQuery = `SELECT coalesce((SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace AND has_tablespace_privilege(oid, 'CREATE')), ''),
-CASE WHEN has_schema_privilege(relowner, relnamespace, 'CREATE') THEN relowner::regrole::text ELSE 'CURRENT_USER' END FROM pg_class WHERE oid = to_regclass($1)`
+CASE WHEN has_schema_privilege(relowner, relnamespace, 'CREATE') THEN relowner::regrole::text ELSE 'CURRENT_USER' END FROM pg_class WHERE oid = $1::oid`
 
 func (c *connection) addPartition(ctx context.Context, tx pgx.Tx, gap span) error {
-	name, err := c.freeName(ctx, tx, gap.Start)
-	if err != nil {
-		return err
-	}
 	bounds := fmt.Sprintf("FOR VALUES FROM ('%s') TO ('%s')", gap.Start.Format(time.RFC3339Nano), gap.End.Format(time.RFC3339Nano))
 	var tablespace, owner string
-	if err := tx.QueryRow(ctx, placeQuery, c.parent.name).Scan(&tablespace, &owner); err != nil {
+	if err := tx.QueryRow(ctx, placeQuery, c.parent.oid).Scan(&tablespace, &owner); err != nil {
 		return err
 	}
-	// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table. It adds the indexes.
-	_, err = tx.Exec(ctx, fmt.Sprintf(`CREATE TABLE %[1]s (LIKE %[2]s INCLUDING ALL EXCLUDING INDEXES EXCLUDING IDENTITY) %[4]s;
+	name, err := c.freeName(ctx, tx, gap.Start)
+	if err == nil {
+		// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table. It adds the indexes.
+		_, err = tx.Exec(ctx, fmt.Sprintf(`CREATE TABLE %[1]s (LIKE %[2]s INCLUDING ALL EXCLUDING INDEXES EXCLUDING IDENTITY) %[4]s;
 		ALTER TABLE %[1]s OWNER TO %[5]s; ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s`, name.Sanitize(), c.parent.name, bounds, tablespace, owner))
+	}
 	if err != nil {
 		return fmt.Errorf("a partition is missing, and the forwarder cannot make it: %w. The table's owner can run: CREATE TABLE %s PARTITION OF %s %s; readings wait until then",
-			err, strings.Join(name, "."), c.parent.advice, bounds)
+			err, strings.Join(name, "."), c.parent.name, bounds)
 	}
 	return nil
 }

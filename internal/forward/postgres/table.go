@@ -156,7 +156,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn, parent: t.ownParent(), cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
+	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
 	c.takesOver = from.TakesOver()
 	cursors, err := c.prepare(ctx, from, initial)
 	c.takesOver = false
