@@ -97,6 +97,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [five-replicas](five-replicas.md) | Sizes, zones, and what had assumed three voters. |
 | [three-sites](three-sites.md) | What failed across sites, and why there is no synchronous archive. |
 | [keepers](keepers.md) | Every replica still applies, since a survivor must be able to lead every shard. |
+| [who-may-vote](who-may-vote.md) | Why no stale disk or process elects a leader after a growth or a thaw, and where no rule can help. |
 
 ## Storage and formats
 
@@ -195,6 +196,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [a-days-spool](a-days-spool.md) | A spool that holds a day. |
 | [shared-agent](shared-agent.md) | One agent serves many gateways. |
 | [pacing-backlogs](pacing-backlogs.md) | The cluster gives stations turns. |
+| [a-pace-for-the-network-server](a-pace-for-the-network-server.md) | A network server gets frames at a fixed pace, and a spool at what is spare. |
 
 ## Operators
 
@@ -233,6 +235,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [fault-tests-time](fault-tests-time.md) | Each fault test has a process of its own, and starts when there are cores for what it costs. |
 | [final-review](final-review.md) | What a fresh reading of the first server found. |
 | [chance-failures](chance-failures.md) | Two fault tests did not provide the conditions that they stated. |
+| [narrower-excuses](narrower-excuses.md) | What the simulation no longer forgives, and what it still does. |
 
 ## Records of runs
 
@@ -274,6 +277,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [answers-on-three-seeds](runs/answers-on-three-seeds.md) | The transmissions that are saved, and `report` against the truth. |
 | [answers-and-outages-at-27-million](runs/answers-and-outages-at-27-million.md) | Answers, backlogs and the disk on a quiet machine, and why one forwarder was too few. |
 | [figures-of-release-0.6](runs/figures-of-release-0.6.md) | Every run behind the manual's figures. |
+| [testers](runs/testers) | What three testers found in release 0.6, what held, and their leads. |
+| `runs/check-of-*-0.7.md` | Other testers' checks of the fixes in release 0.7, and of the tests that changed. |
 
 ## Bugs
 

@@ -9,8 +9,9 @@ def test(rig):
     rig.init("--shards", "6", program=rig.old())
     for n in list(rig.nodes):
         stop(rig.nodes[n])
+    for n in list(rig.nodes):
         rig.serve(n)
-        rig.settle()
+    rig.settle()
     rig.stations(2)
     rig.add_meters(60)
     forwarder = rig.table(pg, "readings")
