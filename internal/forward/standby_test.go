@@ -196,6 +196,22 @@ func TestAForwarderThatLosesItsWayToTheNetworkServerGivesBackWhatItHolds(t *test
 	}
 }
 
+// The whole backlog is in the forwarder's hands before the server has answered for any of it, and no later reading shows the stall.
+func TestAStandbyRelievesAForwarderThatLosesItsWayInAPacedBacklog(t *testing.T) {
+	t.Parallel()
+	c, near, far := startCluster(t), semtechtest.NewNetworkServer(t), sinks["network-server"](t) // as if they were two ways to one server
+	first := c.forward("network-server", near.Address(), "--settle-late", "--gateway-rate", "2")
+	c.awaitCrew(1, first, c.standBy(far.args...))
+	const sent = 1000
+	c.register(sent)
+	c.sendRound(sent, 1)
+	c.readings(sent)
+	before := framesAt(near)
+	await.Until(t, "some of the backlog", func() bool { return framesAt(near) > before+12 })
+	near.SetDeaf(true)
+	awaitFenced(t, first)
+}
+
 func TestEachShareKeepsItsForwarderThroughTheClustersTroubles(t *testing.T) {
 	t.Parallel()
 	c, to := startCluster(t), sinks["mqtt"](t)

@@ -235,13 +235,23 @@ func (s *Subscriber) drain(ctx, work context.Context, book *tracker) {
 	if s.Hurry != nil && ctx.Err() == nil { // a stop would leave in doubt what is set aside
 		s.Hurry()
 	}
-	for began := time.Now(); work.Err() == nil && book.underWay(); book.confirmDelivered() {
+	for began := time.Now(); work.Err() == nil && s.awaitsAnswers(book); book.confirmDelivered() {
 		if time.Sleep(pollEvery); s.Behind != nil && time.Since(began) >= unreadFor {
 			for shard := range book.shards {
 				s.Behind(shard, unknownBacklog)
 			}
 		}
 	}
+}
+
+// awaitsAnswers reports whether readings are under way, and offers them anew. A target that keeps to a pace
+// answers for minutes after it was given the last, and a stall must show in that time too.
+func (s *Subscriber) awaitsAnswers(book *tracker) bool {
+	underWay := book.underWay()
+	if underWay {
+		s.Counts.offer()
+	}
+	return underWay
 }
 
 // relay gives the target what arrives. After an error, readings may be left in the book that it was never given.
@@ -269,6 +279,7 @@ func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-
 			}
 		case now := <-ticker.C:
 			book.confirmDelivered()
+			s.awaitsAnswers(book)
 			if book.isBlocked(now) {
 				return nil
 			}
