@@ -198,6 +198,7 @@ func (f *storeFlags) runStore(ctx context.Context, target string, store forward.
 	if err != nil {
 		return err
 	}
+	job.HoldsNothing = true
 	job.Run = func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, store, lost) }
 	return f.run(ctx, target, func(ctx context.Context, from forward.Source) error {
 		return forward.TakeTurns(ctx, from, func() (forward.Job, error) { return job, nil })

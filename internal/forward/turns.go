@@ -32,6 +32,8 @@ type Job struct {
 	Knock     func(context.Context) error
 	// OneAtATime says that two which run at once cut each other off. The earlier then stands by, even if it was not started as a standby.
 	OneAtATime bool
+	// HoldsNothing says that Run has no readings to give back, as with a store. A standby then need not wait for its end.
+	HoldsNothing bool
 	// Close, if set, follows all of those.
 	Close func()
 }
@@ -162,6 +164,9 @@ func (t *turn) awaitReplacement(ctx context.Context) error {
 		} else if c.replaced() {
 			return client.ErrFenced
 		} else if c.relieved() {
+			if t.job.HoldsNothing {
+				t.Post.vacate()
+			}
 			return errRelieved
 		} else if present.Nodes > 0 {
 			t.Post.tenure.renew(askedAt)

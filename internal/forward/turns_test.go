@@ -32,7 +32,9 @@ var failures = map[string]failure{
 type crew struct {
 	t       *testing.T
 	failure failure
-	running sync.WaitGroup
+	// storeCloses makes the jobs stores, which take so long to end.
+	storeCloses time.Duration
+	running     sync.WaitGroup
 
 	mu      sync.Mutex
 	said    map[uint64]*api.Forwarder
@@ -104,6 +106,7 @@ func (c *crew) join() *hand {
 		Knock:     func(ctx context.Context) error { return c.reach(ctx, h) },
 		SoleLogin: func() (sole bool) { c.do(func() { sole = h.soleLogin }); return sole },
 	}
+	job.HoldsNothing = c.storeCloses > 0
 	c.running.Go(func() { c.attend(ctx, h) })
 	c.running.Go(func() { _ = m.takeTurns(ctx, func() (Job, error) { return job, nil }) })
 	time.Sleep(5*time.Second + 70*time.Millisecond)
@@ -153,6 +156,7 @@ func (c *crew) forward(ctx context.Context, h *hand, from Source) error {
 		}
 	}
 	c.do(func() { c.ends = append(c.ends, context.Cause(ctx)) })
+	pass(c.t.Context(), c.storeCloses)
 	return nil
 }
 
@@ -229,6 +233,18 @@ func TestAStandbyRelievesAForwarderThatHearsTooFewNodes(t *testing.T) {
 		active, _ := c.join(), c.join()
 		c.do(func() { active.minority = true })
 		c.requireRelief(3 * time.Second)
+	})
+}
+
+func TestAStandbyDoesNotWaitForAStoreToClose(t *testing.T) {
+	withCrew(t, failures["a lost packet"], func(c *crew) {
+		c.storeCloses = stopGrace
+		active, _ := c.join(), c.join()
+		c.setDown(true, active)
+		c.requireRelief(10 * time.Second)
+		if said := active.post.get(); !said.Standby || !said.Waiting {
+			t.Errorf("the relieved forwarder says %v", said)
+		}
 	})
 }
 
