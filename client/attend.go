@@ -52,9 +52,11 @@ type Present struct {
 }
 
 // Attend tells every node what self returns, again and again until ctx ends.
+// It has connections of its own. On a thin link the nodes' answers would otherwise lie behind a backlog of readings, and the forwarder would seem cut off.
 func (c *Client) Attend(ctx context.Context, self func() *api.Forwarder) *Attendance {
-	a := &Attendance{client: c, self: self, nodes: map[string]*conversation{}}
+	a := &Attendance{client: newWithin(c.ctx, c.credential, c.options), self: self, nodes: map[string]*conversation{}}
 	go func() {
+		defer a.client.Close()
 		for more := true; more; more = sleep(ctx, nodesEvery) {
 			a.followNodes(ctx)
 		}
@@ -112,7 +114,7 @@ func (a *Attendance) keepTalking(ctx context.Context, server string, node *conve
 	}
 }
 
-// talk does not wait for an answer before it speaks again, since on a thin link that may lie behind a backlog of readings.
+// talk does not wait for an answer before it speaks again, so that a long round trip does not make the forwarder seem silent.
 func (a *Attendance) talk(ctx context.Context, ch *channel, node *conversation) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -87,10 +87,15 @@ func New(credential *Credential, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
+	return newWithin(context.Background(), credential, options), nil
+}
+
+// newWithin returns a client that ends with ctx.
+func newWithin(ctx context.Context, credential *Credential, options Options) *Client {
 	c := &Client{credential: credential, options: options, channels: map[string]*channel{}, suspects: map[string]bool{}, firstTurn: rand.N(1 << 20)}
 	c.turns, c.ticketing = map[string]int{}, make(chan struct{}, 1)
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c, nil
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	return c
 }
 
 // Close ends all calls and connections.
