@@ -119,10 +119,13 @@ func TestATableAndATopicGoOnPastLostReadings(t *testing.T) {
 	kill()
 
 	named := must(tail.ParseSpan(span))
+	lost := named
 	for _, target := range targets { // the nodes may still have the last of those readings, so it can pass fewer
-		span = regexp.MustCompile(`--skip (\S+)\.`).FindStringSubmatch(c.reweave("consumers", "skip", consumerName+"/"+target[0], span))[1]
+		// The printed span begins where that consumer had confirmed. The other may have been killed before it confirmed as much.
+		asked := tail.FormatSpan(&api.Span{Shard: named.Shard, From: named.From, To: lost.To})
+		span = regexp.MustCompile(`--skip (\S+)\.`).FindStringSubmatch(c.reweave("consumers", "skip", consumerName+"/"+target[0], asked))[1]
+		lost = must(tail.ParseSpan(span))
 	}
-	lost := must(tail.ParseSpan(span))
 	if lost.To > named.To {
 		t.Fatalf("%v is lost, and %v was skipped", named, lost)
 	}
