@@ -277,6 +277,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [answers-on-three-seeds](runs/answers-on-three-seeds.md) | The transmissions that are saved, and `report` against the truth. |
 | [answers-and-outages-at-27-million](runs/answers-and-outages-at-27-million.md) | Answers, backlogs and the disk on a quiet machine, and why one forwarder was too few. |
 | [figures-of-release-0.6](runs/figures-of-release-0.6.md) | Every run behind the manual's figures. |
+| [cost-of-the-fixes-0.7](runs/cost-of-the-fixes-0.7.md) | The main job with a million meters, in turn with release 0.6. |
 | [testers](runs/testers) | What three testers found in release 0.6, what held, and their leads. |
 | `runs/check-of-*-0.7.md` | Other testers' checks of the fixes in release 0.7, and of the tests that changed. |
 

@@ -98,3 +98,5 @@ Two copies of each ran under the race detector on one core, beside four busy loo
 | `TestTwoDamagedFeedsBesideADeadNode`, `TestStalledConsumerFillsOneDisk` | The 150 to 200 s in which they did not end were a check's own limit. CI gives the fault tests two hours. |
 | `TestSlowDiskBesideCrash` | Its syncs of 1.2 s are slower than the 1 s that promise 4 covers, which may be why it has so little to spare. It is unchanged. |
 | `TestOverload`, `TestThreeSites` and the release check | They were not run, since they say nothing on a shared machine. |
+
+`TestMetersWithNoAppSKeyAreDeliveredAsCiphertext` failed once, at a load of 230 on 32 cores. It waited for exactly five verdicts, and the feeds had six, which the promises allow for a report that is sent again. It now waits for the verdicts of exactly five different reports.

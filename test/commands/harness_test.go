@@ -186,6 +186,7 @@ type line struct {
 	Session, Payload, Outcome, Reason string
 	FCnt                              uint32
 	Station                           string
+	ReportID                          string `json:"report_id"`
 	Stations                          []string
 	Replay                            bool
 }

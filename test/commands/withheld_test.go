@@ -36,7 +36,13 @@ func TestMetersWithNoAppSKeyAreDeliveredAsCiphertext(t *testing.T) {
 	damaged := second.report(1)
 	damaged.Frame[20] ^= 0x10
 	s.check(station.Offer(damaged, time.Time{}))
-	await.Until(s, "every verdict", func() bool { return len(s.lines("tail --audit --no-follow")) == 5 })
+	await.Until(s, "every verdict", func() bool { // a report that was sent again may get a second
+		judged := map[string]bool{}
+		for _, verdict := range s.lines("tail --audit --no-follow") {
+			judged[verdict.ReportID] = true
+		}
+		return len(judged) == 5
+	})
 	if readings := s.delivered(3); !slices.ContainsFunc(readings, func(l line) bool { return l.Outcome == "recovered" }) {
 		t.Errorf("none was repaired: %v", readings)
 	}

@@ -1,0 +1,18 @@
+# What the fixes of release 0.7 cost the main job
+
+`METERS=1000000 benchmarks/run.sh main` ran on db888d70 and on 2828a878 in turn, with the new seeds 71300 to 71302, on 32 cores of an AMD EPYC that ran nothing else. Its host had other tenants.
+Every audit was clean, and no report was refused.
+
+| measure | 0.6 | 2828a878 |
+|---|---|---|
+| Recovered | 98.9, 98.9 and 98.9% | 98.8, 98.9 and 98.9% |
+| CPU for each report, µs | 41.3, 42.1 and 50.8 | 42.2, 42.9 and 42.4 |
+| A node's most memory, MB | 1,516, 1,342 and 1,428 | 1,502, 1,457 and 1,503 |
+| Delivery at p99, ms | 204, 188 and 237 | 188, 187 and 186 |
+| Failover, ms | 228, 310 and 418 | 275, 282 and 314 |
+| The whole command, s | 84, 81 and 75 | 93, 84 and 87 |
+
+The third run of 0.6 was short of CPU. In the other two pairs the fixes cost about 2% of CPU, which is within the spread of the runs.
+The whole command took 3 to 12 s longer. In two runs it waited longer for the second passes after the import, which was not traced.
+
+This job has no agent, forwarder or `sync`, so it says nothing of their fixes. It was not run with 27 million meters.
