@@ -5,6 +5,7 @@ package forward_test
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -92,6 +93,7 @@ func TestARestoreRefusesATableThatEndsBeforeTheBackupBegins(t *testing.T) {
 	c.fillTable(db, "live", 2)
 	c.reweave("backup", newer)
 	refusedRestore(t, "ends before this backup begins", newer, "--postgres", db.url, "--table", "behind", "--accept-repeats")
+	refusedRestore(t, "behind at "+must(url.Parse(db.url)).Host, newer, "--postgres", db.url, "--table", "behind")
 	for backup, table := range map[string]string{older: "behind", newer: "live"} {
 		run(t, binary, "restore", backup, filepath.Join(t.TempDir(), "restored"), "--postgres", db.url, "--table", table)
 	}
@@ -164,6 +166,7 @@ func TestARestoreReadsEveryDatabaseThatIsNamed(t *testing.T) {
 	c.fillTable(other, "other", 1)
 	both := []string{"--postgres", one.url, "--postgres", other.url, "--table"}
 	refusedRestore(t, "does not exist", backup, append(both, "one")...)
+	refusedRestore(t, must(url.Parse(other.url)).Host, backup, append(both, "one")...)
 	refusedRestore(t, "does not exist", backup, append(both, "one,other,typo")...)
 	refusedRestore(t, "only one --topic", backup, append(both, "one,other", "--topic", "a", "--topic=b")...)
 	if said := run(t, slices.Concat([]string{binary, "restore", backup, filepath.Join(t.TempDir(), "restored")}, both, []string{"one,other"})...); !strings.Contains(said, "60 later readings") {

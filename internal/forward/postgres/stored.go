@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,7 @@ import (
 // Stored reads back which readings a table has, and changes nothing.
 type Stored struct {
 	table    *Table
+	name     string
 	conn     *pgx.Conn
 	place    client.Place
 	consumer string
@@ -42,7 +44,8 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &Stored{table: t, conn: conn, place: client.Place{}.Clone()}
+	name := fmt.Sprintf("%s at %s/%s", t, net.JoinHostPort(config.Host, fmt.Sprint(config.Port)), cmp.Or(config.Database, config.User))
+	s := &Stored{table: t, name: name, conn: conn, place: client.Place{}.Clone()}
 	if _, err := conn.BeginTx(opening, beginRead); err != nil { // it ends with the connection
 		s.Close(ctx)
 		return nil, err
@@ -51,7 +54,7 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	err = conn.QueryRow(opening, "SELECT coalesce(to_regclass($1), to_regclass($2)) IS NOT NULL", t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&exists)
 	if err != nil || !exists {
 		s.Close(ctx)
-		return nil, fmt.Errorf("the table %s: %w", t.readings.Sanitize(), cmp.Or(err, ErrNoTable))
+		return nil, fmt.Errorf("the table %s: %w", name, cmp.Or(err, ErrNoTable))
 	}
 	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	var number uint32
@@ -77,7 +80,7 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	}
 	if err != nil {
 		s.Close(ctx)
-		return nil, fmt.Errorf("the table %s: %w", t.readings.Sanitize(), err)
+		return nil, fmt.Errorf("the table %s: %w", name, err)
 	}
 	return s, nil
 }
@@ -114,8 +117,8 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 // Consumer returns the name of the forwarder that last ran, if the table records it.
 func (s *Stored) Consumer() string { return s.consumer }
 
-// String names the table.
-func (s *Stored) String() string { return s.table.String() }
+// String names the table and its database, since a restore may read tables of one name in several.
+func (s *Stored) String() string { return s.name }
 
 // Place returns the table's cursors.
 func (s *Stored) Place() client.Place { return s.place }
