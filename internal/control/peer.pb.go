@@ -1731,7 +1731,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
+	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\rcommand.proto\x1a\n" +
 	"feed.proto\x1a\n" +
 	"keys.proto\x1a\freport.proto\x1a\x10secondpass.proto\x1a\x0etopology.proto\"9\n" +
 	"\aReplica\x12\x14\n" +
@@ -1873,7 +1873,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05types\x18\x01 \x03(\tR\x05types\"]\n" +
 	"\x12RelayStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
-	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xca\r\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\x91\x0e\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12M\n" +
@@ -1891,7 +1891,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
 	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12Z\n" +
 	"\x0fDiscardSetAside\x12\".reweave.v1.DiscardSetAsideRequest\x1a#.reweave.v1.DiscardSetAsideResponse\x12C\n" +
-	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
+	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12E\n" +
+	"\tGetClocks\x12\x1c.reweave.v1.GetTicketRequest\x1a\x1a.reweave.control.v1.Ticket\x12M\n" +
 	"\tGetModels\x12$.reweave.control.v1.GetModelsRequest\x1a\x1a.reweave.control.v1.Models\x12J\n" +
 	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12\\\n" +
 	"\x0fFindUnexplained\x12$.reweave.control.v1.UnexplainedQuery\x1a#.reweave.control.v1.UnexplainedPage\x12[\n" +
@@ -1964,8 +1965,9 @@ var file_peer_proto_goTypes = []any{
 	(*api.AcceptLossResponse)(nil),      // 48: reweave.v1.AcceptLossResponse
 	(*api.VouchResponse)(nil),           // 49: reweave.v1.VouchResponse
 	(*api.DiscardSetAsideResponse)(nil), // 50: reweave.v1.DiscardSetAsideResponse
-	(*UnexplainedPage)(nil),             // 51: reweave.control.v1.UnexplainedPage
-	(*SearchAgainReply)(nil),            // 52: reweave.control.v1.SearchAgainReply
+	(*Ticket)(nil),                      // 51: reweave.control.v1.Ticket
+	(*UnexplainedPage)(nil),             // 52: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),            // 53: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
@@ -1996,37 +1998,39 @@ var file_peer_proto_depIdxs = []int32{
 	37, // 25: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
 	38, // 26: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
 	39, // 27: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 28: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 29: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	40, // 30: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
-	41, // 31: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
-	0,  // 32: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 33: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	35, // 34: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	42, // 35: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	42, // 36: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	43, // 37: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	44, // 38: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	45, // 39: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 40: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	46, // 41: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	47, // 42: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
-	29, // 43: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 44: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 45: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	48, // 46: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	48, // 47: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	49, // 48: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	50, // 49: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	7,  // 50: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 51: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 52: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	51, // 53: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
-	52, // 54: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
-	4,  // 55: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 56: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	34, // [34:57] is the sub-list for method output_type
-	11, // [11:34] is the sub-list for method input_type
+	39, // 28: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
+	5,  // 29: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 30: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	40, // 31: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	41, // 32: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 33: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 34: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	35, // 35: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	42, // 36: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	42, // 37: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	43, // 38: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	44, // 39: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	45, // 40: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 41: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	46, // 42: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	47, // 43: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
+	29, // 44: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 45: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 46: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	48, // 47: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	48, // 48: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	49, // 49: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	50, // 50: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	7,  // 51: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	51, // 52: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
+	6,  // 53: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 54: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	52, // 55: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	53, // 56: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 57: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 58: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	35, // [35:59] is the sub-list for method output_type
+	11, // [11:35] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -2037,6 +2041,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_command_proto_init()
 	file_secondpass_proto_init()
 	file_peer_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

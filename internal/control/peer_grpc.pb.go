@@ -37,6 +37,7 @@ const (
 	Peer_Vouch_FullMethodName            = "/reweave.control.v1.Peer/Vouch"
 	Peer_DiscardSetAside_FullMethodName  = "/reweave.control.v1.Peer/DiscardSetAside"
 	Peer_GetClock_FullMethodName         = "/reweave.control.v1.Peer/GetClock"
+	Peer_GetClocks_FullMethodName        = "/reweave.control.v1.Peer/GetClocks"
 	Peer_GetModels_FullMethodName        = "/reweave.control.v1.Peer/GetModels"
 	Peer_GetBlocks_FullMethodName        = "/reweave.control.v1.Peer/GetBlocks"
 	Peer_FindUnexplained_FullMethodName  = "/reweave.control.v1.Peer/FindUnexplained"
@@ -73,6 +74,8 @@ type PeerClient interface {
 	Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error)
 	DiscardSetAside(ctx context.Context, in *api.DiscardSetAsideRequest, opts ...grpc.CallOption) (*api.DiscardSetAsideResponse, error)
 	GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error)
+	// GetClocks asks each node that the called one reaches.
+	GetClocks(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error)
 	GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error)
@@ -262,6 +265,16 @@ func (c *peerClient) GetClock(ctx context.Context, in *api.GetTicketRequest, opt
 	return out, nil
 }
 
+func (c *peerClient) GetClocks(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Ticket)
+	err := c.cc.Invoke(ctx, Peer_GetClocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Models)
@@ -350,6 +363,8 @@ type PeerServer interface {
 	Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error)
 	DiscardSetAside(context.Context, *api.DiscardSetAsideRequest) (*api.DiscardSetAsideResponse, error)
 	GetClock(context.Context, *api.GetTicketRequest) (*Clock, error)
+	// GetClocks asks each node that the called one reaches.
+	GetClocks(context.Context, *api.GetTicketRequest) (*Ticket, error)
 	GetModels(context.Context, *GetModelsRequest) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(context.Context, *BlocksRequest) (*Blocks, error)
@@ -419,6 +434,9 @@ func (UnimplementedPeerServer) DiscardSetAside(context.Context, *api.DiscardSetA
 }
 func (UnimplementedPeerServer) GetClock(context.Context, *api.GetTicketRequest) (*Clock, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
+}
+func (UnimplementedPeerServer) GetClocks(context.Context, *api.GetTicketRequest) (*Ticket, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetClocks not implemented")
 }
 func (UnimplementedPeerServer) GetModels(context.Context, *GetModelsRequest) (*Models, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetModels not implemented")
@@ -765,6 +783,24 @@ func _Peer_GetClock_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetClocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.GetTicketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetClocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetClocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetClocks(ctx, req.(*api.GetTicketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_GetModels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetModelsRequest)
 	if err := dec(in); err != nil {
@@ -947,6 +983,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClock",
 			Handler:    _Peer_GetClock_Handler,
+		},
+		{
+			MethodName: "GetClocks",
+			Handler:    _Peer_GetClocks_Handler,
 		},
 		{
 			MethodName: "GetModels",

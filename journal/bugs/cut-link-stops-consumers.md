@@ -6,10 +6,10 @@
 
 **Cause.** An end of the link held a command for the other end's shards for 5 s, which was all the time that the forwarder had. It also gave consumer tickets that lacked the other end's clock.
 
-**Fix.** Once a link has been cut for 3 s, its ends give up a command whose leader they do not hear, and the client asks the next node. They give no consumer ticket while another node hears everybody.
+**Fix.** Once a link has been cut for 3 s, its ends give up a command whose leader they do not hear, and the client asks the next node. Their consumer tickets have the other end's clock, [from a third node](cut-end-gives-consumer-nothing.md).
 
 **Also considered.** A go-between could pass commands on, but it would repeat one after its caller had withdrawn it. Refusing after 2 s failed calls that a new connection was just about to save, as `TestLateCopyOfACommandUndoesNothing` showed.
 
-**Cost.** An end of a cut link also refuses, rather than waits, during a real election. A consumer that can reach only such an end gets no new ticket until the link is back.
+**Cost.** An end of a cut link also refuses, rather than waits, during a real election.
 
 **Test.** `TestAnEndOfACutLinkSendsConsumersElsewhereAtOnce`.

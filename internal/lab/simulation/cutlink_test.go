@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -72,10 +70,10 @@ func TestAnEndOfACutLinkSendsConsumersElsewhereAtOnce(t *testing.T) {
 		c.sever(c.machine(1), c.machine(2))
 		c.wait(timing.Cut + time.Second)
 		c.do("calls on a name", func() {
-			for i, want := range []codes.Code{codes.Unavailable, codes.Unavailable, codes.OK} {
-				feed := api.NewFeedClient(channel{c.clients, uint32(i + 1), operator})
-				if _, err := feed.GetConsumerTicket(c.ctx, &api.GetConsumerTicketRequest{}); status.Code(err) != want {
-					c.fail("asked for a ticket, node %d answers %v", i+1, err)
+			for i := range 3 {
+				feed, ticket := api.NewFeedClient(channel{c.clients, uint32(i + 1), operator}), new(control.Ticket)
+				if given, err := feed.GetConsumerTicket(c.ctx, &api.GetConsumerTicketRequest{}); ticket.UnmarshalVT(given.GetTicket()) != nil || len(ticket.Clocks) != 3 {
+					c.fail("asked for a ticket, node %d gives the clocks %v: %v", i+1, ticket.Clocks, err)
 				}
 				began := c.Now()
 				_, err := feed.GetConsumer(c.ctx, &api.ConsumerRequest{Name: "nobody"})

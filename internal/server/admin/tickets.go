@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,10 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/peers"
 )
+
+const clockWithin = time.Second
 
 // GetClock implements control.PeerServer.
 func (p PeerService) GetClock(context.Context, *api.GetTicketRequest) (*control.Clock, error) {
@@ -25,7 +30,7 @@ func (p PeerService) GetClock(context.Context, *api.GetTicketRequest) (*control.
 
 // NewTicket leaves out a node that does not answer, whose shards then refuse the call.
 func (n *Node) NewTicket(ctx context.Context) *control.Ticket {
-	ctx, cancel := n.Process.WithTimeout(ctx, time.Second)
+	ctx, cancel := n.Process.WithTimeout(ctx, clockWithin)
 	defer cancel()
 	ticket := &control.Ticket{Clocks: map[uint32]uint64{}}
 	calls := loop.NewGroup(n.Process)
@@ -45,32 +50,38 @@ func (n *Node) NewTicket(ctx context.Context) *control.Ticket {
 	return ticket
 }
 
+// GetClocks implements control.PeerServer.
+func (p PeerService) GetClocks(ctx context.Context, _ *api.GetTicketRequest) (*control.Ticket, error) {
+	return p.NewTicket(ctx), nil
+}
+
 // GetTicket implements api.AdminServer.
 func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
-	if err := s.checkLinks(fitness.Peer.CutOff); err != nil {
-		return nil, err
+	for id, peer := range s.Assessment().Peers {
+		dead := topology.Find(s.Layout.Get(), id).GetState() == api.NodeState_NODE_STATE_DEAD
+		if peer.CutOff() && peer.Fit && !dead { // it leads shards, and another node can get its clock
+			return nil, status.Errorf(codes.Unavailable, "node %d cannot reach node %d, which is up: ask another node", s.ID, id)
+		}
 	}
 	return &api.Ticket{Ticket: control.Encode(s.NewTicket(ctx))}, nil
 }
 
-// NewConsumerTicket leaves it to a node that hears all the others, if there is one. Most calls on
-// a name are for one shard, so a ticket that some leaders refuse is better than none.
-func (n *Node) NewConsumerTicket(ctx context.Context) (*control.Ticket, error) {
-	if err := n.checkLinks(func(peer fitness.Peer) bool { return peer.CutOff() && peer.Silent > timing.Cut && peer.Estranged == 0 }); err != nil {
-		return nil, err
-	}
-	return n.NewTicket(ctx), nil
-}
-
-// checkLinks fails if this node is cut off from one that leads shards, whose clock another node can get.
-func (n *Node) checkLinks(cutOff func(fitness.Peer) bool) error {
-	for id, peer := range n.Assessment().Peers {
-		dead := topology.Find(n.Layout.Get(), id).GetState() == api.NodeState_NODE_STATE_DEAD
-		if cutOff(peer) && peer.Fit && !dead {
-			return status.Errorf(codes.Unavailable, "node %d cannot reach node %d, which is up: ask another node", n.ID, id)
+// NewConsumerTicket gets the clocks behind a cut link from nodes that hear them. Most calls on a name are
+// for one shard, and the caller may reach no other node, so a ticket that some leaders refuse is better than none.
+func (n *Node) NewConsumerTicket(ctx context.Context) *control.Ticket {
+	ticket, alive, seen := n.NewTicket(ctx), n.Router.Alive(), n.Assessment().Peers
+	ctx, cancel := n.Process.WithTimeout(ctx, 2*clockWithin)
+	defer cancel()
+	for _, far := range slices.Sorted(maps.Keys(seen)) {
+		for _, via := range slices.Sorted(maps.Keys(alive)) {
+			if _, has := ticket.Clocks[far]; has || !seen[far].CutOff() || seen[far].Silent <= timing.Cut || !fitness.Hears(alive[via], far) {
+				continue
+			}
+			theirs, _ := peers.Ask(ctx, n.Peers, via, control.PeerClient.GetClocks, &api.GetTicketRequest{}) // release 0.6 gives none
+			maps.Copy(ticket.Clocks, theirs.GetClocks())
 		}
 	}
-	return nil
+	return ticket
 }
 
 // underTicket makes a call on meters under its caller's ticket. Until an upgrade is final, one that is taken now stands in for none.

@@ -173,11 +173,7 @@ func isFinal(r *control.Result) bool { return succeeded(r) && !r.Provisional }
 
 // GetConsumerTicket implements api.FeedServer.
 func (s *Server) GetConsumerTicket(ctx context.Context, _ *api.GetConsumerTicketRequest) (*api.ConsumerTicket, error) {
-	ticket, err := s.cfg.NewTicket(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &api.ConsumerTicket{Ticket: control.Encode(ticket)}, nil
+	return &api.ConsumerTicket{Ticket: control.Encode(s.cfg.NewTicket(ctx))}, nil
 }
 
 // shardsFor returns the way to the shards for a call on a name, under its caller's ticket if it has one.

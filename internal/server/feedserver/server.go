@@ -39,8 +39,8 @@ type Config struct {
 	Replica func(shard uint32) (*Replica, error)
 	// TypesOf looks sessions up in whichever shards have them now.
 	TypesOf func(context.Context, []record.Origin) ([]string, error)
-	// NewTicket reads the clock of each node that answers. It fails if another node can give a better ticket.
-	NewTicket func(context.Context) (*control.Ticket, error)
+	// NewTicket reads the clock of each node that answers.
+	NewTicket func(context.Context) *control.Ticket
 	// CheckShard returns a gRPC status unless this node knows of a shard. By default it checks nothing.
 	CheckShard func(ctx context.Context, shard uint32) error
 }

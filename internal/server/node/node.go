@@ -97,7 +97,7 @@ func (n *Node) Open() (err error) {
 		TypesOf: func(ctx context.Context, origins []record.Origin) ([]string, error) {
 			return n.admin.TypesOf(ctx, origins)
 		},
-		NewTicket: func(ctx context.Context) (*control.Ticket, error) { return n.admin.NewConsumerTicket(ctx) },
+		NewTicket: func(ctx context.Context) *control.Ticket { return n.admin.NewConsumerTicket(ctx) },
 		Replica:   func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
 	keys, followKeys := n.openKeyring()
