@@ -67,6 +67,20 @@ func TestAnOlderNodeRelaysNothing(t *testing.T) {
 	}
 }
 
+func TestNothingIsRelayedToAnOlderNode(t *testing.T) {
+	v, peers := viewOver(1, nil, 2), []uint32{2, 3}
+	cut := map[uint32]*control.Beacon{3: {Level: levels.Sixth, HearsFit: []uint32{1, 2}}}
+	for range 2 {
+		if v.findReach(peers, cut); slices.Contains(v.InReach(), 2) {
+			t.Error("node 2 gathers, though it would ignore what is relayed to it")
+		}
+	}
+	v.findReach(peers, map[uint32]*control.Beacon{2: {Level: levels.Sixth}, 3: cut[3]})
+	if v.findReach(peers, cut); !slices.Contains(v.InReach(), 2) {
+		t.Error("node 2 is out of reach, though it has been upgraded")
+	}
+}
+
 func FuzzARelayedMessageKeepsItsSender(f *testing.F) {
 	f.Add([]byte{2, 0, 0, 0, 1, 0, 0, 0, byte(mesh.Stray), 7})
 	f.Add([]byte{3, 0, 0, 0, 2, 0, 0, 0, byte(mesh.Stray)})

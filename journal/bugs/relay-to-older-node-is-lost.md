@@ -1,0 +1,13 @@
+# Copies that were relayed to a node of 0.6 were lost
+
+**Found** by a model, as a tester of the fix for [cut-link-loses-live-repairs](cut-link-loses-live-repairs.md), which caused it. No release has it.
+
+**How it showed.** During an upgrade, the link to the one node of three that still ran 0.6 was cut. Of 800 frames with a damaged address, 543 gave readings. With 0.6 on all three, 607 did.
+
+**Cause.** The upgraded end chose the other end as a gatherer, and relayed to it a message that 0.6 ignores.
+
+**Fix.** A node remembers which peers ran 0.6 when it last heard them, and relays nothing to those.
+
+**What remains.** A node that starts during the cut has not heard the other end, and relays to it. An end that is upgraded during the cut counts as older until the link is back.
+
+**Test.** `server/routing`: `TestNothingIsRelayedToAnOlderNode`.
