@@ -13,3 +13,5 @@
 **The cost.** Those readings are kept for up to an hour longer.
 
 **The test.** `TestARestoredShardThatWasSplitHoldsItsReadingsToo`. `TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed` is an expected failure.
+
+What is left of it is the known issue `split-shard-misses-late-name`.

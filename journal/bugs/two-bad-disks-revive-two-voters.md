@@ -13,3 +13,5 @@
 **Left.** Two copies from that time still go on by themselves. The same page shows that no rule can prevent it. `TestTwoOldDisksReviveNoGroupOfTwoVoters` is expected to fail.
 
 **Tests.** `replica/simulation`: `TestAnEmptyDiskRevivesNoGroupOfTwoVoters` and `TestOneOfTwoVotersGoesOnBesideAnEmptyDisk`. `ops/health`: `TestOneOfTwoVotersCanBeVouchedForBesideAnEmptyOne`.
+
+What is left of it is the known issue `two-old-disks-revive-two-voters`.
