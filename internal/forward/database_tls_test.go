@@ -23,6 +23,7 @@ openssl req -new $key -subj /CN=localhost -keyout db.key -out db.csr
 openssl x509 -req -in db.csr -CA ca.crt -CAkey ca.key -CAcreateserial -out db.crt
 echo subjectAltName=DNS:elsewhere > names
 openssl x509 -req -in db.csr -CA ca.crt -CAkey ca.key -extfile names -out elsewhere.crt
+openssl req -new -key db.key -subj /CN=elsewhere/CN=localhost | openssl x509 -req -CA ca.crt -CAkey ca.key -out two.crt
 touch index
 openssl ca -config ca.conf -gencrl -out clean.crl
 openssl ca -config twin.conf -gencrl -out forged.crl
@@ -41,7 +42,7 @@ func TestADatabasesCertificateIsJudgedAsLibpqDoes(t *testing.T) {
 	serve := func(cert string) string {
 		return startPostgres(t, "-c", "ssl=on", "-c", "ssl_cert_file="+filepath.Join(dir, cert), "-c", "ssl_key_file="+dir+"/db.key").port
 	}
-	port, elsewhere := serve("db.crt"), serve("elsewhere.crt")
+	port, elsewhere, twoNames := serve("db.crt"), serve("elsewhere.crt"), serve("two.crt")
 	t.Chdir(dir)
 	t.Setenv("HOME", dir)
 	expect := func(settings, refusal string) {
@@ -70,6 +71,10 @@ func TestADatabasesCertificateIsJudgedAsLibpqDoes(t *testing.T) {
 	} {
 		expect(settings, refusal)
 	}
+	expect("port="+twoNames, "x509")
+	t.Setenv("HOME", os.DevNull)
+	expect("", "")
+	t.Setenv("HOME", dir)
 	check(os.Link("lists/revoked.crl", ".postgresql/root.crl"))
 	expect("", revoked)
 	t.Setenv("PGSSLCRL", "clean.crl")

@@ -26,7 +26,10 @@ func takeRevocations(settings map[string]string) revocations {
 	delete(settings, "sslcrl")
 	delete(settings, "sslcrldir")
 	if home, err := os.UserHomeDir(); err == nil && r == (revocations{}) {
-		r.file = filepath.Join(home, ".postgresql", "root.crl")
+		usual := filepath.Join(home, ".postgresql", "root.crl")
+		if _, err := os.Stat(usual); err == nil { // a service's home may be closed to it, or be no folder
+			r.file = usual
+		}
 	}
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"net"
 	"slices"
 
@@ -54,14 +55,24 @@ func checkName(chain []*x509.Certificate, host string) error {
 	}
 	named := x509.Certificate{}
 	if net.ParseIP(host) == nil && len(server.DNSNames) == 0 {
-		named.DNSNames = []string{server.Subject.CommonName}
+		named.DNSNames = []string{firstCommonName(server)}
 	} else if len(server.IPAddresses) == 0 {
-		named.IPAddresses = []net.IP{net.ParseIP(server.Subject.CommonName)}
+		named.IPAddresses = []net.IP{net.ParseIP(firstCommonName(server))}
 	}
 	if named.VerifyHostname(host) == nil {
 		return nil
 	}
 	return err
+}
+
+// firstCommonName is the one that libpq goes by. Subject.CommonName is the last.
+func firstCommonName(c *x509.Certificate) string {
+	for _, part := range c.Subject.Names {
+		if name, ok := part.Value.(string); ok && part.Type.Equal(asn1.ObjectIdentifier{2, 5, 4, 3}) {
+			return name
+		}
+	}
+	return ""
 }
 
 func limitsNames(c *x509.Certificate) bool {
