@@ -81,6 +81,19 @@ func TestReadingsWaitForTheEndOfADumpsRestore(t *testing.T) {
 	check(commit(batchAt(2)))
 }
 
+func TestAVacuumAfterADroppedTriggerIsNoRestore(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	db.exec("%s", trigger("AFTER INSERT", "reweave_readings", "RETURN NULL;"))
+	check(commit(batchAt(0)))
+	db.exec("DROP FUNCTION owners CASCADE")
+	db.exec("VACUUM FULL reweave_readings_cursors")
+	if err := commit(batchAt(1)); err != nil || db.stored() != 2 {
+		t.Errorf("the cursor is at %d: %v", db.stored(), err)
+	}
+}
+
 func TestADatabaseIsWithinReachOnlyIfItTakesWrites(t *testing.T) {
 	t.Parallel()
 	pooler := must(net.Listen("tcp", "127.0.0.1:0"))

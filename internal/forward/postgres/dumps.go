@@ -14,13 +14,14 @@ import (
 
 // setup is what a forwarder has seen of its tables.
 type setup struct {
-	identity string   // changes when the cursor table is made again or truncated
+	identity string   // changes when the cursor table or its key is made again
+	file     string   // changes also when it is truncated or rewritten, which takes no hook away
 	hooks    []string // such as "trigger bill"
 }
 
 const (
 	setupQuery = basesQuery + `
-SELECT concat(pg_relation_filenode(to_regclass($2)), '/', (SELECT min(oid) FROM pg_constraint WHERE conrelid = to_regclass($2) AND contype = 'p')),
+SELECT concat(to_regclass($2)::oid, '/', (SELECT min(oid) FROM pg_constraint WHERE conrelid = to_regclass($2) AND contype = 'p')), concat(pg_relation_filenode(to_regclass($2))),
 ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base WHERE NOT tgisinternal
 	UNION SELECT 'rule ' || rulename FROM bases JOIN pg_rewrite ON ev_class = base WHERE ev_type <> '1'
 	UNION SELECT 'policy ' || polname FROM bases JOIN pg_policy ON polrelid = base)`
@@ -31,18 +32,18 @@ ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base W
 // checkRestored fails while tables that are new to this forwarder may be only partly restored. In those that it knows, the owner may drop what they like.
 func (c *connection) checkRestored(ctx context.Context, tx pgx.Tx) error {
 	var found setup
-	if err := tx.QueryRow(ctx, setupQuery, c.readings.Sanitize(), c.cursors.Sanitize()).Scan(&found.identity, &found.hooks); err != nil {
+	if err := tx.QueryRow(ctx, setupQuery, c.readings.Sanitize(), c.cursors.Sanitize()).Scan(&found.identity, &found.file, &found.hooks); err != nil {
 		return err
 	}
-	if found.identity != c.setup.identity {
+	if remade := found.identity != c.setup.identity; remade || found.file != c.setup.file {
 		var restoring bool
 		if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
 			return err
 		} else if restoring {
-			return errors.New("pg_restore is at work in the database, and readings wait until it has ended")
+			return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore")
 		}
 		lacking := slices.DeleteFunc(slices.Clone(c.setup.hooks), func(hook string) bool { return slices.Contains(found.hooks, hook) })
-		if len(lacking) > 0 {
+		if remade && len(lacking) > 0 {
 			return fmt.Errorf("the tables have been made again, and %s lacks its %s: readings wait until that is restored, or you restart the forwarder", c.Table, strings.Join(lacking, ", "))
 		}
 		if _, err := tx.Exec(ctx, "SELECT pg_stat_clear_snapshot()"); err != nil { // or awaitEarlierQueries would see the sessions as they are now
