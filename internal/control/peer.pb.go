@@ -871,6 +871,8 @@ type Beacon struct {
 	// The peers that it hears itself, by whether they are fit to lead.
 	HearsFit   []uint32 `protobuf:"varint,22,rep,packed,name=hears_fit,json=hearsFit,proto3" json:"hears_fit,omitempty"`
 	HearsUnfit []uint32 `protobuf:"varint,23,rep,packed,name=hears_unfit,json=hearsUnfit,proto3" json:"hears_unfit,omitempty"`
+	// Those among them whose release would ignore a relayed message.
+	HearsOlder []uint32 `protobuf:"varint,38,rep,packed,name=hears_older,json=hearsOlder,proto3" json:"hears_older,omitempty"`
 	// Its memory has no room for more sessions, which most_replicas cannot say of a single replica.
 	MemoryFull bool `protobuf:"varint,24,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
 	// All that its machine has; 0 if it does not know.
@@ -1016,6 +1018,13 @@ func (x *Beacon) GetHearsFit() []uint32 {
 func (x *Beacon) GetHearsUnfit() []uint32 {
 	if x != nil {
 		return x.HearsUnfit
+	}
+	return nil
+}
+
+func (x *Beacon) GetHearsOlder() []uint32 {
+	if x != nil {
+		return x.HearsOlder
 	}
 	return nil
 }
@@ -1789,7 +1798,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xed\x05\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x8e\x06\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1809,6 +1818,8 @@ const file_peer_proto_rawDesc = "" +
 	"\thears_fit\x18\x16 \x03(\rR\bhearsFit\x12\x1f\n" +
 	"\vhears_unfit\x18\x17 \x03(\rR\n" +
 	"hearsUnfit\x12\x1f\n" +
+	"\vhears_older\x18& \x03(\rR\n" +
+	"hearsOlder\x12\x1f\n" +
 	"\vmemory_full\x18\x18 \x01(\bR\n" +
 	"memoryFull\x12!\n" +
 	"\fmemory_bytes\x18\x19 \x01(\x04R\vmemoryBytes\x12\x1d\n" +

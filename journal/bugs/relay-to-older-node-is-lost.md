@@ -6,8 +6,6 @@
 
 **Cause.** The upgraded end chose the other end as a gatherer, and relayed to it a message that 0.6 ignores.
 
-**Fix.** A node remembers which peers ran 0.6 when it last heard them, and relays nothing to those.
-
-**What remains.** A node that starts during the cut has not heard the other end, and relays to it. An end that is upgraded during the cut counts as older until the link is back.
+**Fix.** A node relays nothing to a peer that runs 0.6. It learns that [from the node in between](end-upgraded-during-cut-spoils-pass.md).
 
 **Test.** `server/routing`: `TestNothingIsRelayedToAnOlderNode`.

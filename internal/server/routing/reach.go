@@ -29,12 +29,15 @@ type reach struct {
 	changes uint32
 	// common says that every node among them has the same ones.
 	common bool
-	// older has the peers that would have ignored a relayed message when they were last heard.
-	older []uint32
 }
 
 // relays reports whether a node's release knows mesh.Relayed. That is no stored format, so it need not wait for the upgrade to be final.
 func relays(b *control.Beacon) bool { return b.GetLevel() >= levels.Sixth }
+
+// Older is for a beacon. An end of a cut link cannot see the other end being upgraded, and must choose as the nodes do that can.
+func Older(alive map[uint32]*control.Beacon) []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(alive)), func(id uint32) bool { return relays(alive[id]) })
+}
 
 // findReach is for one goroutine.
 func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
@@ -42,15 +45,12 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	now := &reach{ways: map[uint32]route.Way{}, changes: was.changes, common: true}
 	for _, peer := range peers {
 		hop := peer
-		older := alive[peer] != nil && !relays(alive[peer]) || alive[peer] == nil && slices.Contains(was.older, peer)
-		if older {
-			now.older = append(now.older, peer)
-		}
 		if alive[peer] == nil {
 			witnesses := slices.DeleteFunc(slices.Clone(peers), func(id uint32) bool { return !fitness.Hears(alive[id], peer) })
 			// Only a node that hears all the others knows that none lies beyond them.
 			now.common = now.common && len(witnesses) == 0
-			if witnesses = slices.DeleteFunc(witnesses, func(id uint32) bool { return !relays(alive[id]) }); len(witnesses) == 0 || older {
+			witnesses = slices.DeleteFunc(witnesses, func(id uint32) bool { return !relays(alive[id]) || slices.Contains(alive[id].HearsOlder, peer) })
+			if len(witnesses) == 0 {
 				continue
 			}
 			hop = pick(witnesses, uint64(peer))

@@ -69,15 +69,17 @@ func TestAnOlderNodeRelaysNothing(t *testing.T) {
 
 func TestNothingIsRelayedToAnOlderNode(t *testing.T) {
 	v, peers := viewOver(1, nil, 2), []uint32{2, 3}
-	cut := map[uint32]*control.Beacon{3: {Level: levels.Sixth, HearsFit: []uint32{1, 2}}}
+	cutFrom := func(level uint32) map[uint32]*control.Beacon {
+		heard := map[uint32]*control.Beacon{1: {Level: levels.Sixth}, 2: {Level: level}}
+		return map[uint32]*control.Beacon{3: {Level: levels.Sixth, HearsFit: []uint32{1, 2}, HearsOlder: Older(heard)}}
+	}
 	for range 2 {
-		if v.findReach(peers, cut); slices.Contains(v.InReach(), 2) {
+		if v.findReach(peers, cutFrom(levels.Fifth)); slices.Contains(v.InReach(), 2) {
 			t.Error("node 2 gathers, though it would ignore what is relayed to it")
 		}
 	}
-	v.findReach(peers, map[uint32]*control.Beacon{2: {Level: levels.Sixth}, 3: cut[3]})
-	if v.findReach(peers, cut); !slices.Contains(v.InReach(), 2) {
-		t.Error("node 2 is out of reach, though it has been upgraded")
+	if v.findReach(peers, cutFrom(levels.Sixth)); !slices.Contains(v.InReach(), 2) {
+		t.Error("node 2 is out of reach, though it has been upgraded during the cut")
 	}
 }
 
