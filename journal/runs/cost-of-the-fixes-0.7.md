@@ -16,3 +16,12 @@ The third run of 0.6 was short of CPU. In the other two pairs the fixes cost abo
 The whole command took 3 to 12 s longer. In two runs it waited longer for the second passes after the import, which was not traced.
 
 This job has no agent, forwarder or `sync`, so it says nothing of their fixes. It was not run with 27 million meters.
+
+## The testers' scripts
+
+On 5a254174, the 156 scripts of bugs that earlier releases had fixed all passed. Of the 164 in `experiments/finds`, 160 ended as listed, with 14 at a time beside those.
+
+- `agent-back-and-forth-says-done` did not show its bug, and showed it in two more runs on an idle machine.
+- `pooled-pg-restore-holds-readings` showed a bug that was not yet listed.
+- `handover-before-upgrade-takes-reports` could not run, since it made a rolling upgrade from 0.5. It now stops all nodes first.
+- `restore-beside-0.6` lacked the program of 0.6.

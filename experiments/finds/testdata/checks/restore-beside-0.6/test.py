@@ -1,8 +1,8 @@
 """A cluster of 0.6 is lost twice, after splits. This release restores it, for nodes of both releases. Tables in two databases, a topic and
-a cursors file, of both releases, must each end with every reading once. RELEASE_0_6 names that program. ALL_OLD=1 runs only its nodes."""
+a cursors file, of both releases, must each end with every reading once. OLD names that program. ALL_OLD=1 runs only its nodes."""
 from rig import *
 
-OLD = need(os.environ.get("RELEASE_0_6"), "RELEASE_0_6 is not set")
+OLD = need(os.environ.get("OLD"), "OLD is not set")
 
 
 def test(rig):
