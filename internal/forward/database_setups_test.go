@@ -81,6 +81,20 @@ func TestReadingsWaitForTheEndOfADumpsRestore(t *testing.T) {
 	check(commit(batchAt(2)))
 }
 
+// A dump made with --clean begins by dropping the triggers.
+func TestATriggerThatWasDroppedJustBeforeItsTablesIsAwaited(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	db.exec("%s", trigger("AFTER INSERT", "reweave_readings", "RETURN NULL;"))
+	check(commit(batchAt(0)))
+	db.exec("DROP FUNCTION owners CASCADE")
+	check(commit(batchAt(1)))
+	db.exec(`ALTER TABLE reweave_readings_cursors RENAME TO dumped;
+		CREATE TABLE reweave_readings_cursors (LIKE dumped INCLUDING ALL); INSERT INTO reweave_readings_cursors TABLE dumped`)
+	expectRefusal(t, commit(batchAt(2)), "lacks its trigger owners")
+}
+
 func TestAVacuumAfterADroppedTriggerIsNoRestore(t *testing.T) {
 	t.Parallel()
 	db := startPostgres(t)

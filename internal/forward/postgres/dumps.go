@@ -1,11 +1,14 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -14,9 +17,29 @@ import (
 
 // setup is what a forwarder has seen of its tables.
 type setup struct {
-	identity string   // changes when the cursor table or its key is made again
-	file     string   // changes also when it is truncated or rewritten, which takes no hook away
-	hooks    []string // such as "trigger bill"
+	identity string // changes when the cursor table or its key is made again
+	file     string // changes also when it is truncated or rewritten, which takes no hook away
+	hooks    hooks
+}
+
+// hooks has names such as "trigger bill", and when each was first missed, or zero if it is there.
+type hooks map[string]time.Time
+
+// A dump made with --clean drops the hooks a little before the tables, so they are not forgotten at once.
+const forgetHookAfter = time.Minute
+
+// with returns the hooks that are there now, and those of h that have only just gone.
+func (h hooks) with(found []string, now time.Time) hooks {
+	next := hooks{}
+	for name, missed := range h {
+		if missed = cmp.Or(missed, now); now.Sub(missed) < forgetHookAfter {
+			next[name] = missed
+		}
+	}
+	for _, name := range found {
+		next[name] = time.Time{}
+	}
+	return next
 }
 
 const (
@@ -32,7 +55,8 @@ ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base W
 // checkRestored fails while tables that are new to this forwarder may be only partly restored. In those that it knows, the owner may drop what they like.
 func (c *connection) checkRestored(ctx context.Context, tx pgx.Tx) error {
 	var found setup
-	if err := tx.QueryRow(ctx, setupQuery, c.readings.Sanitize(), c.cursors.Sanitize()).Scan(&found.identity, &found.file, &found.hooks); err != nil {
+	var names []string
+	if err := tx.QueryRow(ctx, setupQuery, c.readings.Sanitize(), c.cursors.Sanitize()).Scan(&found.identity, &found.file, &names); err != nil {
 		return err
 	}
 	if remade := found.identity != c.setup.identity; remade || found.file != c.setup.file {
@@ -42,7 +66,7 @@ func (c *connection) checkRestored(ctx context.Context, tx pgx.Tx) error {
 		} else if restoring {
 			return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore")
 		}
-		lacking := slices.DeleteFunc(slices.Clone(c.setup.hooks), func(hook string) bool { return slices.Contains(found.hooks, hook) })
+		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(c.setup.hooks)), func(hook string) bool { return slices.Contains(names, hook) })
 		if remade && len(lacking) > 0 {
 			return fmt.Errorf("the tables have been made again, and %s lacks its %s: readings wait until that is restored, or you restart the forwarder", c.Table, strings.Join(lacking, ", "))
 		}
@@ -50,6 +74,7 @@ func (c *connection) checkRestored(ctx context.Context, tx pgx.Tx) error {
 			return err
 		}
 	}
+	found.hooks = c.setup.hooks.with(names, time.Now())
 	c.setup = found
 	return nil
 }
