@@ -105,7 +105,7 @@ func TestABacklogIsUnknownWhileNoBatchCanCome(t *testing.T) {
 		work, abandon := context.WithTimeout(t.Context(), 2*unreadFor)
 		defer abandon()
 		hurried := false
-		s := &Subscriber{Behind: func(_ uint32, readings uint64) { backlog = readings }, Hurry: func() { hurried = true }}
+		s := &Subscriber{Source: Source{Counts: new(Counts)}, Behind: func(_ uint32, readings uint64) { backlog = readings }, Hurry: func() { hurried = true }}
 		if s.drain(t.Context(), work, book); backlog != unknownBacklog || !hurried {
 			t.Errorf("at a round's end the backlog is %d, and whether the target was hurried is %t", backlog, hurried)
 		}
