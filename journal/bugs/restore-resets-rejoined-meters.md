@@ -1,13 +1,15 @@
-# After a restore, a meter that has joined twice since the backup can become `plain`, and deliver nothing more
+# After a restore, a meter that had joined twice since the backup became `plain`, and delivered nothing more
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Who found it.** A tester, which was a model, showed it on real processes of db888d70.
 
-**What it takes.** Rarer. The meter joined after the backup, the table has a reading of that session, and it joins once more before the restore's import, as it may in the outage. Its profile comes from a list or `meters set`, and not from a rule.
+**How it showed.** The meter joined after the backup, a table had a reading of that session, and it joined once more before the import. Every command succeeded, but both new sessions were `plain`, and none of 60 later readings came.
 
-**How it showed.** Every command succeeds. `meters show` has the backup's session as `full` on port 1, and the current and pending ones as `plain`. None of the 60 readings since the loss comes, also after another round, and later sessions would inherit `plain`.
+**The cause.** `restore` gives a session that only a table knows an ended row, to close its counters. The registry took that row for a session that the meter had had, and passed its blank settings on. A list with two later sessions did the same with no pending one.
 
-**Cause, mostly from reading.** `Restoring.meet` in `internal/core/shard/restore.go` gives such a session an ended row with no settings. `kinOf` in `internal/core/registry/store.go` takes the settings from the session beside the pending one, which is that row, and `plan` gives them to both. An import of a list with pending sessions does the same. The interval goes even if the profile is given, and by the code so do the length and the frame's version.
+**The fix.** A shard describes no such row, so the registry takes the session for a new one, as the lost cluster did. Only the answer to a query changes, so it holds at every level.
 
-**What would be right.** The settings come from the last session that has any.
+**What else was considered.** The registry could pass over rows with no settings, but it reads them in four places, and cannot tell them from a `plain` meter's.
 
-**Test.** `experiments/finds`: `TestFinds/restore-resets-rejoined-meters`, which is expected to fail.
+**The cost.** None is known.
+
+**The test.** `TestASessionThatOnlyATableKnowsIsPutAsANewOne`, and the script of this name.

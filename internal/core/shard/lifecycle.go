@@ -249,7 +249,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tombstones) *control.Result {
 	result := &control.Result{}
 	for _, ref := range refs {
-		if r, ok := l.sessions.LookUp(ref); ok {
+		if r, ok := l.sessions.LookUp(ref); ok && !l.onlyClosesCounters(r) {
 			m := l.sessions.At(r)
 			info := l.sessions.Info(m)
 			info.NoAppSKey = record.LacksAppSKey(m)

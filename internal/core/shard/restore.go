@@ -129,6 +129,14 @@ func (s Restoring) meet(d Delivery) (rekeyed bool) {
 	return rekeyed
 }
 
+// onlyClosesCounters reports whether meet added a row, whose session has not been put since. It has no settings to
+// pass on and has had no grace, so the registry must take its session for a new one, as the lost cluster did.
+func (p *parts) onlyClosesCounters(r table.Row) bool {
+	m := p.sessions.At(r)
+	restored := len(p.readingForks) > 0 || p.repeats.Begun() // the first level left rows that look alike
+	return restored && !sessions.NeedsListing(m) && m.Profile() == frame.Plain && m.Usual() == record.Usual{} && m.Kind() == 0
+}
+
 // rowsOf yields a reading's session, and any that has its keys under an EUI that was corrected.
 func (p *parts) rowsOf(reading repeats.Witnessed) iter.Seq[table.Row] {
 	return func(yield func(table.Row) bool) {
