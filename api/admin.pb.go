@@ -4107,9 +4107,11 @@ type StationStatus struct {
 	Spool       *Spool `protobuf:"bytes,25,opt,name=spool,proto3" json:"spool,omitempty"`
 	SpoolUnixMs int64  `protobuf:"varint,26,opt,name=spool_unix_ms,json=spoolUnixMs,proto3" json:"spool_unix_ms,omitempty"`
 	// Its answer to the cluster's last restore, if it has given one.
-	Resending     *Resending `protobuf:"bytes,30,opt,name=resending,proto3" json:"resending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Resending *Resending `protobuf:"bytes,30,opt,name=resending,proto3" json:"resending,omitempty"`
+	// Its agent has a stream here, and has said so in its Spool. In a ClusterStatus, no node then has it as connected.
+	ForwarderSilent bool `protobuf:"varint,31,opt,name=forwarder_silent,json=forwarderSilent,proto3" json:"forwarder_silent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StationStatus) Reset() {
@@ -4217,6 +4219,13 @@ func (x *StationStatus) GetResending() *Resending {
 		return x.Resending
 	}
 	return nil
+}
+
+func (x *StationStatus) GetForwarderSilent() bool {
+	if x != nil {
+		return x.ForwarderSilent
+	}
+	return false
 }
 
 // MeterTrouble counts, roughly, a meter's recent transmissions that no station
@@ -5363,7 +5372,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\x12\x19\n" +
-	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\"\xa9\x03\n" +
+	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\"\xd4\x03\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
@@ -5375,7 +5384,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x14last_backlog_unix_ms\x18\x15 \x01(\x03R\x11lastBacklogUnixMs\x12'\n" +
 	"\x05spool\x18\x19 \x01(\v2\x11.reweave.v1.SpoolR\x05spool\x12\"\n" +
 	"\rspool_unix_ms\x18\x1a \x01(\x03R\vspoolUnixMs\x123\n" +
-	"\tresending\x18\x1e \x01(\v2\x15.reweave.v1.ResendingR\tresending\"\xbf\x01\n" +
+	"\tresending\x18\x1e \x01(\v2\x15.reweave.v1.ResendingR\tresending\x12)\n" +
+	"\x10forwarder_silent\x18\x1f \x01(\bR\x0fforwarderSilent\"\xbf\x01\n" +
 	"\fMeterTrouble\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +

@@ -438,10 +438,13 @@ type Spool struct {
 	// How long an outage it holds, at the rate at which the station hears reports. Absent until that is known.
 	HoldsS *uint32 `protobuf:"varint,3,opt,name=holds_s,json=holdsS,proto3,oneof" json:"holds_s,omitempty"`
 	// The reports that the station has given up since it started, and how long ago the last was.
-	LostReports   uint64 `protobuf:"varint,4,opt,name=lost_reports,json=lostReports,proto3" json:"lost_reports,omitempty"`
-	LostAgoS      uint32 `protobuf:"varint,5,opt,name=lost_ago_s,json=lostAgoS,proto3" json:"lost_ago_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostReports uint64 `protobuf:"varint,4,opt,name=lost_reports,json=lostReports,proto3" json:"lost_reports,omitempty"`
+	LostAgoS    uint32 `protobuf:"varint,5,opt,name=lost_ago_s,json=lostAgoS,proto3" json:"lost_ago_s,omitempty"`
+	// The agent hears nothing from its gateway's packet forwarder, so the station does not count as connected.
+	// Send it on each stream and when it changes, in a batch with no reports if need be.
+	ForwarderSilent bool `protobuf:"varint,6,opt,name=forwarder_silent,json=forwarderSilent,proto3" json:"forwarder_silent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Spool) Reset() {
@@ -507,6 +510,13 @@ func (x *Spool) GetLostAgoS() uint32 {
 		return x.LostAgoS
 	}
 	return 0
+}
+
+func (x *Spool) GetForwarderSilent() bool {
+	if x != nil {
+		return x.ForwarderSilent
+	}
+	return false
 }
 
 type Position struct {
@@ -1156,7 +1166,7 @@ const file_station_proto_rawDesc = "" +
 	"\bclock_ms\x18\x04 \x01(\rR\aclockMs\">\n" +
 	"\x04Turn\x12\x1b\n" +
 	"\twaited_ms\x18\x01 \x01(\x04R\bwaitedMs\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\rR\aclockMs\"\xb2\x01\n" +
+	"\bclock_ms\x18\x02 \x01(\rR\aclockMs\"\xdd\x01\n" +
 	"\x05Spool\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12\x1f\n" +
@@ -1165,7 +1175,8 @@ const file_station_proto_rawDesc = "" +
 	"\aholds_s\x18\x03 \x01(\rH\x00R\x06holdsS\x88\x01\x01\x12!\n" +
 	"\flost_reports\x18\x04 \x01(\x04R\vlostReports\x12\x1c\n" +
 	"\n" +
-	"lost_ago_s\x18\x05 \x01(\rR\blostAgoSB\n" +
+	"lost_ago_s\x18\x05 \x01(\rR\blostAgoS\x12)\n" +
+	"\x10forwarder_silent\x18\x06 \x01(\bR\x0fforwarderSilentB\n" +
 	"\n" +
 	"\b_holds_s\"D\n" +
 	"\bPosition\x12\x1a\n" +

@@ -312,6 +312,16 @@ func (m *Spool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForwarderSilent {
+		i--
+		if m.ForwarderSilent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LostAgoS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAgoS))
 		i--
@@ -1009,6 +1019,9 @@ func (m *Spool) SizeVT() (n int) {
 	}
 	if m.LostAgoS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAgoS))
+	}
+	if m.ForwarderSilent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2064,6 +2077,26 @@ func (m *Spool) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwarderSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForwarderSilent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

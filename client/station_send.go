@@ -114,6 +114,7 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	}
 	s.askTurn(b, l, live <= 0 && len(b.ids) > 0, now)
 	s.answerRecall(b, l, now)
+	s.tellSilence(b, l)
 
 	due := func(at time.Time) {
 		if at.After(now) {

@@ -150,7 +150,7 @@ func (a *agent) listen(socket *receiver) error {
 
 // take waits for neither uplink, nor for the log, nor for a disk that hangs. It is safe for concurrent use, and the JSON is only lent.
 func (a *agent) take(d semtech.Datagram, from netip.AddrPort, came time.Time) {
-	a.counts.heardUnix.Store(came.Unix())
+	a.counts.cluster.heardUnix.Store(came.Unix())
 	if d.Kind != semtech.PushData {
 		a.relay.pass(d, from) // so that the way for downlinks is open once a PULL_DATA is answered
 	}

@@ -59,7 +59,7 @@ const (
 	measureEvery = time.Second
 	// rateKnownAfter keeps the first few frames from setting the rate.
 	rateKnownAfter = 30 * time.Second
-	// The cluster is told of a spool this often, and sooner of its first figures, its losses and each hundredth that it fills or frees.
+	// The cluster is told of a spool this often, and sooner of its first figures, its losses, a silence of the packet forwarder and each hundredth that it fills or frees.
 	tellEvery = time.Minute
 )
 
@@ -94,9 +94,11 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 	if c.lost > 0 {
 		state.LostAgoS = uint32(now.Sub(c.lostAt) / time.Second)
 	}
+	state.ForwarderSilent = c.seconds > forwarderSilence.Seconds() && counts.forwarderIsSilent(now)
 	counts.spoolLimit.Store(int64(state.LimitBytes))
 	moved := math.Abs(float64(state.UsedBytes)-float64(c.told.GetUsedBytes())) > float64(state.LimitBytes)/100
-	if c.told != nil && !moved && now.Sub(c.toldAt) < tellEvery && c.told.LostReports == c.lost && (c.told.HoldsS == nil) == (state.HoldsS == nil) {
+	if c.told != nil && !moved && now.Sub(c.toldAt) < tellEvery && c.told.LostReports == c.lost &&
+		(c.told.HoldsS == nil) == (state.HoldsS == nil) && c.told.ForwarderSilent == state.ForwarderSilent {
 		return nil, err
 	}
 	c.told, c.toldAt = state, now

@@ -91,3 +91,19 @@ func TestTheHoursAreThoseOfTheSpoolThatFillsFirst(t *testing.T) {
 		t.Errorf("after that spool's loss it is told %v", b.link.spool)
 	}
 }
+
+func TestTheClusterIsToldOfASilentPacketForwarderAndOfItsReturn(t *testing.T) {
+	b := newBench(t, 1<<20)
+	for _, step := range []struct {
+		heard  bool
+		wait   time.Duration
+		silent bool
+	}{{false, forwarderSilence - 5*time.Second, false}, {false, 10 * time.Second, true}, {true, 2 * time.Second, false}, {false, forwarderSilence, true}} {
+		if step.heard {
+			b.counts.heardUnix.Store(b.now.Unix())
+		}
+		if b.pass(t, step.wait, time.Hour); b.link.spool.ForwarderSilent != step.silent {
+			t.Fatalf("at %+v the cluster is told %v", step, b.link.spool)
+		}
+	}
+}

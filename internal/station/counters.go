@@ -14,7 +14,6 @@ type counters struct {
 	passedBytes     atomic.Uint64 // that those would take in the network server's spool
 	noise           atomic.Uint64
 	malformed       atomic.Uint64 // datagrams and rxpk objects
-	heardUnix       atomic.Int64  // when the packet forwarder last sent a datagram
 	downlinks       atomic.Uint64
 	lateDownlinks   atomic.Uint64
 	cluster, server outboxCounters
@@ -24,6 +23,7 @@ type outboxCounters struct {
 	acked      atomic.Uint64
 	rejected   atomic.Uint64 // for good
 	turnedAway atomic.Uint64 // lost, since the spool could not take them or has given them up
+	heardUnix  atomic.Int64  // when the packet forwarder last sent a datagram; only the cluster's outbox has it
 	spoolLimit atomic.Int64
 	spoolBytes atomic.Int64 // at present
 	spoolClaim atomic.Int64 // as Spool.Claimed

@@ -13,6 +13,10 @@ import (
 // forwarderSilence is several of a packet forwarder's keepalives, which come every 10 s as a rule.
 const forwarderSilence = 2 * time.Minute
 
+func (c *outboxCounters) forwarderIsSilent(now time.Time) bool {
+	return now.Sub(time.Unix(c.heardUnix.Load(), 0)) > forwarderSilence
+}
+
 // monitor is the agent's probe.Subject.
 type monitor struct {
 	counts   *counters
@@ -45,7 +49,7 @@ func (c *counters) register(registry prometheus.Registerer) {
 	}
 	count("reweave_agent_downlinks_total", "Downlinks passed to the packet forwarder.", nil, &c.downlinks)
 	count("reweave_agent_late_downlinks_total", "Downlinks that the packet forwarder refused because they had missed their time.", nil, &c.lateDownlinks)
-	gauge("reweave_agent_last_datagram_timestamp_seconds", "When the packet forwarder last sent anything, or 0.", nil, &c.heardUnix)
+	gauge("reweave_agent_last_datagram_timestamp_seconds", "When the packet forwarder last sent anything, or 0.", nil, &c.cluster.heardUnix)
 }
 
 func (m monitor) Metrics() prometheus.Gatherer { return m.registry }
@@ -60,7 +64,7 @@ func problemOf(all ...*counters) (err error) {
 	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.noSpool.Load() || c.server.noSpool.Load() }) {
 		err = errors.Join(err, errors.New("the spool cannot be opened"))
 	}
-	if !slices.ContainsFunc(all, func(c *counters) bool { return time.Since(time.Unix(c.heardUnix.Load(), 0)) <= forwarderSilence }) {
+	if !slices.ContainsFunc(all, func(c *counters) bool { return !c.cluster.forwarderIsSilent(time.Now()) }) {
 		err = errors.Join(err, errors.New("the packet forwarder is silent"))
 	}
 	return err

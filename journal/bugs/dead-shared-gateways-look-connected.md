@@ -1,13 +1,14 @@
-# `status` stays healthy when the gateways behind a shared agent are dead
+# `status` stayed healthy when the gateways behind a shared agent were dead
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as tester. Nine of ten gateways lost their power. After 150 s, `status` was healthy, and `stations list` had all ten as connected.
 
-**What it takes.** One ordinary fault, such as a regional power cut, where a shared agent is used and the meters have no interval, which is the default.
+**Cause.** A station counted as present while any node had a stream for it, and a shared agent keeps one for each listed gateway. A gateway's own agent did the same when only its packet forwarder had died.
 
-**How it showed.** After 150 s and 2,700 unheard readings of 3,000, `status` is healthy, and `stations list` has all ten as connected. By the code it stays so while one gateway reports. No rule in `deploy/prometheus/alerts.yml` covers it, and the agent's `/readyz` fails only if all gateways are silent.
+**Fix.** An agent says in its `Spool` when its packet forwarder has sent nothing for two minutes, and sends that at once, with no report. The node that gathers a status then clears `connected` for every node, since the standby's node is not told.
+A gateway that has reported in the last minute stays connected, since it may have been moved to another agent that its old one knows nothing of.
 
-**Cause, mostly from reading.** `follow` in `internal/station/shared.go` keeps a connection for each listed gateway, alive or not. `stationsGone` in `internal/ops/health/stations.go` counts any station with a connection as present.
+**Also considered.** To close a dead gateway's streams needs no new field. But its spool may still have to be sent, or recalled after a restore.
 
-**What would be right.** A gateway that has sent its shared agent nothing, not even a keep-alive, counts as gone.
+**Cost.** One field in two messages. An agent or a node of 0.6 behaves as before.
 
-**Test.** `experiments/finds`: `TestFinds/dead-shared-gateways-look-connected`, which is expected to fail.
+**Tests.** `TestTheClusterIsToldOfASilentPacketForwarderAndOfItsReturn`, `TestAStationWhosePacketForwarderIsSilentIsNotConnected`, and the script of this name.

@@ -187,3 +187,15 @@ func TestASharedAgentIsRefusedUntilTheUpgradeIsFinalAndLosesNothing(t *testing.T
 	s.run("cluster finalize --yes")
 	await.Until(s, "the report that waited", func() bool { return s.reportsByStation()[gateway] > 0 })
 }
+
+func TestAStationWhosePacketForwarderIsSilentIsNotConnected(t *testing.T) {
+	s := newSite(t)
+	const eui = 0x00800000a0000001
+	s.run("credential issue station 00800000a0000001")
+	station := must(client.NewStation(must(client.LoadCredential(filepath.Join(s.work, "station-00800000a0000001.pem"))), client.StationOptions{}))
+	defer station.Close()
+	for _, silent := range []bool{false, true, false} {
+		station.SetSpool(&api.Spool{ForwarderSilent: silent})
+		await.Until(s, "the nodes' word of that", func() bool { return slices.Contains(s.connectedStations(), eui) != silent })
+	}
+}

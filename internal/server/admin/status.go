@@ -48,7 +48,26 @@ func (p PeerService) GetStatus(_ context.Context, r *api.StatusRequest) (*api.No
 func (s Service) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.ClusterStatus, error) {
 	cluster := s.clusterStatus(ctx, r)
 	s.askGoBetweens(ctx, r, cluster.Nodes)
+	disconnectSilent(cluster.Nodes, s.Process.Wall())
 	return cluster, nil
+}
+
+// disconnectSilent is for the stations whose agents run and whose gateways do not. An agent tells only one node
+// of that, and keeps a standby at another. A gateway that has just reported is served by some other agent.
+func disconnectSilent(nodes []*api.NodeStatus, now time.Time) {
+	const lately = time.Minute
+	silent, reporting := map[uint64]bool{}, map[uint64]bool{}
+	for _, n := range nodes {
+		for _, s := range n.Stations {
+			silent[s.Station] = silent[s.Station] || s.ForwarderSilent
+			reporting[s.Station] = reporting[s.Station] || now.Sub(time.UnixMilli(s.LastReportUnixMs)) < lately
+		}
+	}
+	for _, n := range nodes {
+		for _, s := range n.Stations {
+			s.Connected = s.Connected && (!silent[s.Station] || reporting[s.Station])
+		}
+	}
 }
 
 // askGoBetweens fills in the nodes that this one does not hear, by way of one that does.

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +60,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	}
 	if p := batch.Spool; p != nil { // without any unknown fields, which may be large
 		st.spoolMs = cameAt
+		s.forwarderSilent.Store(p.ForwarderSilent)
 		st.spool = &api.Spool{UsedBytes: p.UsedBytes, LimitBytes: p.LimitBytes, HoldsS: p.HoldsS, LostReports: p.LostReports, LostAgoS: p.LostAgoS}
 	}
 	if len(batch.LateAnswers) > 0 && in.cfg.LateAnswers != nil {
@@ -160,6 +162,7 @@ func (in *Intake) Stations() []*api.StationStatus {
 		all = append(all, &api.StationStatus{
 			Station: st.eui, Position: st.position, Spool: st.spool, SpoolUnixMs: st.spoolMs, Connected: len(st.streams) > 0, Resending: st.resending,
 			Reports: st.reports, Damaged: st.damaged, Refused: st.refused, LastReportUnixMs: st.lastReportMs, LastBacklogUnixMs: st.lastBacklogMs,
+			ForwarderSilent: slices.ContainsFunc(st.streams, func(s *stream) bool { return s.forwarderSilent.Load() }),
 		})
 		st.mu.Unlock()
 	}

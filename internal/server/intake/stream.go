@@ -52,6 +52,8 @@ type stream struct {
 	// does not listen cannot fill the node with refusals. The reader owns this.
 	restUntil time.Duration
 	standby   atomic.Bool
+	// forwarderSilent is as this stream has last told, so it ends with the agent that said it.
+	forwarderSilent atomic.Bool
 
 	mu       sync.Mutex
 	receipt  api.Receipt // the next one
