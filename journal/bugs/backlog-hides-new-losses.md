@@ -1,13 +1,13 @@
-# For ten minutes after a backlog, `status` can be healthy while new readings are lost
+# `status` was healthy while half of the new readings were lost, for ten minutes after a backlog
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as tester. 1,500 readings were lost for good just after a backlog of 2,000, and `status` was healthy at all 15 looks.
 
-**What it takes.** Rarer. A station returns from an outage of over ten minutes, and readings are being lost for another cause, as in a long storm.
+**Cause.** A shard's trend took the growth of the net count of lost readings over its window. The backlog took back losses from before the window, and those cancelled as many new ones.
 
-**How it showed.** 1,500 readings are lost for good beside 3,500 delivered ones, of which 2,000 are the backlog. `status` is healthy at all 15 looks, and `reweave_alerts` is 0.
+**Fix.** The trend counts from the lowest value that the net count has had within the window. That never exceeds the losses that are new and still stand, so it gives no false alarm. The readings that took back older losses are left out of the delivered ones, where they would dilute the share.
 
-**Cause, mostly from reading.** `Observe` in `internal/core/trend/trend.go` takes the growth of the net `lost`. So the losses from before its window, which the backlog takes back, cancel as many new ones.
+**Also considered.** To know exactly, each loss that is taken back would need the time at which it was counted. A shard has notes of only its last 2,048 gaps, which are about 80 s of a large fleet's, and an outage leaves far more.
 
-**What would be right.** Only the losses that were counted within the window are taken off it.
+**What remains.** `backlog-cancels-earlier-losses`: losses that had ended by the time the backlog did still vanish from the trend. Those that go on show again at once, and `report` has them all.
 
-**Test.** `experiments/finds`: `TestFinds/backlog-hides-new-losses`, which is expected to fail.
+**Test.** `TestABacklogMakesUpForNoNewLoss`, and the script of this name.

@@ -2,6 +2,7 @@
 package trend
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ type Shard struct {
 type sample struct {
 	at     time.Duration
 	totals *api.ShardTotals
+	// leastLost is the lowest count of lost readings from then until the next sample.
+	leastLost uint64
 }
 
 // progress is when a consumer last confirmed a reading, or had none to confirm.
@@ -41,15 +44,22 @@ func (s *Shard) Observe(now time.Duration, r *api.ReplicaStatus) *api.Trend {
 		s.samples = nil
 	}
 	if n := len(s.samples); n == 0 || now-s.samples[n-1].at >= step {
-		s.samples = append(s.samples, sample{now, r.Totals})
+		s.samples = append(s.samples, sample{now, r.Totals, math.MaxUint64})
 	}
 	s.samples = slices.DeleteFunc(s.samples, func(old sample) bool { return now-old.at > window+step })
 
 	first := s.samples[0]
 	was, is := first.totals.Tally(), r.Totals.Tally()
+	// A backlog takes back losses from before the window. Those readings are no new ones, and make up for no new loss.
+	last := &s.samples[len(s.samples)-1]
+	last.leastLost = min(last.leastLost, is.Lost)
+	leastLost := was.Lost
+	for _, sample := range s.samples {
+		leastLost = min(leastLost, sample.leastLost)
+	}
 	t := &api.Trend{
 		Seconds: (now - first.at).Seconds(), Verdicts: growth(first.totals.Verdicts, r.Totals.Verdicts),
-		Delivered: growth(was.Delivered, is.Delivered), Lost: growth(was.Lost, is.Lost),
+		Delivered: growth(was.Delivered+was.Lost-leastLost, is.Delivered), Lost: is.Lost - leastLost,
 		Unrecoverable: slices.Clone(r.Totals.Unrecoverable), StalledS: s.stalls(now, r.Consumers, is.Delivered),
 	}
 	for reason := range min(len(t.Unrecoverable), len(first.totals.Unrecoverable)) {

@@ -1,10 +1,12 @@
 package trend
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestOnlyWhatIsRecentCounts(t *testing.T) {
@@ -34,4 +36,29 @@ func TestAConsumerStallsOnlyWhileReadingsWait(t *testing.T) {
 	if got := last.StalledS; got["dead"] != 99 || got["slow"] > 1 || got["in doubt"] != 0 {
 		t.Errorf("stalled for %v", got)
 	}
+}
+
+// afterBacklog gives the trend 200 s into a window that began with 50,000 readings lost. A backlog brings them from second 100 to
+// 110. Another 10 are delivered each second, and 10 are lost in each of 50 seconds.
+func afterBacklog(losingFrom uint64) (last *api.Trend) {
+	var s Shard
+	since := func(second, from, seconds uint64) uint64 { return min(max(second, from)-from, seconds) }
+	for second := range uint64(201) {
+		back := 5000 * since(second, 100, 10)
+		last = s.Observe(time.Duration(second)*time.Second, &api.ReplicaStatus{Ready: true, Totals: &api.ShardTotals{
+			ReadingsClean: 10*second + back, Losses: 50_000 + 10*since(second, losingFrom, 50), LossesTakenBack: back}})
+	}
+	return last
+}
+
+func TestABacklogMakesUpForNoNewLoss(t *testing.T) {
+	if got := afterBacklog(115); got.Lost != 500 || got.Delivered != 2000 {
+		t.Errorf("with losses after the backlog: %v", got)
+	}
+	knownbug.Expect(t, "backlog-cancels-earlier-losses", func() error {
+		if got := afterBacklog(40); got.Lost != 500 {
+			return fmt.Errorf("with losses before the backlog: %v", got)
+		}
+		return nil
+	})
 }
