@@ -1,13 +1,11 @@
-# `meters history --since` can list delivered readings as lost
+# `meters history --since` listed delivered readings as lost
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as tester. Of 40 meters whose last stored reading before the period had come late, 14 to 17 had a gap of seven readings that had all been delivered.
 
-**What it takes.** One ordinary fault in a large fleet. A meter with no interval has a late reading, and that is the last one stored before the period. The script uses one shard and 460,000 other readings to stand for such a fleet.
+**Cause.** To see a gap at the period's start, the search went back until it had one earlier reading. It took that for the one with the highest counter, although it was only the last to be stored.
 
-**How it showed.** A gap of 7 lost readings, with no note, where all were delivered. Without `--since` the history is right, and so is `report`. The same command may be right when it is repeated.
+**Fix.** The search goes on until it reaches a segment that was written before the latest time at which any earlier reading that it has found was heard. No reading that was heard later can lie further back. A time that is a guess does not count. If the search runs out of time before that, the history says that it is incomplete.
 
-**Cause, mostly from reading.** `SearchHistory` in `internal/server/admin/meterhistory.go` asks for `Earlier: 1`, which gives the last reading that was stored, and not the one with the highest counter. `NewHistory` in `internal/ops/report/history.go` takes all counters between the two for lost. It depends on how many older segments the search's eight readers have begun by then.
+**Cost.** One more segment is searched as a rule, and after a late reading those since it was heard.
 
-**What would be right.** A gap is listed only if its counters are unused, or the history says that it cannot tell.
-
-**Test.** `experiments/finds`: `TestFinds/history-since-invents-losses`, which is expected to fail.
+**Test.** `TestSearchFindsTheEarlierRecordThatWasHeardLast`, and the script of this name.

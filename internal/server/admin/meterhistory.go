@@ -125,7 +125,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 		var newest newestTimes
 		var mu sync.Mutex
 		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
-			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: math.MaxInt,
+			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, HeardAt: heardAt, Most: math.MaxInt,
 			Match: func(stored []byte) bool {
 				if record.ReadingEUI(stored) != eui {
 					return false
@@ -165,6 +165,14 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	}
 	found.Complete = readingsDone && failuresDone
 	return cut(found, unlisted, sinceMs, endsOfRuns), nil
+}
+
+// heardAt takes no guess for a time, since a reading with a higher counter may have been stored before it.
+func heardAt(reading []byte) time.Time {
+	if record.Report(record.ReadingReports(reading)).TimeUncertain() {
+		return time.Time{}
+	}
+	return time.UnixMilli(record.ReadingTime(reading))
 }
 
 // newestTimes bounds what a search keeps. It cannot stop at a count instead, since a backlog is stored after newer records.

@@ -21,9 +21,10 @@ type Query struct {
 	// Match must hold only for records with one of the Keys. It is called concurrently.
 	Keys  []uint64
 	Match func(record []byte) bool
-	// Segments that were written before Since are searched only until they have given Earlier records.
+	// Segments that were written before Since are searched only if HeardAt is set, and then until they have given the record that was
+	// heard last. That need not be the last one stored. HeardAt gives a time before the record was stored, or zero if none is known.
 	Since   time.Time
-	Earlier int
+	HeardAt func(record []byte) time.Time
 	// Most ends the search once it has so many, though it may return more.
 	Most int
 }
@@ -38,15 +39,19 @@ type search struct {
 	Query
 	feed *Feed
 
-	mu      sync.Mutex
-	end     uint64 // blocks before this have yet to be handed out
-	found   []Record
-	earlier int
-	reached bool // a segment from before Since
+	mu    sync.Mutex
+	end   uint64 // blocks before this have yet to be handed out
+	found []Record
+	// reached is when the oldest segment from before Since was written, and lastHeard the latest time of such segments' records.
+	reached, lastHeard time.Time
 }
 
+// passedLastHeard reports whether all that is left was stored too early to have been heard later. It needs mu.
+func (s *search) passedLastHeard() bool { return s.reached.Before(s.lastHeard) }
+
 // Search returns the matching records in order. It looks at the newest first, and only into the packs
-// whose filters may have a key. It is not complete if it reached Most, or ctx ended, before it came to Since.
+// whose filters may have a key. It is not complete if it reached Most, or ctx ended, before it came to Since,
+// or before it knew that an earlier record which it has found was the last to be heard.
 func (f *Feed) Search(ctx context.Context, q Query) (found []Record, complete bool, err error) {
 	f.mu.Lock()
 	s := &search{Query: q, feed: f, end: f.written}
@@ -80,7 +85,7 @@ func (f *Feed) Search(ctx context.Context, q Query) (found []Record, complete bo
 	}
 	err = workers.Wait()
 	slices.SortFunc(s.found, func(a, b Record) int { return cmp.Compare(a.Offset, b.Offset) })
-	return s.found, s.reached || s.end <= first, err
+	return s.found, s.end <= first || !s.reached.IsZero() && (s.lastHeard.IsZero() || s.passedLastHeard()), err
 }
 
 // nextSegment hands out the blocks of the newest segment that is left, or none.
@@ -88,7 +93,7 @@ func (s *search) nextSegment(ctx context.Context, first uint64) (from, to uint64
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	to = s.end
-	if to > first && (!s.reached || s.earlier < s.Earlier) && len(s.found) < s.Most && ctx.Err() == nil {
+	if to > first && (s.reached.IsZero() || s.HeardAt != nil && !s.passedLastHeard()) && len(s.found) < s.Most && ctx.Err() == nil {
 		s.end = to - 1 - (to-1)%s.feed.SegmentBlocks
 	}
 	return s.end, to
@@ -99,11 +104,13 @@ func (s *search) segment(reader *Reader, from, to uint64) error {
 	if !s.Since.IsZero() {
 		info, err := files.info(from)
 		old = err == nil && info.Modified.Before(s.Since)
+		s.mu.Lock()
+		if old && (s.reached.IsZero() || info.Modified.Before(s.reached)) {
+			s.reached = info.Modified
+		}
+		s.mu.Unlock()
 	}
-	s.mu.Lock()
-	s.reached = s.reached || old
-	s.mu.Unlock()
-	if old && s.Earlier == 0 {
+	if old && s.HeardAt == nil {
 		return nil
 	}
 	lacking := files.lacking(from, s.Keys)
@@ -125,8 +132,8 @@ func (s *search) visit(run Run, old bool) {
 		if s.Match(record) && position >= s.feed.expired.Load() {
 			s.mu.Lock()
 			s.found = append(s.found, Record{s.feed.Numbered().Forks().Offset(position), bytes.Clone(record)})
-			if old {
-				s.earlier++
+			if old && s.HeardAt(record).After(s.lastHeard) {
+				s.lastHeard = s.HeardAt(record)
 			}
 			s.mu.Unlock()
 		}

@@ -87,7 +87,7 @@ func TestSearchStopsAtItsTimeOrItsCount(t *testing.T) {
 			appendWord(f, i%200)
 			loop.Sleep(context.Background(), p, time.Second)
 		}
-		q.Earlier = 1
+		q.HeardAt = func([]byte) time.Time { return q.Since.Add(-200 * time.Second) }
 		if got, complete := offsetsFound(t, f, q); !complete || got[0] == 0 || !slices.Equal(got[len(got)-6:], []uint64{2800, 3000, 3200, 3400, 3600, 3800}) {
 			t.Fatalf("since the 3,000th, and one earlier: %v (complete: %t)", got, complete)
 		}
@@ -108,4 +108,31 @@ func TestADamagedFilterHidesNothing(t *testing.T) {
 	if !mayHave(bytes.NewReader(filter), 0, lineBytes, wordKey(7)) {
 		t.Error("a wiped filter lacks its key")
 	}
+}
+
+func TestSearchFindsTheEarlierRecordThatWasHeardLast(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, func(p loop.Process, _ *rand.Rand) {
+		t := seeded(1)
+		f := New("/feeds/0", Options{FS: fake.New(1).Mount(p), Process: p, SegmentBlocks: smallSegment, Packing: keyedEighths{unpacked: new(int)}})
+		// All but the late one were heard as they were stored.
+		const late, timely, first = 1, 2, 3
+		heard, stored := map[uint64]time.Time{late: p.Wall().Add(500 * time.Second)}, map[uint64]uint64{0: first, 5000: timely, 9000: late}
+		for i := range uint64(10_000) {
+			if word := stored[i]; word != late {
+				heard[word] = p.Wall()
+			}
+			appendWord(f, stored[i])
+			loop.Sleep(context.Background(), p, time.Second)
+		}
+		q := Query{
+			Most: 1000, Since: p.Wall(),
+			Keys:    []uint64{wordKey(0), wordKey(late), wordKey(timely), wordKey(first)}, // so that no searcher runs ahead over empty segments
+			Match:   func(record []byte) bool { return binary.LittleEndian.Uint64(record) != 0 },
+			HeardAt: func(record []byte) time.Time { return heard[binary.LittleEndian.Uint64(record)] },
+		}
+		if got, complete := offsetsFound(t, f, q); !complete || !slices.Equal(got, []uint64{5000, 9000}) {
+			t.Fatalf("it found %v (complete: %t)", got, complete)
+		}
+	})
 }
