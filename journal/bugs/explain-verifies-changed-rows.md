@@ -1,13 +1,11 @@
-# `explain --postgres` verifies a row whose meter, session or payload has been changed
+# `explain --postgres` verified a row with another meter, another session or an emptied payload
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as tester. Three rows were changed in those three ways, and the command exited with 0 for each.
 
-**What it takes.** Rarer. Somebody has changed the table. For the first case the desk must also use the true sender's keys.
+**Cause.** The check never derived the session's id, which is what ties an EUI to an address and a key. And it believed the column `no_app_s_key`, and then said that the payload matched.
 
-**How it showed.** Exit 0 for all three, also for the row that is marked as not decrypted and is checked with its AppSKey.
+**Fix.** It derives the id and compares it. A row that is marked as not decrypted fails if it names an AppSKey, as no such reading does. One that passes is said to hold its ciphertext, with no payload to compare.
 
-**Cause, mostly from reading.** `Check` in `internal/forward/evidence/check.go` never derives the session's id from the EUI and the key, and believes the column `no_app_s_key`.
+**Limit.** The id is a hash with the NwkSKey, so whoever has that key can still forge a row, as docs/disputes.md says.
 
-**What would be right.** It checks the session's id, and does not say that the payload matches when it has compared none.
-
-**Test.** `experiments/finds`: `TestFinds/explain-verifies-changed-rows`, which is expected to fail.
+**Test.** `TestStoredEvidenceProvesItsReadingAndNoOther`, and the script of this name.

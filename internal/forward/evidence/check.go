@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // Keys are a session's. With frame.Withheld for an AppSKey, only a reading that was not decrypted can be checked.
@@ -28,11 +29,14 @@ func Check(r *api.Reading, keys Keys) (tagBits int, _ error) {
 	if given := keys.AppSKey.Fingerprint(); len(r.AppSKeyFingerprint) > 0 && !bytes.Equal(given[:], r.AppSKeyFingerprint) {
 		return 0, fmt.Errorf("the AppSKey has the fingerprint %s, and the reading was decrypted with %x", given, r.AppSKeyFingerprint)
 	}
+	if record.SessionID(&api.Meter{DevEui: r.DevEui, DevAddr: r.DevAddr, NwkSKey: keys.NwkSKey[:]}) != r.Session {
+		return 0, errors.New("the session's id is not that of this meter, address and NwkSKey: the keys are not this session's, or the row has been changed")
+	}
 	for s.Version = 1; s.Version <= frame.Version; s.Version++ {
 		for s.Form = 0; s.Form <= frame.Explicit; s.Form++ {
 			if layout.Verify(r.RebuiltFrame, &s, r.Fcnt) {
-				if r.NoAppSKey && len(r.Payload) > 0 {
-					return 0, errors.New("the tag matches, but the row has been changed: it was not decrypted, and yet has a payload")
+				if r.NoAppSKey && len(r.Payload)+len(r.AppSKeyFingerprint) > 0 {
+					return 0, errors.New("the tag matches, but the row has been changed: it was not decrypted, and yet has a payload or names an AppSKey")
 				} else if r.NoAppSKey {
 					sent, _ := frame.SplitPHYPayload(layout.AppendPHYPayload(nil, r.RebuiltFrame, &s, r.Fcnt), r.Fcnt)
 					return layout.TagBits(), agree(r, r.Ciphertext(), sent)

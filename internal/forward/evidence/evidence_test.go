@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // recovered draws a reading of any profile, version, length and header.
@@ -32,6 +33,8 @@ func recovered(t *testing.T, seed uint64) (*api.Reading, Keys) {
 	fingerprint := s.AppSKey.Fingerprint()
 	r := &api.Reading{DevAddr: uint32(s.Addr), Fcnt: u.FCnt, Fport: new(uint32(u.Header.Port)), Confirmed: u.Header.Confirmed, Payload: u.Payload, Recovered: true,
 		Profile: api.Profile_PROFILE_PLAIN + api.Profile(profile), RebuiltFrame: sent, PhyPayload: phy, ExpectedPayload: []byte{1}, AppSKeyFingerprint: fingerprint[:]}
+	r.DevEui = seed + 1
+	r.Session = record.SessionID(&api.Meter{DevEui: r.DevEui, DevAddr: r.DevAddr, NwkSKey: s.NwkSKey[:]})
 	for i := range uint64(1 + rng.IntN(3)) {
 		r.Receptions = append(r.Receptions, &api.Reception{Station: rng.Uint64(), Report: &api.Report{Id: i, Frame: sent[1:], Marks: rng.Uint32N(8), Crc: api.RadioCRC(rng.IntN(3)),
 			FrequencyHz: rng.Uint32(), DataRate: uint32(u.SF), RssiDbm: -rng.Int32N(140), SnrQuarterDb: rng.Int32N(200) - 100}})
@@ -44,6 +47,9 @@ func TestStoredEvidenceProvesItsReadingAndNoOther(t *testing.T) {
 	changes := map[string]func(*api.Reading, *Keys){
 		"payload":     func(r *api.Reading, _ *Keys) { r.Payload[3] ^= 1 },
 		"relay":       func(r *api.Reading, _ *Keys) { r.Payload, r.Relayed = nil, true },
+		"meter":       func(r *api.Reading, _ *Keys) { r.DevEui++ },
+		"session":     func(r *api.Reading, _ *Keys) { r.Session++ },
+		"mark":        func(r *api.Reading, _ *Keys) { r.Payload, r.NoAppSKey = nil, true },
 		"counter":     func(r *api.Reading, _ *Keys) { r.Fcnt += 1 << 16 },
 		"address":     func(r *api.Reading, _ *Keys) { r.DevAddr ^= 1 << 31 },
 		"port":        func(r *api.Reading, _ *Keys) { *r.Fport++ },

@@ -44,7 +44,11 @@ func TellStored(readings []*api.Reading, session SessionID, keys *evidence.Keys)
 	}
 	bits, err := evidence.Check(chosen, *keys)
 	if s.Verified = new(err == nil); err == nil {
-		s.Summary = append(s.Summary, fmt.Sprintf("Checked again now: the frame's tag of %d bits matches the keys, and the frame holds this payload.", bits))
+		compared := "this payload"
+		if chosen.NoAppSKey {
+			compared = "this ciphertext. The row has no payload to compare"
+		}
+		s.Summary = append(s.Summary, fmt.Sprintf("Checked again now: the frame's tag of %d bits matches the keys, and the frame holds %s.", bits, compared))
 	} else {
 		s.Summary = append(s.Summary, "Checked again now, and FAILED: "+err.Error()+".")
 	}
