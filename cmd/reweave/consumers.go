@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,21 @@ type consumersCmd struct {
 func readingsIn(spans []*api.Span) (n uint64) {
 	for _, span := range spans {
 		n += span.To - span.From - span.Gap
+	}
+	return n
+}
+
+// readingsWithin counts those of some spans, which must not overlap, that others have too.
+func readingsWithin(spans, others []*api.Span) (n uint64) {
+	others = slices.SortedFunc(slices.Values(others), func(a, b *api.Span) int { return cmp.Compare(a.From, b.From) })
+	for _, span := range spans {
+		shared, counted := uint64(0), span.From
+		for _, other := range others {
+			if from, to := max(counted, other.From), min(span.To, other.To); other.Shard == span.Shard && from < to {
+				shared, counted = shared+to-from, to
+			}
+		}
+		n += min(shared, span.To-span.From-span.Gap)
 	}
 	return n
 }
@@ -191,19 +207,22 @@ func (c *consumersSettleCmd) Run(ctx context.Context) error {
 	}
 	return c.with(func(cluster *client.Client) error {
 		spans, err := parseSpans(c.Spans)
-		if c.All {
-			var consumer *api.Consumer
-			consumer, err = cluster.GetConsumer(ctx, c.Name)
-			spans = consumer.GetInDoubt()
-		}
 		if err != nil {
 			return err
+		}
+		consumer, err := cluster.GetConsumer(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		if c.All {
+			spans = consumer.InDoubt
 		}
 		if err := cluster.Settle(ctx, c.Name, spans...); err != nil {
 			return err
 		}
-		c.say("Settled %s.", readings(readingsIn(spans)))
-		return c.conclude(object{"settled": readingsIn(spans)})
+		settled := readingsWithin(consumer.InDoubt, spans)
+		c.say("Settled %s.", readings(settled))
+		return c.conclude(object{"settled": settled})
 	})
 }
 

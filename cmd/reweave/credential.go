@@ -48,11 +48,16 @@ func (a *authorityFlag) loadAuthority(c *connection) (*pki.Authority, provision.
 	return authority, provision.Dir(filepath.Dir(path)), nil
 }
 
+// days is how long a credential lasts.
+type days int
+
+func (d days) Validate() error { return refuse(d < 1 || d > 36500, "it must be from 1 to 36500") }
+
 // issuing holds what issue and renew share.
 type issuing struct {
 	connection
 	authorityFlag
-	Days     int    `default:"730" help:"How long the credentials last."`
+	Days     days   `default:"730" help:"How long the credentials last."`
 	Gateways string `type:"path" placeholder:"FILE" help:"For a shared agent, the list of the gateways that it may speak for. A renewal otherwise keeps them."`
 }
 
@@ -71,9 +76,6 @@ func (c *issuing) gateways() (euis []uint64, _ error) {
 // issuer lists the servers of --server, or else those of the admin's
 // credential, which the cluster commands keep up to date.
 func (c *issuing) issuer() (provision.Issuer, error) {
-	if c.Days < 1 || c.Days > 36500 {
-		return provision.Issuer{}, errors.New("--days must be from 1 to 36500")
-	}
 	servers := c.Server
 	if len(servers) == 0 {
 		admin, err := c.credential()
@@ -94,6 +96,12 @@ func identities(role pki.Role, names []string) (ids []pki.Identity, err error) {
 	return ids, err
 }
 
+// checkIdentities is for a command's Validate, whose errors have the exit status of a command line that does not parse.
+func checkIdentities(role pki.Role, names []string) error {
+	_, err := identities(role, names)
+	return err
+}
+
 type credentialIssueCmd struct {
 	issuing
 	Role  pki.Role `arg:"" help:"station, agent, consumer, viewer, admin or node."`
@@ -102,6 +110,8 @@ type credentialIssueCmd struct {
 
 	EmptyDisk bool `help:"The nodes will start with empty data directories, so their credentials need not open any data."`
 }
+
+func (c *credentialIssueCmd) Validate() error { return checkIdentities(c.Role, c.Names) }
 
 func (c *credentialIssueCmd) Run() error {
 	ids, err := identities(c.Role, c.Names)

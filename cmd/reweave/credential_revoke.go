@@ -21,6 +21,8 @@ type credentialRevokeCmd struct {
 	Serial []string `help:"Revoke just the credentials with these serial numbers, from the first line of their files."`
 }
 
+func (c *credentialRevokeCmd) Validate() error { return checkIdentities(c.Role, c.Names) }
+
 func (c *credentialRevokeCmd) Run(ctx context.Context) error {
 	ids, err := identities(c.Role, c.Names)
 	switch {

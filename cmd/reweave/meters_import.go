@@ -119,10 +119,10 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 		return err
 	}
 	if status.Code(refusal) == codes.ResourceExhausted {
-		return fmt.Errorf("all was imported but for the sessions at full addresses, and any named above: %w", refusal)
+		return undone("all was imported but for the sessions at full addresses, and any named above: " + status.Convert(refusal).Message())
 	}
 	if len(done.Conflicts) > 0 {
-		return fmt.Errorf("all was imported but for %s: %s", english.Plural(len(done.Conflicts), "session", ""), twinRemedy)
+		return undone(fmt.Sprintf("all was imported but for %s: %s", english.Plural(len(done.Conflicts), "session", ""), twinRemedy))
 	}
 	return unsupported(list)
 }
@@ -164,7 +164,7 @@ func (c *metersImportCmd) compare(ctx context.Context, meters iter.Seq[*api.Mete
 	}
 	nameTwins(conflicts)
 	if len(conflicts) > 0 {
-		return conflicts, fmt.Errorf("an import would leave out %s: %s", english.Plural(len(conflicts), "session", ""), twinRemedy)
+		return conflicts, undone(fmt.Sprintf("an import would leave out %s: %s", english.Plural(len(conflicts), "session", ""), twinRemedy))
 	}
 	return nil, ctx.Err()
 }

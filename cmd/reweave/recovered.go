@@ -123,6 +123,8 @@ type credentialAdmitCmd struct {
 	All    bool     `help:"Admit every credential. First repeat each revocation that the cluster has lost."`
 }
 
+func (c *credentialAdmitCmd) Validate() error { return checkIdentities(c.Role, c.Names) }
+
 func (c *credentialAdmitCmd) Run(ctx context.Context) error {
 	ids, err := identities(c.Role, c.Names)
 	if err != nil {

@@ -1,13 +1,12 @@
-# Five exit codes and counts mislead a script, such as 1 for an import that leaves out a twin
+# Five exit codes and counts misled a script
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as tester, by holding the commands against docs/scripts.md.
 
-**What it takes.** Plain use.
+| what it did | what it does |
+|---|---|
+| An import that stored all but a twin, or all but the sessions at a full address, exited with 1, so a script repeated it for ever. | It exits with 2, and so does its dry run. |
+| `meters set --list` dropped a row that was marked as disabled or unsupported, with no word. | It takes the row. If the cluster has no live session of that meter, it names it and exits with 2, as for any other. |
+| `consumers settle` counted the readings that it was asked to settle. | It counts those of them that were in doubt. |
+| `--days 0` and an unknown role or name exited with 1. | They are checked as the command line is parsed, and exit with 80. |
 
-**How it showed.** An import that stores all but a twin exits with 1 and not 2, so a script repeats it for ever. `meters set --list` drops a row with `is_disabled` with no word, and exits with 0. `consumers settle billing 0:0-100` counts 100 settled readings in a cluster that has none. `--days 0` and an unknown role exit with 1 and not 80.
-
-**Cause, mostly from reading.** In `cmd/reweave`, `metersImportCmd.run` returns a plain error, `metersSetCmd.Run` never looks at the rows that were left out, `consumersSettleCmd.Run` counts what was asked, and `credential.go` checks its values too late.
-
-**What would be right.** The codes of `docs/scripts.md`, and counts of what was done.
-
-**Test.** `experiments/finds`: `TestFinds/scripts-get-wrong-outcomes`, which is expected to fail.
+**Test.** `TestExitCodesAndCountsSayWhatWasDone`, and the script of this name.

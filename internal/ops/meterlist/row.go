@@ -72,7 +72,7 @@ func (h *header) parse(row []string, d *Defaults, dev *device) (err error) {
 		}
 		return cmp.Or(h.multicast(row), h.blame(devEUI, err))
 	}
-	if err := cmp.Or(h.fits(row), h.supported(row)); err != nil {
+	if err := cmp.Or(h.fits(row), h.multicast(row), h.supported(row, d)); err != nil {
 		return err
 	}
 	dev.restartsCounter, err = h.restartsCounter(row)

@@ -29,9 +29,12 @@ func (u Unsupported) Error() string {
 // version matches MAC_V1_0_3, LORAWAN_1_1_0 and 1.0.2, and a spreadsheet's 1 or 1,1.
 var version = regexp.MustCompile(`(?i)^(?:mac|lorawan)?[_ ]?v?1(?:[._,](\d)(?:[._]\d)?(?:[-_ ]?(?:rev[._ ]?)?[a-c])?)?$`)
 
-// supported returns nil, an Unsupported, or a cell's fault.
-func (h *header) supported(row []string) error {
-	return cmp.Or(h.multicast(row), h.version(row), h.flag(row, longCounter, false, ShortCounter), h.flag(row, disabled, true, Disabled))
+// supported returns nil, an Unsupported, or a cell's fault. Whether a meter can take settings is for the cluster to say.
+func (h *header) supported(row []string, d *Defaults) error {
+	if d.SettingsOnly {
+		return nil
+	}
+	return cmp.Or(h.version(row), h.flag(row, longCounter, false, ShortCounter), h.flag(row, disabled, true, Disabled))
 }
 
 func (h *header) restartsCounter(row []string) (bool, error) {
