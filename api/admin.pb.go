@@ -3295,7 +3295,9 @@ type Holder struct {
 	Connected      bool   `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
 	LastSeenUnixMs int64  `protobuf:"varint,5,opt,name=last_seen_unix_ms,json=lastSeenUnixMs,proto3" json:"last_seen_unix_ms,omitempty"`
 	// When the credential ends, or 0 if that is not known.
-	ExpiresUnix   int64 `protobuf:"varint,6,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	ExpiresUnix int64 `protobuf:"varint,6,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	// The serial number of the credential that was issued, and that this one is or has been renewed from. Empty if that is not known.
+	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3370,6 +3372,13 @@ func (x *Holder) GetExpiresUnix() int64 {
 		return x.ExpiresUnix
 	}
 	return 0
+}
+
+func (x *Holder) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -5286,14 +5295,15 @@ const file_admin_proto_rawDesc = "" +
 	"\vnewest_step\x18\x02 \x01(\rR\n" +
 	"newestStep\x12,\n" +
 	"\aholders\x18\x03 \x03(\v2\x12.reweave.v1.HolderR\aholders\x12(\n" +
-	"\x10newest_root_unix\x18\x04 \x01(\x03R\x0enewestRootUnix\"\xbc\x01\n" +
+	"\x10newest_root_unix\x18\x04 \x01(\x03R\x0enewestRootUnix\"\xd4\x01\n" +
 	"\x06Holder\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
 	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\x12!\n" +
-	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\"\xa6\x05\n" +
+	"\fexpires_unix\x18\x06 \x01(\x03R\vexpiresUnix\x12\x16\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xa6\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +

@@ -43,6 +43,8 @@ type Authority struct {
 	backupKey [sha256.Size]byte
 	// restore is given to nodes' certificates, and is not stored.
 	restore int64
+	// origin is set only by Renewing.
+	origin string
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -192,6 +194,7 @@ func (a *Authority) issue(id Identity, gateways []uint64, servers []string, vali
 	}
 	template.Subject = withStep(pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}}, a.Step())
 	template.Subject = withGateways(template.Subject, gateways)
+	template.Subject = withOrigin(template.Subject, id.Role, cmp.Or(a.origin, template.SerialNumber.Text(16)))
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if id.Role == Node {

@@ -179,7 +179,7 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 	}
 	// Nodes tell of their own credentials. One that is barred must not pass for the latest of its identity.
 	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node && admissible(top, cert) == nil {
-		p.leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
+		p.leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Origin: pki.OriginOf(cert), Step: pki.StepOf(cert), ExpiresUnix: cert.NotAfter.Unix(), LastSeenUnixMs: time.Now().UnixMilli()})
 	}
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
 	p.expiry = time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() })

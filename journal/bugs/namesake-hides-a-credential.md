@@ -1,13 +1,12 @@
-# A credential's expiry and a missed rotation go unseen if another has its name
+# A credential's expiry and a missed rotation went unseen if another had its name
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6. A nightly job and a running reader each had a credential named `billing`. The job's ended in 10 days, and `status` gave no warning. `credential rotate` took all three steps although the job was never renewed, and its next run failed.
 
-**What it takes.** Plain use. A nightly job and a running reader each have a credential of their own, both named `billing`. Shares and standbys must have one name.
+**Cause.** A credential counted as replaced once any other of its name had been seen later. Nothing said which was a renewal of which.
 
-**How it showed.** The job's credential ends in 10 days, and `status` gives no warning. `credential rotate` takes all three steps with no `--force`, although the job was never renewed. Its next run fails.
+**Fix.** A certificate names its origin, which a renewal keeps (`internal/pki/origin.go`). Only one of the same origin replaces it.
+Where either names none, the name decides as before, since an earlier release's renewals would otherwise all count as abandoned credentials. So a credential of 0.6 is told from its namesakes from its first renewal on.
 
-**Cause, mostly from reading.** `Occasional` in `internal/server/roster/roster.go` keeps only the credential that was last seen of each identity. `Behind` in `internal/ops/health/rotation.go` drops an absent one if any renewed credential of that name was seen later. Neither knows which credential replaced which.
+**Cost.** A credential that was replaced by issuing a new one, and not by renewing it, counts until it is revoked or has been absent for 30 days.
 
-**What would be right.** A renewal names the serial number that it replaces, and only that one is excused.
-
-**Test.** `experiments/finds`: `TestFinds/namesake-hides-a-credential`, which is expected to fail.
+**Test.** `TestOnlyItsOwnRenewalReplacesACredential`, and the script of this name.

@@ -58,7 +58,7 @@ func Behind(status *api.ClusterStatus, step uint32) []Laggard {
 	if step == 0 {
 		return nil
 	}
-	nodes, renewedMs := []Laggard{}, map[string]int64{}
+	nodes, renewed := []Laggard{}, map[string][]*api.Holder{}
 	var newestRootUnix int64
 	for _, n := range status.Nodes {
 		newestRootUnix = max(newestRootUnix, n.Credentials.GetNewestRootUnix())
@@ -75,13 +75,15 @@ func Behind(status *api.ClusterStatus, step uint32) []Laggard {
 			switch {
 			case pki.HolderRevoked(status.Topology.GetRevoked(), h): // it is not behind, and stands for no other
 			case stepOf(h) >= step:
-				renewedMs[h.Identity] = max(renewedMs[h.Identity], h.LastSeenUnixMs)
+				renewed[h.Identity] = append(renewed[h.Identity], h)
 			default:
 				old = append(old, h)
 			}
 		}
 	}
-	old = slices.DeleteFunc(old, func(h *api.Holder) bool { return !h.Connected && h.LastSeenUnixMs <= renewedMs[h.Identity] })
+	old = slices.DeleteFunc(old, func(h *api.Holder) bool {
+		return slices.ContainsFunc(renewed[h.Identity], func(next *api.Holder) bool { return pki.Replaces(next, h) })
+	})
 	slices.SortFunc(old, func(a, b *api.Holder) int {
 		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.LastSeenUnixMs, a.LastSeenUnixMs))
 	})

@@ -76,7 +76,7 @@ func (i Issuer) RenewFor(path string, gateways []uint64, top *api.Topology) erro
 		revoked := pki.RevokedGateways(top.GetRevoked(), old.Certificate())
 		gateways = slices.DeleteFunc(pki.GatewaysOf(old.Certificate()), func(eui uint64) bool { return slices.Contains(revoked, eui) })
 	}
-	renewed, err := i.Authority.ForRestore(restore).IssueFor(old.Identity(), gateways, i.Servers, i.ValidFor)
+	renewed, err := i.Authority.ForRestore(restore).Renewing(old.Certificate()).IssueFor(old.Identity(), gateways, i.Servers, i.ValidFor)
 	if err != nil {
 		return err
 	}

@@ -66,6 +66,7 @@ type holding struct {
 type holders map[holding]*holder
 
 type holder struct {
+	origin      string
 	expiresUnix int64
 	lastMs      int64
 	connections int
@@ -120,6 +121,7 @@ func (r *Roster) mergeHolder(told *api.Holder) *holder {
 		}
 	}
 	h.expiresUnix, h.lastMs = max(h.expiresUnix, told.ExpiresUnix), max(h.lastMs, told.LastSeenUnixMs)
+	h.origin = cmp.Or(h.origin, told.Origin)
 	r.mergeStep(told.Step)
 	return h
 }
@@ -223,17 +225,22 @@ func (r *Roster) Describe(status *api.NodeStatus, whole bool, now time.Time) {
 // isOccasional is false for a station, which is connected whenever it runs.
 func isOccasional(identity string) bool { return !pki.RoleIn(identity).OffersReports() }
 
-// Occasional returns the last credential seen of each consumer and admin that has no connection here, such as a nightly job.
+// Occasional returns the credentials of consumers and admins that have no connection here, such as a nightly job's, but for those that have been replaced.
 func (r *Roster) Occasional(now time.Time) []*api.Holder {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	all := r.occasional.list(now, func(*holder) bool { return true })
 	sortHolders(all)
-	slices.SortStableFunc(all, func(a, b *api.Holder) int {
-		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.LastSeenUnixMs, a.LastSeenUnixMs))
-	})
-	latest := slices.CompactFunc(all, func(a, b *api.Holder) bool { return a.Identity == b.Identity })
-	return slices.DeleteFunc(latest, (*api.Holder).GetConnected)
+	slices.SortStableFunc(all, func(a, b *api.Holder) int { return cmp.Compare(b.LastSeenUnixMs, a.LastSeenUnixMs) })
+	var latest []*api.Holder
+	namesakes := map[string][]*api.Holder{}
+	for _, h := range all {
+		if !h.Connected && !slices.ContainsFunc(namesakes[h.Identity], func(next *api.Holder) bool { return pki.Replaces(next, h) }) {
+			latest = append(latest, h)
+		}
+		namesakes[h.Identity] = append(namesakes[h.Identity], h)
+	}
+	return latest
 }
 
 func (r *Roster) listStations(wanted func(uint64, *station) bool) (list []*api.StationStatus) {
@@ -253,7 +260,7 @@ func (hs holders) list(now time.Time, wanted func(*holder) bool) (list []*api.Ho
 			h.lastMs = max(h.lastMs, now.UnixMilli())
 		}
 		if wanted(h) {
-			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: key.serial, ExpiresUnix: h.expiresUnix, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
+			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: key.serial, Origin: h.origin, ExpiresUnix: h.expiresUnix, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
 		}
 	}
 	return list

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -153,5 +154,21 @@ func TestABackupHasThoseForWhomAFailedNodeSpoke(t *testing.T) {
 	r.Describe(survivor, true, now)
 	if backup := Merged([]*api.NodeStatus{survivor}, nil, now); len(backup.Stations) != 1 || len(backup.Credentials.Holders) != 1 || backup.Credentials.Holders[0].Identity != "consumer:job" {
 		t.Errorf("the backup has %v", backup)
+	}
+}
+
+func TestOnlyItsOwnRenewalReplacesACredential(t *testing.T) {
+	r := open(t, t.TempDir())
+	for i, h := range []*api.Holder{{Serial: "old-release"}, {Serial: "nightly", Origin: "nightly"}, {Serial: "reader", Origin: "reader"}, {Serial: "renewed", Origin: "reader", Step: 1}} {
+		h.Identity = "consumer:billing"
+		r.Connect(h)(now.Add(time.Duration(i-10) * time.Minute))
+	}
+	if absent := r.Occasional(now); len(absent) != 2 || absent[0].Serial != "renewed" || absent[1].Serial != "nightly" {
+		t.Errorf("the absent ones are %v", absent)
+	}
+	node := described(r)
+	node.Credentials.OwnStep = 1
+	if behind := health.Behind(&api.ClusterStatus{Nodes: []*api.NodeStatus{node}}, 1); len(behind) != 1 || !behind[0].LastSeen.Equal(now.Add(-9*time.Minute)) {
+		t.Errorf("behind are %v", behind)
 	}
 }
