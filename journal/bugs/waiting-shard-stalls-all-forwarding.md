@@ -1,0 +1,15 @@
+# One waiting shard stops `forward network-server` for 10 s in every 15, in all shards
+
+**Found** by a tester, which was a model, on ec14d8fc. Release 0.6 passes the script.
+
+**How it shows.** Two of five nodes are down, so three of ten shards wait. One station's uplink fails for 12 s, once. From 20 to 60 s later, 523 of another station's 705 readings in the sound shards took over 1 s to reach the server, which is too late for an answer.
+54 took over 10 s, and so stayed in doubt. Without that one outage the slowest took 0.2 s.
+
+**Promise.** A shard that waits holds up no other (`Subscription.Abandon`), and the forwarder sends a frame as soon as a majority has its reading (docs/forward.md).
+
+**Cause.** A late reading ends a round. `Subscription.stop` then waits 5 s to give back the waiting shard, and `Subscriber.end` waits 5 s more for the same. No shard is read meanwhile.
+That pause makes some readings late, which end the next round, so it goes on for as long as the shard waits. By the code, each round of an MQTT or HTTP forwarder ends with the same pause.
+
+**Right behaviour.** The next round begins in the sound shards without waiting for the others.
+
+**Script.** `experiments/finds/testdata/edge/waiting-shard-stalls-all-forwarding`.
