@@ -75,6 +75,11 @@ func listingOf(ref *control.SessionRef) (l listing) {
 
 func (l listing) struck() bool { return le.Uint32(l[12:])&struckBit != 0 }
 
+func (l listing) asStruck() listing {
+	le.PutUint32(l[12:], le.Uint32(l[12:])|struckBit)
+	return l
+}
+
 func (l listing) ref() *control.SessionRef {
 	return &control.SessionRef{DevEui: le.Uint64(l[:]), DevAddr: le.Uint32(l[8:]), ShortId: le.Uint32(l[12:]) &^ struckBit}
 }
@@ -133,9 +138,8 @@ func (s *Directory) rollOf(eui uint64) (r roll) {
 }
 
 func (s *Directory) setRoll(eui uint64, r roll) {
-	all := append(r.struck, r.confirmed...)
+	all := r.stored(eui)
 	if len(r.pending) > 0 {
-		all = append(append(all, dividerOf(eui)), r.pending...)
 		s.dividers++
 	}
 	rows := s.listingRows(eui)
@@ -148,6 +152,20 @@ func (s *Directory) setRoll(eui uint64, r roll) {
 		}
 		rows = s.listingRows(eui)
 	}
+	s.fill(rows, all)
+}
+
+// stored returns a roll's listings in the order of their rows. It may overwrite what follows the struck ones in memory.
+func (r roll) stored(eui uint64) []listing {
+	all := append(r.struck, r.confirmed...)
+	if len(r.pending) > 0 {
+		all = append(append(all, dividerOf(eui)), r.pending...)
+	}
+	return all
+}
+
+// fill frees the rows that are left over.
+func (s *Directory) fill(rows []table.Row, all []listing) {
 	for i, r := range rows {
 		if i >= len(all) {
 			s.rows.Remove(r)
@@ -228,36 +246,58 @@ func (r *roll) beside(l listing) listing {
 	return r.pending[len(r.pending)-1]
 }
 
-// Unlist forgets sessions that were refused, or whose rows have been freed.
-func (s *Directory) Unlist(refs []*control.SessionRef) *control.Result {
-	for _, ref := range refs {
-		r, gone := s.rollOf(ref.DevEui), func(l listing) bool { return l == listingOf(ref) }
-		r.confirmed, r.pending = slices.DeleteFunc(r.confirmed, gone), slices.DeleteFunc(r.pending, gone)
-		s.setRoll(ref.DevEui, r)
+// shrinkRolls lets edit take listings from the rolls of some references, or move them within one. It reads and writes
+// a roll once for each run of its meter's references, since a meter that keeps asking to join has thousands.
+// Rows are freed after each edit, in the order that replicas of every release free them.
+func (s *Directory) shrinkRolls(refs []*control.SessionRef, edit func(*roll, listing)) *control.Result {
+	for len(refs) > 0 {
+		eui := refs[0].DevEui
+		r := s.rollOf(eui)
+		r.struck, r.confirmed = slices.Clone(r.struck), slices.Clone(r.confirmed)
+		rows, divided := slices.Clone(s.listingRows(eui)), len(r.pending) > 0
+		for ; len(refs) > 0 && refs[0].DevEui == eui; refs = refs[1:] {
+			edit(&r, listingOf(refs[0]))
+			needed := len(r.struck) + len(r.confirmed) + len(r.pending) + min(len(r.pending), 1)
+			for _, row := range rows[needed:] {
+				s.rows.Remove(row)
+			}
+			rows = rows[:needed]
+		}
+		if divided && len(r.pending) == 0 {
+			s.dividers--
+		}
+		s.fill(rows, r.stored(eui))
 	}
 	return &control.Result{}
+}
+
+// without edits in place.
+func without(all []listing, l listing) []listing {
+	for at := slices.Index(all, l); at >= 0; at = slices.Index(all, l) {
+		all = slices.Delete(all, at, at+1)
+	}
+	return all
+}
+
+// Unlist forgets sessions that were refused, or whose rows have been freed.
+func (s *Directory) Unlist(refs []*control.SessionRef) *control.Result {
+	return s.shrinkRolls(refs, func(r *roll, l listing) { r.confirmed, r.pending = without(r.confirmed, l), without(r.pending, l) })
 }
 
 // Forget unlists sessions where they are struck. One that has been added again stays listed.
 func (s *Directory) Forget(refs []*control.SessionRef) *control.Result {
-	for _, ref := range refs {
-		r := s.rollOf(ref.DevEui)
-		r.struck = slices.DeleteFunc(r.struck, func(l listing) bool { return listingOf(l.ref()) == listingOf(ref) })
-		s.setRoll(ref.DevEui, r)
-	}
-	return &control.Result{}
+	return s.shrinkRolls(refs, func(r *roll, l listing) { r.struck = without(r.struck, l.asStruck()) })
 }
 
 // Relist makes struck sessions their meters' oldest confirmed ones, unless a meter has been removed again.
 func (s *Directory) Relist(refs []*control.SessionRef) *control.Result {
-	for _, ref := range slices.Backward(refs) {
-		r, l := s.rollOf(ref.DevEui), listingOf(ref)
-		struck := slices.DeleteFunc(slices.Clone(r.struck), func(other listing) bool { return listingOf(other.ref()) == l })
-		if len(struck) < len(r.struck) && len(r.confirmed) > 0 && !slices.Contains(r.confirmed, l) && !slices.Contains(r.pending, l) {
-			s.setRoll(ref.DevEui, roll{struck, append([]listing{l}, r.confirmed...), r.pending})
+	refs = slices.Clone(refs)
+	slices.Reverse(refs)
+	return s.shrinkRolls(refs, func(r *roll, l listing) {
+		if slices.Contains(r.struck, l.asStruck()) && len(r.confirmed) > 0 && !slices.Contains(r.confirmed, l) && !slices.Contains(r.pending, l) {
+			r.struck, r.confirmed = without(r.struck, l.asStruck()), slices.Insert(r.confirmed, 0, l)
 		}
-	}
-	return &control.Result{}
+	})
 }
 
 // Struck returns the sessions of removed meters in one of so many parts of the directory.
@@ -288,7 +328,7 @@ func (s *Directory) List(euis []uint64, strike bool) *control.Result {
 			ref := l.ref()
 			ref.Pending = i >= len(all)-len(r.pending)
 			result.Refs = append(result.Refs, ref)
-			le.PutUint32(all[i][12:], le.Uint32(l[12:])|struckBit)
+			all[i] = l.asStruck()
 		}
 		if strike && len(all) > len(r.struck) {
 			if s.keepsStruck {
