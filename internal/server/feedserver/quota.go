@@ -14,6 +14,9 @@ import (
 // One credential may have only a part of a node's, so that it cannot lock the others out.
 const followersOfOneCredential, maxFollowers = 8192, 32768
 
+// namesPerFollower of a stream's stations and meters count as one, which keeps all streams' filters within 256 MB.
+const namesPerFollower = 512
+
 // followerQuota counts a node's followers.
 type followerQuota struct {
 	mu       sync.Mutex
@@ -27,7 +30,8 @@ func (q *followerQuota) take(caller pki.Identity, followers int) (release func()
 	defer q.mu.Unlock()
 	switch {
 	case q.byCaller[caller]+followers > followersOfOneCredential:
-		return nil, status.Errorf(codes.Unavailable, "the streams of %s may read at most %d shards at one node: close some", caller, followersOfOneCredential)
+		return nil, status.Errorf(codes.Unavailable, "the streams of %s may read at most %d shards at one node, and each %d names in a filter count as one: close some",
+			caller, followersOfOneCredential, namesPerFollower)
 	case q.all+followers > maxFollowers:
 		return nil, status.Errorf(codes.Unavailable, "this node's streams may read at most %d shards: try another node", maxFollowers)
 	}

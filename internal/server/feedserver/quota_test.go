@@ -1,14 +1,17 @@
 package feedserver
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -59,4 +62,19 @@ func TestAConsumerWhoseBatchesHaveOnlyJustBeenSentIsNotCutOff(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestAStreamsFiltersCountTowardsTheQuota(t *testing.T) {
+	s := serverOfOldVerdicts(t)
+	if _, err := s.reserve(t.Context(), followersOfOneCredential-2); err != nil {
+		t.Fatal(err)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for names, refused := range map[int]bool{namesPerFollower: false, 3 * namesPerFollower: true} {
+		err := s.ReadVerdicts(&api.ReadRequest{ShardsFromNewest: []uint32{0}, Stations: make([]uint64, names)}, &slowConsumer{ctx: ended, batches: 9, stopped: func() {}})
+		if strings.Contains(fmt.Sprint(err), "names in a filter") != refused {
+			t.Errorf("a stream with %d names ends with %v", names, err)
+		}
+	}
 }

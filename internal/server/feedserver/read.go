@@ -35,6 +35,11 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	if err := s.checkShardCount(len(request.Cursors) + len(request.ShardsFromOldest) + len(request.ShardsFromNewest)); err != nil {
 		return err
 	}
+	release, err := s.reserve(stream.Context(), (len(request.Stations)+len(request.Selection.GetDevEuis()))/namesPerFollower)
+	if err != nil {
+		return err
+	}
+	defer release()
 	stations, selected := newEUISet(request.Stations), newSelection(request.Selection)
 	starts := shardTasks{}
 	for _, c := range request.Cursors {
