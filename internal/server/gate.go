@@ -31,6 +31,7 @@ type gate struct {
 	roster   *roster.Roster
 	mu       sync.Mutex
 	open     map[net.Conn]pass
+	quota    connectionQuota
 }
 
 // pass is what let a connection in.
@@ -38,6 +39,8 @@ type pass struct {
 	cert   *x509.Certificate
 	expiry *time.Timer
 	leave  func(time.Time) // tells the roster
+	// release gives its place in the quota back.
+	release func()
 	// revokedGateways counts those of a shared agent that were revoked already.
 	revokedGateways int
 	// barredBy is the topology under which it was made, if that barred it. While that lasts, it gets only refusals.
@@ -45,7 +48,7 @@ type pass struct {
 }
 
 func newGate(topology func() *api.Topology, seen *roster.Roster) *gate {
-	return &gate{topology: topology, roster: seen, open: map[net.Conn]pass{}}
+	return &gate{topology: topology, roster: seen, open: map[net.Conn]pass{}, quota: connectionQuota{files: openFiles(), bySerial: map[string]int{}}}
 }
 
 // admissible says why a topology bars a certificate, if it does.
@@ -161,6 +164,7 @@ func (w watched) Close() error {
 	if p, ok := w.gate.open[w.Socket]; ok {
 		p.expiry.Stop()
 		p.leave(time.Now())
+		p.release()
 		delete(w.gate.open, w.Socket)
 	}
 	w.gate.mu.Unlock()
@@ -168,12 +172,16 @@ func (w watched) Close() error {
 }
 
 // watch must come before the first check of the connection, so that a
-// revocation reaches it either way.
-func (g *gate) watch(w watched, cert *x509.Certificate) {
+// revocation reaches it either way. One that is refused must be closed, at once unless it may be told why.
+func (g *gate) watch(w watched, cert *x509.Certificate) (mayTell bool, refusal error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	release, refusal := g.quota.take(cert)
+	if release == nil {
+		return false, refusal
+	}
 	top := g.topology()
-	p := pass{cert: cert, leave: func(time.Time) {}, revokedGateways: len(pki.RevokedGateways(top.Revoked, cert))}
+	p := pass{cert: cert, leave: func(time.Time) {}, release: release, revokedGateways: len(pki.RevokedGateways(top.Revoked, cert))}
 	if trusted(top, cert) != nil {
 		p.barredBy = top
 	}
@@ -184,6 +192,7 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
 	p.expiry = time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() })
 	g.open[w.Socket] = p
+	return true, refusal
 }
 
 // hangUp cuts off a consumer for whom too much waits.

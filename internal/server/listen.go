@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -41,7 +42,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
 	config.GetConfigForClient = s.refuseOtherHistories(s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass))
-	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
+	handshakes, complaint := make(chan struct{}, min(maxHandshakes, openFiles()/16)), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -81,7 +82,15 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 	if err != nil {
 		return err
 	}
-	s.gate.watch(w, cert)
+	if mayTell, refusal := s.gate.watch(w, cert); refusal != nil {
+		s.refused.note(s.Logger, errors.New(status.Convert(refusal).Message()))
+		if mayTell && state.NegotiatedProtocol == api.StationProtocol {
+			s.node.Load().Intake().TurnAway(conn, refusal)
+		} else if mayTell {
+			refuseCalls(calls.Listener, conn, refusal)
+		}
+		return refusal
+	}
 	switch state.NegotiatedProtocol {
 	case api.StationProtocol:
 		from, err := intake.FramedSource(s.topology(), id, cert, conn, time.Now().Add(handshakeTimeout))
@@ -164,6 +173,9 @@ func (h *handedOver) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 }
+
+// Close leaves the port open, which accept closes.
+func (h *handedOver) Close() error { return nil }
 
 // shaken tells gRPC about a TLS handshake that has already happened.
 type shaken struct {
