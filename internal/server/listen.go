@@ -135,11 +135,11 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 func (s *server) newGRPCServer() *grpc.Server {
 	audit := &auditLog{log: s.Logger}
 	vigil := vigil{s.gate, s.node.Load().Router(), time.Now()}
-	unary := map[string]bool{}
+	unary, large := map[string]bool{}, newLargeCalls()
 	services := grpc.NewServer(
-		grpc.InTapHandle(s.gate.screen(unary, audit)),
+		grpc.InTapHandle(large.screen(s.gate.screen(unary, audit))),
 		grpc.Creds(shaken{credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13})}),
-		grpc.ForceServerCodecV2(api.Codec{MaxFields: maxCallFields}),
+		grpc.ForceServerCodecV2(turnCodec{api.Codec{MaxFields: maxCallFields}}),
 		grpc.ChainUnaryInterceptor(audit.unary, s.gate.unary, vigil.unary), grpc.ChainStreamInterceptor(audit.stream, s.gate.stream, vigil.stream),
 		grpc.MaxRecvMsgSize(maxCallBytes), grpc.MaxConcurrentStreams(4096),
 		// A fixed window turns off the pings that would estimate one, which
@@ -148,7 +148,7 @@ func (s *server) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	s.node.Load().Register(services)
+	s.node.Load().Register(adminInTurn{services, large})
 	control.RegisterBackupServer(services, s.node.Load().Backup())
 	for name, service := range services.GetServiceInfo() {
 		for _, method := range service.Methods {

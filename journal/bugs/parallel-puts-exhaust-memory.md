@@ -1,13 +1,13 @@
-# A node works on any number of `PutMeters` calls at once, at about 65 MB each
+# A node worked on any number of `PutMeters` calls at once
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as tester. Forty calls of 50,000 meters took a node to 3.7 GB, where the sizing gives 1.5 GB. A list of 27 million is 540 such calls.
 
-**What it takes.** Plain use of the API. A loader of the user's own sends its calls of 50,000 meters side by side. The Go client keeps to six at once, and `docs/api.md` names no such limit.
+**Cause.** Nothing counted the calls in hand.
 
-**How it showed.** No call is refused or made to wait, and the node that takes them grows far past its sizing. A list of 27 million meters is 540 such calls, which would take over 30 GB.
+**Fix.** Six large calls are worked on, and the others wait unparsed (`internal/server/largecalls.go`). gRPC reads a request before any handler sees it, and the one hook before that cannot wait. So that hook refuses the 129th call that may have meters, whatever its size.
 
-**Cause, mostly from reading.** `newGRPCServer` in `internal/server/listen.go` allows 4,096 calls of 4 MB on each connection. `checkMemory` in `internal/server/admin/memory.go` is asked once as a call begins, and goes by the last collection. Nothing counts the calls in hand.
+**Tried.** An interceptor that let 12 or 24 calls in and refused the rest left the node at 2.3 GB either way, since all 40 had been parsed by then.
 
-**What would be right.** A node works on a bounded number of large calls. The others wait unread, or get `UNAVAILABLE`.
+**Cost.** A loader that sends dozens of large calls at once to one node must repeat some: those past 128 get `UNAVAILABLE`, and one whose ticket runs out while it waits gets `ABORTED`, as 2 of the 40 did. The Go client sends six.
 
-**Test.** `experiments/finds`: `TestFinds/parallel-puts-exhaust-memory`, which is expected to fail.
+**Tests.** `TestLargeCallsTakeTurnsAndSmallOnesPassThem`, `TestOnlySoManyCallsWithMetersAreReadAtOnce`, and the script of this name.
