@@ -137,7 +137,7 @@ func (s *Station) race(ctx context.Context, servers []string) *link {
 		wait := time.Second
 		if started < len(servers) {
 			server := servers[started]
-			s.running.Go(func() { s.pursue(ctx, server, ready, failed) })
+			s.running.Go(func() { s.pursue(ctx, server, len(servers) == 1, ready, failed) })
 			// Each wait is longer, since a crowd of stations that all redial at
 			// once makes healthy nodes slow too.
 			started++
@@ -156,11 +156,12 @@ func (s *Station) race(ctx context.Context, servers []string) *link {
 	}
 }
 
-// pursue dials one server until it is ready or the race is over.
-func (s *Station) pursue(ctx context.Context, server string, ready chan<- *link, failed chan<- struct{}) {
+// pursue dials one server until it is ready or the race is over. It leaves out the present link's, unless that has asked
+// the station to move and is the only address, behind which a load balancer may have other nodes.
+func (s *Station) pursue(ctx context.Context, server string, only bool, ready chan<- *link, failed chan<- struct{}) {
 	for failures, rejections := 0, 0; ; failures++ {
 		s.mu.Lock()
-		leaving := s.link != nil && s.link.server == server
+		leaving := s.link != nil && s.link.server == server && (!only || !s.link.dismissed)
 		s.mu.Unlock()
 		limit := redialEvery
 		if !leaving {

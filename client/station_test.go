@@ -152,6 +152,15 @@ func TestStationStaysWhenThereIsNowhereToMove(t *testing.T) {
 	}
 }
 
+func TestAStationWithOneAddressDialsItAgainWhenAskedToMove(t *testing.T) {
+	t.Parallel()
+	s := startStation(t, StationOptions{}, newFakeNode(t).serveStations(Framed, func(b *api.ReportBatch) *api.Receipt {
+		return &api.Receipt{Acked: idsOf(b), Move: slices.Contains(idsOf(b), 0)}
+	}))
+	s.offer(0, 1, time.Time{})
+	await.Until(t, "a second link", func() bool { return len(s.servers.all()) >= 2 })
+}
+
 func TestAMalformedReportIsDroppedAndTold(t *testing.T) {
 	t.Parallel()
 	var told journal[uint64]
