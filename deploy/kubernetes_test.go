@@ -84,6 +84,8 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 		})
 	}
 	for ordinal := range 3 {
+		// Its empty node ran on after the first state was stored, and has learnt the topology from a pod that restarted first.
+		_ = os.WriteFile(fmt.Sprintf("volume%d/data/topology", ordinal), nil, 0o600) // which it must not be able to store
 		start(ordinal)
 	}
 	allVote()

@@ -17,12 +17,15 @@ if [ "${1-}" = --first-state ]; then
 	mkdir -m 700 "$first.new"
 	tar -xzf - -C "$first.new" --no-same-owner
 	test -e "$first.new/topology"
+	# The node that runs here must not join the pods that restart first, or this state could no longer be used. It can store nothing in a file.
+	[ ! -d "$data" ] || rmdir "$data"
+	: >"$data"
 	sync "$first.new" -f
 	exec mv "$first.new" "$first"
 fi
+[ ! -f "$data" ] || rm "$data"
 if [ -e "$first" ] && [ ! -e "$data/topology" ]; then
 	[ ! -e "$data" ] || rmdir "$data"
 	mv "$first" "$data"
 fi
-rm -rf "$first"
 exec reweave serve --credential "$CREDENTIALS/$node.pem" --data "$data" "$@"
