@@ -69,6 +69,20 @@ func init() {
 			nodes[fmt.Sprint("pause ", n)] = func(pause func()) { r.nodes[n].signal(syscall.SIGSTOP); pause(); r.nodes[n].signal(syscall.SIGCONT) }
 			nodes[fmt.Sprint("isolate ", n)] = func(pause func()) { apply("nodes", r.isolate(n)...); pause(); apply("nodes") }
 		}
+		nodes["kill all"] = func(pause func()) {
+			for _, p := range r.nodes {
+				p.stop(syscall.SIGKILL)
+			}
+			pause()
+			for n := 1; n <= 3; n++ {
+				r.start(n)
+			}
+		}
+		nodes["pause two"] = func(pause func()) {
+			r.nodes[1].signal(syscall.SIGSTOP)
+			nodes["pause 2"](pause)
+			r.nodes[1].signal(syscall.SIGCONT)
+		}
 		loop("nodes", 8, nodes)
 		for _, a := range agents {
 			loop(a.name, 25, map[string]func(func()){
@@ -77,15 +91,31 @@ func init() {
 				"cut":   func(pause func()) { apply(a.name, r.cut(a.group, 1, 2, 3)...); pause(); pause(); apply(a.name) },
 			})
 		}
+		steady := setting("STEADY", 0) == 1 // one forwarder runs throughout, so it must also send all that is in doubt
+		if steady {
+			forwarders[1].stop(syscall.SIGKILL)
+			forwarders = forwarders[:1]
+		}
 		for _, f := range forwarders {
-			loop(f.name, 20, map[string]func(func()){
+			kinds := map[string]func(func()){
 				"kill":  func(pause func()) { f.stop(syscall.SIGKILL); pause(); f.start() },
 				"stop":  func(pause func()) { f.stop(syscall.SIGTERM); pause(); f.start() },
 				"pause": func(pause func()) { f.signal(syscall.SIGSTOP); pause(); f.signal(syscall.SIGCONT) },
 				"cut":   func(pause func()) { apply(f.name, r.cut(f.group, 1, 2, 3)...); pause(); apply(f.name) },
 				"mute":  func(pause func()) { apply(f.name, f.mute()); pause(); pause(); apply(f.name) },
-			})
+			}
+			if steady {
+				delete(kinds, "kill")
+				delete(kinds, "stop")
+			}
+			loop(f.name, 20, kinds)
 		}
+		loop("a gateway", 10, map[string]func(func()){"ignored": func(pause func()) {
+			ns.ignored.Store(gateways[rand.N(len(gateways))].eui)
+			pause()
+			pause()
+			ns.ignored.Store(0)
+		}})
 		loop("server", 40, map[string]func(func()){"down": func(pause func()) { ns.down.Store(true); pause(); ns.down.Store(false) }})
 		faults.Wait()
 		r.ready()
@@ -99,7 +129,9 @@ func init() {
 			}
 			return true
 		})
-		time.Sleep(8 * time.Second)
+		for last := -1; last != ns.count(); time.Sleep(8 * time.Second) {
+			last = ns.count()
+		}
 		readings, doubts, counts := r.readings(), r.inDoubt(), map[string]int{}
 		note := func(what string, h *heard) {
 			if counts[what]++; counts[what] <= 4 && strings.HasPrefix(what, "BAD") {
@@ -117,9 +149,9 @@ func init() {
 			case len(readings[h.key]) == 0 && h.acked.Load():
 				note("BAD no reading", h)
 			case len(readings[h.key]) == 0:
-			case doubts[h.key] && len(came) == 0:
+			case doubts[h.key] && len(came) == 0 && !steady:
 				note("in doubt, unsent", h)
-			case doubts[h.key]:
+			case doubts[h.key] && len(came) > 0:
 				note("in doubt", h)
 			case len(came) == 0:
 				note("BAD never sent", h)

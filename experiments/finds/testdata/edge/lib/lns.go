@@ -18,7 +18,8 @@ type lns struct {
 	address string
 	down    atomic.Bool
 	// With choosy it answers only the gateways that the rig has, as The Things Stack answers only those that are registered.
-	choosy atomic.Bool
+	choosy  atomic.Bool
+	ignored atomic.Uint64 // a gateway
 
 	mu     sync.Mutex
 	euis   map[uint32]uint64
@@ -44,7 +45,7 @@ func (r *rig) lns() *lns {
 		for buf := make([]byte, 65535); ; {
 			n, from, _ := conn.ReadFromUDP(buf)
 			gateway := binary.BigEndian.Uint64(buf[4:])
-			if n < 12 || s.down.Load() || s.choosy.Load() && gateway>>16 != gatewayEUI(0)>>16 {
+			if n < 12 || s.down.Load() || gateway == s.ignored.Load() || s.choosy.Load() && gateway>>16 != gatewayEUI(0)>>16 {
 				continue
 			}
 			var push struct{ Rxpk []struct{ Data []byte } }

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+func init() { scenarios["returning-station-stalls-forwarding"] = returningStation }
+
+// One station's uplink fails for 20 s. No node fails, and four other gateways hear other meters.
+func returningStation(r *rig) (bool, string) {
+	r.cluster(3, 12)
+	meters := r.addMeters(20000, frame.Full, 40)
+	ns := r.lns()
+	others, one := r.shared(10, 4, ns.address).start().connected(), r.agent(2, ns.address).start().connected()
+	r.forwarder(1, ns.address).await("forwarding")
+	var all []*heard
+	stop := paced(40, func(i int) {
+		all = append(all, meters[i].clean())
+		others.gateways[i%4].push(all[i])
+	})
+	defer paced(setting("RATE", 50), func(i int) { one.gateways[0].push(meters[10000+i].clean()) })()
+	time.Sleep(3 * time.Second)
+	if !control {
+		r.firewall(r.cut(one.group, 1, 2, 3)...)
+	}
+	time.Sleep(time.Duration(setting("OUTAGE", 20)) * time.Second)
+	r.firewall()
+	back := time.Now()
+	time.Sleep(35 * time.Second)
+	stop()
+	time.Sleep(12 * time.Second)
+	slow, doubted, worst, doubts := 0, 0, time.Duration(0), r.inDoubt()
+	for i, h := range all {
+		came := ns.arrivals(h.key)
+		need(len(came) > 0, "a reading did not arrive")
+		took := came[0].at.Sub(h.at)
+		if worst = max(worst, took); took > time.Second {
+			if slow++; i%40 == 0 {
+				say("heard %.1f s after the station's return, and took %.1f s", h.at.Sub(back).Seconds(), took.Seconds())
+			}
+		}
+		if doubts[h.key] {
+			doubted++
+		}
+	}
+	return worst > 2*time.Second, fmt.Sprintf("of the other gateways' %d readings, %d took over 1 s to reach the server, and the slowest %.1f s; %d are in doubt", len(all), slow, worst.Seconds(), doubted)
+}
