@@ -1,6 +1,9 @@
 package quorum
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Placement is where a group should be.
 type Placement struct {
@@ -47,55 +50,93 @@ func (v View) Wanted() []NodeID {
 }
 
 // Next returns one step towards the placement. There is none while the next is the leader's own demotion, which is for its successor.
+// journal/order-of-changes.md has the reasons for its order.
 func (v View) Next() Change {
-	m, placed := v.Members, v.Placement.Nodes
-	if absent := First(placed, func(id NodeID) bool { return !m.Has(id) }); absent != 0 {
+	m := v.Members
+	if absent := First(v.Placement.Nodes, func(id NodeID) bool { return !m.Has(id) }); absent != 0 {
 		return Change{Add: absent}
 	}
 	wanted := v.Wanted()
-	ready := Every(wanted, v.ready)
-	leaving := Every(m.Voters, func(id NodeID) bool { return id != v.Leader && !slices.Contains(wanted, id) })
-	dead := First(m.Voters, v.Dead)
-	switch {
-	case len(ready) == 0:
-	case v.grows(ready[0]):
-		return Change{Promote: ready[0]}
-	case dead != 0:
-		return Change{Promote: ready[0], Demote: dead}
-	default:
-		if swap := v.Exchange(ready, leaving); swap != (Change{}) {
-			return swap
-		}
+	ready, leaving := v.newcomers(wanted), v.leaving(wanted)
+	if in := First(ready, func(id NodeID) bool { return v.grows(id, wanted) }); in != 0 {
+		return Change{Promote: in}
 	}
-	out := dead
-	if out == 0 && len(leaving) > 0 {
-		out = leaving[0]
+	// Whatever the zones, a sound voter is better than a dead one, or than one that keeps the group at four.
+	if len(ready) > 0 && (slices.ContainsFunc(leaving, v.Dead) || len(m.Voters) == MinSize+1 && !all(leaving, v.Current)) {
+		return Change{Promote: ready[0], Demote: leaving[0]}
 	}
-	if out != 0 && (v.complete(wanted) || out == dead && v.shrinksFor(dead)) && v.commitsWithout(out) {
+	if swap := v.Exchange(ready, leaving); swap != (Change{}) {
+		return swap
+	}
+	if out := First(leaving, func(id NodeID) bool { return v.spares(id, wanted) && v.commitsWithout(id) }); out != 0 {
 		return Change{Demote: out}
 	}
-	return Change{Remove: First(m.Learners, func(id NodeID) bool { return !slices.Contains(placed, id) })}
+	return Change{Remove: First(m.Learners, func(id NodeID) bool { return !v.placed(id) })}
 }
 
-// ready says whether a learner may have a vote. One that leaves the majority as it is can only help, however far behind.
-// Any other would hold up commits, or take the place of a good voter.
-func (v View) ready(id NodeID) bool {
-	voters := len(v.Members.Voters)
-	free := Majority(voters+1) == Majority(voters)
-	return !v.Members.Votes(id) && (v.Current(id) || free && v.grows(id) && v.Following(id))
-}
+func (v View) placed(id NodeID) bool { return slices.Contains(v.Placement.Nodes, id) }
 
-// grows says whether a learner may be one more voter. With the fifth, two disks may be bad. Those two and a
-// replica that still knew only the three voters of old would elect a leader that lacks all that came since.
-func (v View) grows(id NodeID) bool {
+// newcomers returns the learners that may have a vote, from the zones with the fewest first. One that leaves the majority
+// as it is can only help, however far behind. Any other would hold up commits, or take the place of a good voter.
+func (v View) newcomers(wanted []NodeID) []NodeID {
 	voters := v.Members.Voters
-	behind := func(id NodeID) bool { return !v.Abreast(id) }
-	return len(voters) < v.Placement.Size && (len(voters)+1 < MaxSize || !behind(id) && !slices.ContainsFunc(voters, behind))
+	free := Majority(len(voters)+1) == Majority(len(voters))
+	ready := Every(wanted, func(id NodeID) bool {
+		return !v.Members.Votes(id) && (v.Current(id) || free && v.grows(id, wanted) && v.Following(id))
+	})
+	votesBeside := func(id NodeID) int {
+		return v.inZoneOf(id, voters) - v.inZoneOf(id, Every(voters, v.Dead))
+	}
+	slices.SortStableFunc(ready, func(a, b NodeID) int {
+		return cmp.Or(votesBeside(a)-votesBeside(b), v.inZoneOf(b, wanted)-v.inZoneOf(a, wanted))
+	})
+	return ready
 }
 
-// complete says whether the group has all the voters that it is meant to.
-func (v View) complete(wanted []NodeID) bool {
-	return len(Every(wanted, v.Members.Votes)) == len(v.Placement.Voters())
+// leaving returns the followers that should lose their votes, the least useful first. A dead one that is placed may yet return.
+func (v View) leaving(wanted []NodeID) []NodeID {
+	use := func(id NodeID) int {
+		switch {
+		case !v.placed(id) && (v.Dead(id) || !v.Following(id)):
+			return 0
+		case v.Dead(id):
+			return 1
+		case !v.Current(id):
+			return 2
+		}
+		return 3
+	}
+	leaving := Every(v.Members.Voters, func(id NodeID) bool { return id != v.Leader && !slices.Contains(wanted, id) })
+	slices.SortStableFunc(leaving, func(a, b NodeID) int { return use(a) - use(b) })
+	return leaving
+}
+
+// grows says whether a learner may be one more voter.
+func (v View) grows(id NodeID, wanted []NodeID) bool {
+	voters := v.Members.Voters
+	switch {
+	case len(voters) >= v.Placement.Size:
+		return false
+	case len(voters) == MinSize:
+		// Four outlive less than three or five, so the fifth must be able to follow at once.
+		return all(voters, v.Current) && all(wanted, v.Current)
+	case len(voters)+1 == MaxSize:
+		// Two disks may then be bad. Those two and a replica that still knew only
+		// the three voters of old would elect a leader that lacks all that came since.
+		return v.Abreast(id) && all(voters, v.Abreast)
+	}
+	return true
+}
+
+// spares says whether a voter may go with nobody in its place.
+func (v View) spares(out NodeID, wanted []NodeID) bool {
+	voters := len(v.Members.Voters)
+	complete := len(Every(wanted, v.Members.Votes)) == len(v.Placement.Voters())
+	if v.Dead(out) {
+		return complete || voters > v.Placement.Size && !v.placed(out) || v.shrinksFor(out)
+	}
+	// A leader that is leaving too would keep the group at four voters until it had a successor.
+	return complete && all(wanted, v.Current) && (voters != MaxSize || slices.Contains(wanted, v.Leader))
 }
 
 // shrinksFor says whether a group of three should go on as two. Both then hold every commit, so either can restart.
@@ -104,24 +145,44 @@ func (v View) shrinksFor(dead NodeID) bool {
 }
 
 func (v View) commitsWithout(out NodeID) bool {
-	return !slices.ContainsFunc(v.Members.Voters, func(id NodeID) bool { return id != out && !v.Current(id) })
+	current := Every(v.Members.Voters, func(id NodeID) bool { return id != out && v.Current(id) })
+	return len(current) >= Majority(len(v.Members.Voters)-1)
 }
 
-// Exchange pairs a newcomer with a sound voter that is leaving, so that on the way the voters span no fewer zones than
-// at either end, and crowd none more. There is no step if the right newcomer is not among those that are ready.
+// Exchange pairs a newcomer with a voter that is leaving, so that on the way the voters span no fewer zones than at either
+// end, crowd none more, and rest on no other. There is no step if the right newcomer is not among those that are ready.
 func (v View) Exchange(ready, leaving []NodeID) Change {
-	voters := v.Members.Voters
-	from, to := v.spread(voters), v.spread(v.Placement.Voters())
+	if len(ready) == 0 {
+		return Change{}
+	}
+	voters, placed := v.Members.Voters, v.Placement.Voters()
+	from, to := v.spread(voters), v.spread(placed)
 	for _, in := range ready {
+		restsOnZone := func(ids []NodeID) bool { return v.inZoneOf(in, ids) > Tolerance(len(ids)) }
 		for _, out := range leaving {
 			next := slices.Clone(voters)
 			next[slices.Index(next, out)] = in
-			if s := v.spread(next); s.zones >= min(from.zones, to.zones) && s.crowd <= max(from.crowd, to.crowd) {
+			s := v.spread(next)
+			if s.zones >= min(from.zones, to.zones) && s.crowd <= max(from.crowd, to.crowd) && (!restsOnZone(next) || restsOnZone(voters) || restsOnZone(placed)) {
 				return Change{Promote: in, Demote: out}
 			}
 		}
 	}
 	return Change{}
+}
+
+// inZoneOf counts those of some nodes that are in a node's zone.
+func (v View) inZoneOf(node NodeID, ids []NodeID) (n int) {
+	for _, id := range ids {
+		if v.Zone(id) == v.Zone(node) {
+			n++
+		}
+	}
+	return n
+}
+
+func all(ids []NodeID, ok func(NodeID) bool) bool {
+	return !slices.ContainsFunc(ids, func(id NodeID) bool { return !ok(id) })
 }
 
 // spread is how many zones some nodes are in, and the most that share one.

@@ -19,8 +19,8 @@ const (
 const universe = MaxSize + 1
 
 type health struct {
-	of    [universe + 1]condition
-	zones [universe + 1]string
+	of    [mostNodes + 1]condition
+	zones [mostNodes + 1]string
 }
 
 func (h *health) Dead(id NodeID) bool      { return h.of[id] >= dead }
@@ -77,8 +77,10 @@ func fault(v View, h *health, c Change) string {
 		return "no fifth vote is given while a voter may know only of three"
 	case c.Promote != 0 && h.of[c.Promote] != current && (h.of[c.Promote] != following || c.Demote != 0 || voters%2 == 1):
 		return "no new voter is blank, or holds up a commit"
-	case unreplaced && First(m.Voters, func(id NodeID) bool { return id != c.Demote && h.of[id] != current }) != 0:
+	case unreplaced && len(Every(m.Voters, func(id NodeID) bool { return id != c.Demote && h.Current(id) })) < Majority(voters-1):
 		return "those that are left can commit"
+	case unreplaced && !h.Dead(c.Demote) && !all(v.Wanted(), h.Current):
+		return "a live voter stays until all that should vote are current"
 	case unreplaced && voters <= len(v.Placement.Voters()) && (size != 3 || voters != 3 || h.of[c.Demote] != forfeit):
 		return "only a group of three falls below its size, and only for a voter that is long gone"
 	}
@@ -129,7 +131,7 @@ func TestEveryHealthyGroupReachesItsPlacement(t *testing.T) {
 }
 
 func TestANewcomerTakesTheVoteOfItsOwnZone(t *testing.T) {
-	h := &health{zones: [...]string{1: "a", 2: "b", 3: "c", 4: "b", 5: "c", 6: "a"}}
+	h := &health{zones: [mostNodes + 1]string{1: "a", 2: "b", 3: "c", 4: "b", 5: "c", 6: "a"}}
 	h.of[4] = empty
 	v := View{new(NewMembers([]NodeID{1, 2, 3}, nil, []NodeID{4, 5, 6})), Placement{[]NodeID{6, 4, 5}, MinSize}, 1, h}
 	if c := v.Next(); c != (Change{Promote: 5, Demote: 3}) {
