@@ -52,11 +52,15 @@ type Judge struct {
 	outcomes map[string]*api.Topology
 	// lostAt has when all of a zone's nodes had last been away for deadAfter.
 	lostAt map[string]time.Duration
+	// majorityFrom is the first time at which this node may have heard enough of the others for deadAfter.
+	majorityFrom time.Duration
+	// met has the nodes that have answered in top's history.
+	met map[uint32]bool
 }
 
 // NewJudge returns one that lets a node be away for deadAfter.
 func NewJudge(deadAfter time.Duration) *Judge {
-	return &Judge{deadAfter: deadAfter, lostAt: map[string]time.Duration{}}
+	return &Judge{deadAfter: deadAfter, lostAt: map[string]time.Duration{}, met: map[uint32]bool{}}
 }
 
 // See takes a sighting of every node that is not removed. Each node must call it regularly, since any may come to decide.
@@ -64,7 +68,11 @@ func (j *Judge) See(top *api.Topology, seen map[uint32]Sighting, now time.Durati
 	if top != j.top {
 		j.outcomes = map[string]*api.Topology{}
 	}
+	if top.History() != j.top.History() {
+		clear(j.met)
+	}
 	j.top, j.seen, j.now = top, seen, now
+	j.countHeard()
 	lately := func(id uint32) bool { return seen[id].Away < j.deadAfter }
 	for _, n := range top.Nodes {
 		if lately(n.Id) {
@@ -74,6 +82,35 @@ func (j *Judge) See(top *api.Topology, seen map[uint32]Sighting, now time.Durati
 			j.lostAt[z.name] = now
 		}
 	}
+}
+
+// countHeard notes when this node hears under half of those that should answer. Their silence then says nothing about them,
+// and goes on saying nothing while the links come back one by one. A moment's silence does not count, so load puts nothing off.
+func (j *Judge) countHeard() {
+	var heard, silent int
+	for id, s := range j.seen {
+		if s.Here {
+			j.met[id] = true
+		}
+		switch {
+		case s.Here:
+			heard++
+		case topology.Find(j.top, id).GetState() == dead || j.givenUp(id):
+		case s.Away < j.deadAfter/2:
+			heard++
+		default:
+			silent++
+		}
+	}
+	if silent > heard {
+		j.majorityFrom = j.now + j.deadAfter
+	}
+}
+
+// givenUp says that an operator has accepted a node's loss, and that it has not been heard since.
+func (j *Judge) givenUp(id uint32) bool {
+	survivors := topology.OwnHistory(j.top).GetSurvivors()
+	return len(survivors) > 0 && !slices.Contains(survivors, id) && !j.met[id]
 }
 
 // Decide is for the leader of the metadata group.
@@ -146,6 +183,10 @@ func (j *Judge) outcome(state api.NodeState, nodes ...uint32) *api.Topology {
 func (j *Judge) mostReplicas(node uint32) uint32 { return j.seen[node].MostReplicas }
 
 func (j *Judge) whyNotGiveUp(n *api.Node) string {
+	if j.now < j.majorityFrom && !j.givenUp(n.Id) {
+		return fmt.Sprintf("No silent node's replicas are rebuilt until this node has heard at least half of the nodes for %v, since it may be the one that is cut off. "+
+			"Mend the network, or start or replace the others.", j.deadAfter)
+	}
 	z := j.zone(n.Zone)
 	if why := j.whyAwaited(z); why != "" {
 		return why

@@ -163,7 +163,39 @@ func TestAZonesOnlyNodeGetsEveryShardOnlyIfItIsLargeEnough(t *testing.T) {
 	}
 }
 
-func TestOnlyMemoryKeepsANodeInTheWrongStateForGood(t *testing.T) {
+func TestAMinorityGivesUpNoNode(t *testing.T) {
+	c := newCluster(t, 3, "       ")
+	c.lose(3, 4, 5, 6, 7)
+	if c.pass(time.Hour); c.top.Version != 1 || !c.warnsOf("cut off") {
+		t.Fatalf("the nodes are %v, and the alerts %q", c.top.Nodes, c.decide().Alerts)
+	}
+	delete(c.left, 3)
+	delete(c.left, 4)
+	if c.pass(time.Minute - step); c.top.Version != 1 {
+		t.Fatal("the last links to come back were given no time")
+	}
+	if c.pass(step); c.shardsOn(5) > 0 {
+		t.Error("a majority did not give up the rest")
+	}
+}
+
+func TestAMinorityGivesUpOnlyTheNodesWhoseLossWasAccepted(t *testing.T) {
+	c := newCluster(t, 3, "       ")
+	c.lose(4, 5, 6, 7)
+	c.pass(time.Hour)
+	c.top = topology.WithHistories(c.top, []*api.History{{Name: 1, Survivors: []uint32{1, 2, 3}}})
+	if c.pass(step); len(topology.Active(c.top)) != 3 {
+		t.Fatalf("after the loss was accepted, the nodes are %v", c.top.Nodes)
+	}
+	clear(c.left)
+	c.pass(step)
+	c.lose(4, 5, 6, 7)
+	if c.pass(time.Hour); len(topology.Active(c.top)) != 7 {
+		t.Errorf("nodes that had returned were given up by a minority: %v", c.top.Nodes)
+	}
+}
+
+func TestOnlyMemoryOrAMinorityKeepsANodeInTheWrongStateForGood(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCluster(t, 3, rapid.StringMatching("[abc ]{3,9}").Draw(t, "zones"))
 		c.room = rapid.SampledFrom([]uint32{0, 14, 20}).Draw(t, "room")
@@ -176,7 +208,7 @@ func TestOnlyMemoryKeepsANodeInTheWrongStateForGood(t *testing.T) {
 			}
 			wait := rapid.SampledFrom([]time.Duration{0, step, time.Minute, ZonePatience * time.Minute}).Draw(t, "wait")
 			c.pass(wait)
-			excused := c.warnsOfMemory()
+			excused := c.warnsOfMemory() || c.outnumbered() && c.warnsOf("cut off")
 			for _, n := range c.top.Nodes {
 				if _, silent := c.left[n.Id]; wait > time.Minute && silent != (n.State == dead) && !excused {
 					t.Fatalf("node %d is %v, and these are silent: %v", n.Id, n.State, c.left)
@@ -200,6 +232,14 @@ func (c *cluster) tooSmall(zone string) bool {
 	return c.room > 0 && len(z.serving) == 0 && slices.ContainsFunc(z.back, func(id uint32) bool { return back.shardsOn(id) > int(c.room) })
 }
 
-func (c *cluster) warnsOfMemory() bool {
-	return slices.ContainsFunc(c.decide().Alerts, func(a string) bool { return strings.Contains(a, "lack the memory") })
+// outnumbered says that more active nodes are silent than nodes answer.
+func (c *cluster) outnumbered() bool {
+	silent := slices.DeleteFunc(topology.Active(c.top), func(n *api.Node) bool { _, left := c.left[n.Id]; return !left })
+	return len(silent) > len(c.top.Nodes)-len(c.left)
+}
+
+func (c *cluster) warnsOfMemory() bool { return c.warnsOf("lack the memory") }
+
+func (c *cluster) warnsOf(words string) bool {
+	return slices.ContainsFunc(c.decide().Alerts, func(a string) bool { return strings.Contains(a, words) })
 }
