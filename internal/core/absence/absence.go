@@ -212,7 +212,8 @@ func (j *Judge) whyNotGiveUpZone(z zone) string {
 		}
 		return j.seen[n.Id].Away >= j.deadAfter
 	})
-	if overdue || len(topology.Crowded(j.top)) > 0 || len(topology.Crowded(without)) == 0 {
+	outlivesAnother := len(topology.Crowded(without)) == 0 && len(topology.Active(without)) >= topology.NodesNeeded(without) // or a dead node stays placed
+	if overdue || len(topology.Crowded(j.top)) > 0 || outlivesAnother {
 		return ""
 	}
 	return fmt.Sprintf("All of zone %q is silent, so its replicas are rebuilt elsewhere only after %v. Stop no other node meanwhile.", z.name, patience)

@@ -243,3 +243,14 @@ func (c *cluster) warnsOfMemory() bool { return c.warnsOf("lack the memory") }
 func (c *cluster) warnsOf(words string) bool {
 	return slices.ContainsFunc(c.decide().Alerts, func(a string) bool { return strings.Contains(a, words) })
 }
+
+func TestAZoneIsWaitedForThoughTooFewNodesAreLeftToCrowdAnother(t *testing.T) {
+	c := newCluster(t, 5, "aabbcc")
+	c.lose(1, 2)
+	if c.pass(ZonePatience*time.Minute - step); c.top.Version != 1 {
+		t.Error("replicas moved at once")
+	}
+	if c.pass(step); len(topology.Active(c.top)) != 4 {
+		t.Error("the zone was never given up")
+	}
+}
