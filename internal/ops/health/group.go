@@ -45,6 +45,7 @@ type Group struct {
 	spare       int      // how many of its voters it could lose
 	majority    int      // of its voters, if a replica that could be vouched for has said
 	vouchable   []uint32 // the nodes whose replicas would go on at an operator's word
+	leaving     []uint32 // its leader's voters that are not placed
 	voters      []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
 }
 
@@ -121,6 +122,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 		if len(g.vouchable) == 1 && besideEmptyVoter(g.vouchable[0], views[i]) {
 			g.majority = 1
 		}
+		g.leaving = slices.DeleteFunc(slices.Clone(views[i][g.Leader].GetVoters()), func(node uint32) bool { return slices.Contains(g.Placed, node) })
 		g.spare = spareVoters(g.Leader, views[i], status.Nodes)
 		if g.Leader != 0 && g.takesReports() {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
@@ -132,7 +134,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 		switch {
 		case g.Leader == 0 || g.Shut || g.Full || g.Stalled || g.SplitLost || g.awaitsLevel:
 			g.State = Unavailable
-		case len(g.Ready) < len(g.Placed):
+		case len(g.Ready) < len(g.Placed) || len(g.leaving) > 0:
 			g.State = Degraded
 		default:
 			g.State = Healthy

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"strings"
 	"testing"
 
 	"fernmoor.example/reweave/api"
@@ -37,6 +38,24 @@ func TestTheMarginCountsOnlyVotersThatCouldServeTogether(t *testing.T) {
 		c.spoil(status.Nodes)
 		if got := marginOf(groupsOf(status), status.Topology).Failures; got != c.want {
 			t.Errorf("%s: %d failures to spare, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAVoterThatIsNotPlacedIsAProblem(t *testing.T) {
+	for leader, says := range map[uint32]string{1: "nodes 4, 5 should no longer vote", 0: "reweave cluster vouch --yes 1 2 3"} {
+		status := sound()
+		for _, id := range []uint32{4, 5} {
+			status.Topology.Nodes = append(status.Topology.Nodes, &api.Node{Id: id, State: api.NodeState_NODE_STATE_REMOVED})
+		}
+		for _, n := range status.Nodes {
+			for _, r := range n.Replicas {
+				r.Voters, r.Leader, r.Ready, r.Vouchable = []uint32{1, 2, 3, 4, 5}, leader, leader != 0, leader == 0
+			}
+		}
+		r := Assess(status, now)
+		if r.State == Healthy || len(r.Problems) != 1 || !strings.Contains(r.Problems[0].What+r.Problems[0].Do, says) {
+			t.Errorf("under leader %d it is %v: %+v", leader, r.State, r.Problems)
 		}
 	}
 }

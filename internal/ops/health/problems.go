@@ -65,7 +65,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			slow = append(slow, n.ID)
 		}
 	}
-	var leaderless, split, full, stalled, behind []Group
+	var leaderless, split, full, stalled, behind, moving []Group
 	for _, g := range r.Groups {
 		// A replica on a node that is down or slow is that node's problem.
 		lags := func(node uint32) bool {
@@ -82,12 +82,14 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			stalled = append(stalled, g)
 		case slices.ContainsFunc(g.Placed, lags):
 			behind = append(behind, g)
+		case len(g.leaving) > 0:
+			moving = append(moving, g)
 		}
 	}
 
 	problems := []Problem{}
 	if len(leaderless) > 0 {
-		p := noLeader(leaderless, down)
+		p := noLeader(leaderless, down, status.Topology)
 		if 2*len(down) >= len(r.Nodes) {
 			p.Details = append(p.Details, "This is the view of a node that reaches no majority. If it is only cut off, the others may be serving.")
 		}
@@ -140,6 +142,9 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 			What: "A replica is still catching up in " + nameGroups(behind) + ".",
 			Do:   "Wait, and stop no other node until it has."})
 	}
+	if len(moving) > 0 {
+		problems = append(problems, votersLeaving(moving))
+	}
 	for _, n := range r.Nodes {
 		if n.State == "not ready" && len(leaderless)+len(stalled)+len(behind) == 0 {
 			problems = append(problems, Problem{Kind: "node_not_ready", subject: fmt.Sprint(n.ID), State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
@@ -176,7 +181,18 @@ func splitLost(groups []Group) Problem {
 			"In every shard, the cluster loses what only those nodes hold, so first let consumers read what they can."}
 }
 
-func noLeader(groups []Group, down []uint32) Problem {
+func votersLeaving(groups []Group) Problem {
+	var voters []uint32
+	for _, g := range groups {
+		voters = append(voters, g.leaving...)
+	}
+	slices.Sort(voters)
+	return Problem{Kind: "voter_leaving", State: Degraded, Risk: Safe, Data: allStored,
+		What: "In " + nameGroups(groups) + ", " + nameNumbers("node", slices.Compact(voters)) + " should no longer vote, but the change is not done.",
+		Do:   "It ends once all the nodes that should vote have caught up. Start or replace any that is down, and stop no other node meanwhile."}
+}
+
+func noLeader(groups []Group, down []uint32, top *api.Topology) Problem {
 	p := Problem{Kind: "no_leader", State: Unavailable, Details: waits(groups), Risk: AtRisk, Data: spooled,
 		What: "No leader in " + nameGroups(groups) + ". Reports for a shard without one are refused."}
 	needed := slices.DeleteFunc(slices.Clone(down), func(node uint32) bool {
@@ -188,12 +204,18 @@ func noLeader(groups []Group, down []uint32) Problem {
 		return p
 	}
 	p.Do = "An election takes a second or two. If this lasts, "
-	if len(needed) == 0 {
+	remedy := remedyOf(groups)
+	removed := func(node uint32) bool { return topology.Find(top, node).GetState() == api.NodeState_NODE_STATE_REMOVED }
+	switch {
+	case len(needed) > 0:
+		p.Do += "start " + nameNumbers("node", needed) + " or mend the network, and wipe no disk; service then resumes by itself. "
+	case len(remedy.Nodes) > 0 && slices.ContainsFunc(groups, func(g Group) bool { return slices.ContainsFunc(g.voters, removed) }):
+		p.Do += "check that the nodes can reach each other. A removed node still has a vote, and will never cast it. "
+	default:
 		p.Do += "check that the nodes can reach each other, and read their logs."
 		return p
 	}
-	p.Do += "start " + nameNumbers("node", needed) + " or mend the network, and wipe no disk; service then resumes by itself. "
-	if remedy := remedyOf(groups); len(remedy.Nodes) > 0 {
+	if len(remedy.Nodes) > 0 {
 		p.Do += fmt.Sprintf("Or, if no disk of %s was restored, replaced or damaged, `%s` lets them go on with nothing lost.",
 			nameNumbers("node", remedy.Nodes), remedy.Command())
 		return p
