@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -23,6 +24,10 @@ type Moves struct {
 	Cut [2]uint32
 	// Lost counts the groups of which no node has any data, and their unsettled children. They wait for an operator.
 	Lost int
+	// Behind is a node that answers, and has a replica that has not caught up, or 0.
+	Behind uint32
+	// SplitsAwait is a dead node without which no split goes on, or 0. The moves do not wait for those.
+	SplitsAwait uint32
 	// awaited says that the newcomer, or a node that a growth needs, has yet to be marked active, and heldBack that it answers all the same.
 	awaited, heldBack bool
 }
@@ -35,6 +40,11 @@ func (m Moves) String() string {
 		text += fmt.Sprintf("; node %d answers, and `reweave status` says why if it goes on getting no replicas", m.Absent)
 	} else if m.Absent != 0 {
 		text += fmt.Sprintf("; waiting for node %d to answer", m.Absent)
+	} else if m.Behind != 0 && !m.done() {
+		text += fmt.Sprintf("; waiting for node %d to catch up, and `reweave status` says why if that lasts", m.Behind)
+	}
+	if m.SplitsAwait != 0 {
+		text += fmt.Sprintf("; the splits go on once node %d is started or replaced", m.SplitsAwait)
 	}
 	if m.Cut[0] != 0 && !m.done() {
 		text += fmt.Sprintf("; node %d does not hear node %d, and no replica catches up over that link until it is mended", m.Cut[0], m.Cut[1])
@@ -102,24 +112,41 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus, newcomer uint32) Moves {
 		m.Absent, m.awaited = newcomer, true
 		m.heldBack = topology.Answers(&api.ClusterStatus{Nodes: nodes}, newcomer)
 	}
+	allAnswer := m.Absent == 0
 	for g, placement := range groups {
 		unplaced := func(id uint32) bool { return !slices.Contains(placement.Nodes, id) }
-		ready, wanted := 0, 0
+		var ready, wanted int
+		var dead, behind uint32
 		for _, id := range placement.Nodes {
 			if topology.Find(t, id).GetState() == api.NodeState_NODE_STATE_DEAD {
+				dead = id
 				continue // it stays placed only while no other node can take its place
 			}
 			wanted++
 			if r := replicas[[2]uint32{uint32(g), id}]; r.GetReady() && slices.Contains(r.Voters, id) && !slices.ContainsFunc(r.Voters, unplaced) {
 				ready++
+			} else if !r.GetCurrent() && !r.GetReady() {
+				behind = cmp.Or(behind, id)
 			}
+		}
+		unborn := placement.State == api.ShardState_SHARD_STATE_PENDING && !hasData(nodes, g)
+		settled := ready == wanted && placement.State != api.ShardState_SHARD_STATE_SPLITTING
+		switch {
+		case dead != 0 && (unborn || ready == wanted && !settled):
+			// A split needs every placed node, and that one's replacement may be the operator's next command.
+			settled, m.SplitsAwait = true, dead
+		case ready == wanted || unborn:
+		case behind != 0:
+			m.Behind = cmp.Or(m.Behind, behind)
+		default: // a voter that is leaving stays until the dead node can take its vote
+			m.Absent = cmp.Or(m.Absent, dead)
 		}
 		damaged := slices.ContainsFunc(placement.Nodes, func(id uint32) bool { return replicas[[2]uint32{uint32(g), id}].GetDamaged() })
 		if i := slices.IndexFunc(nodes, func(n *api.NodeStatus) bool { return unplaced(n.Id) && replicas[[2]uint32{uint32(g), n.Id}] != nil }); damaged && i >= 0 {
 			m.Lender = nodes[i].Id
-		} else if ready == wanted && placement.State != api.ShardState_SHARD_STATE_SPLITTING {
+		} else if settled {
 			m.Settled++
-		} else if newcomer != 0 && m.Absent == 0 && (nothingToMove(t, nodes, g) || hasLostParent(t, nodes, g)) {
+		} else if newcomer != 0 && allAnswer && (nothingToMove(t, nodes, g) || hasLostParent(t, nodes, g)) {
 			m.Lost++
 		}
 	}
@@ -145,10 +172,14 @@ func (m *Moves) awaitVoters(t *api.Topology, nodes []*api.NodeStatus, voters int
 
 // nothingToMove is false during a drain, whose end may bar a node that has the group.
 func nothingToMove(t *api.Topology, nodes []*api.NodeStatus, group int) bool {
-	hasData := func(r *api.ReplicaStatus) bool { return int(r.Group) == group && r.LastIndex > 0 }
 	return topology.Groups(t)[group].State != api.ShardState_SHARD_STATE_PENDING &&
 		!slices.ContainsFunc(t.Nodes, func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_DRAINING }) &&
-		!slices.ContainsFunc(nodes, func(n *api.NodeStatus) bool { return slices.ContainsFunc(n.Replicas, hasData) })
+		!hasData(nodes, group)
+}
+
+func hasData(nodes []*api.NodeStatus, group int) bool {
+	filled := func(r *api.ReplicaStatus) bool { return int(r.Group) == group && r.LastIndex > 0 }
+	return slices.ContainsFunc(nodes, func(n *api.NodeStatus) bool { return slices.ContainsFunc(n.Replicas, filled) })
 }
 
 // hasLostParent is for a child, which may get no new replica until its parent's loss has been accepted.
