@@ -18,8 +18,12 @@ import (
 var ErrGivenUp = errors.New("this node was given up when its cluster accepted a loss or was restored")
 
 func (l *Layout) errGivenUp() error {
-	return fmt.Errorf("%w, and cannot serve with the data that it has. Move %s aside, and start the node with an empty data directory. "+
-		"Keep the old one while you may need the readings that were lost, and then erase it, since it holds meters' keys", ErrGivenUp, l.cfg.Dir)
+	return fmt.Errorf("%w, and cannot serve with the data that it has. %s", ErrGivenUp, l.startEmpty())
+}
+
+func (l *Layout) startEmpty() string {
+	return fmt.Sprintf("Move %s aside, and start the node with an empty data directory. "+
+		"Keep the old one while you may need the readings that were lost, and then erase it, since it holds meters' keys", l.cfg.Dir)
 }
 
 // Failure says why the node must stop, if it must.
@@ -99,12 +103,29 @@ func (l *Layout) join(top *api.Topology) error {
 		return err
 	}
 	var own api.History
-	if err := protofile.Read(l.cfg.FS, l.namePath(), nameVersion, &own); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, protofile.ErrCorrupt) {
+	err = protofile.Read(l.cfg.FS, l.namePath(), nameVersion, &own)
+	corrupt := errors.Is(err, protofile.ErrCorrupt)
+	if corrupt {
+		own.Name = earliestHistory(top, l.cfg.Node)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	later := top.Histories[1+slices.IndexFunc(top.Histories, func(h *api.History) bool { return h.Name == own.Name }):]
 	if len(replicas) > 0 && (!top.Descends(own.Name) || !topology.SurvivedAll(l.cfg.Node, later)) {
+		if corrupt {
+			return fmt.Errorf("%s is corrupt, so this node cannot tell whether its data is from before its cluster accepted a loss. %s", l.namePath(), l.startEmpty())
+		}
 		return l.errGivenUp()
 	}
 	return l.save(top)
+}
+
+// earliestHistory returns the name of the first that a node's data can be of, or 0. A restore has no survivors, and makes all its nodes anew.
+func earliestHistory(top *api.Topology, node uint32) uint64 {
+	for _, h := range slices.Backward(top.Histories) {
+		if len(h.Survivors) == 0 && topology.Find(top, node).GetState() != api.NodeState_NODE_STATE_REMOVED {
+			return h.Name
+		}
+	}
+	return 0
 }
