@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"strconv"
@@ -247,21 +246,6 @@ func (w world) Save() {
 			return err
 		})
 	})
-}
-
-// setAside keeps a full snapshot of a replica that a Force has overruled. The caller holds busy.
-func (g *Group) setAside() error {
-	p, image, err := g.capture()
-	if err != nil {
-		return err
-	}
-	defer image.Release(false)
-	path := g.host.path(asideDir, fmt.Sprintf("group-%d-term-%d-index-%d", g.id, p.Applied.Term, p.Applied.Index))
-	_, err = writeState(g.ctx, g.host.cfg.FS, path, g.host.cfg.Keys.NewSeal(), p, func(w io.Writer) error { return image.Send(w, nil) })
-	if err == nil {
-		g.logger.Warn("a forced recovery overruled this replica; its data is set aside", "file", path)
-	}
-	return err
 }
 
 func (g *Group) capture() (p consensus.Point, image Image, err error) {

@@ -353,7 +353,7 @@ func (g *Group) rebuild() {
 			return
 		}
 		defer g.busy.Release()
-		if aside && !g.insist(g.ctx, "set the data of an older lineage aside", g.setAside) {
+		if aside && !g.setAsideUnlessWaived() {
 			return
 		}
 		g.insist(g.ctx, "discard the replica's data", func() (err error) {

@@ -112,6 +112,8 @@ type Host struct {
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
 	short     atomic.Bool
 	dropping  atomic.Int32  // groups whose files are being deleted
+	overruled atomic.Int32  // groups that have yet to set their data aside
+	waivers   atomic.Int64  // calls of WaiveSetAside
 	taken     atomic.Int64  // bytes of records and snapshots
 	syncDue   atomic.Bool   // at the end of this round
 	oldest    atomic.Uint64 // the lowest position that the log keeps

@@ -1,13 +1,15 @@
 # After an accepted loss among five, a survivor can fill its disk, and `cluster discard` refuses to free it
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
 **What it takes.** Rarer. Three disks of five are lost while unconfirmed readings take a little under half of each disk, and the loss is accepted.
 
 **How it showed.** The second survivor waits "for room on this node's disk" for good. The advised `cluster discard` fails with "nothing was deleted, since node 2 is not ready". With one shard it stays at "discarding this replica's data", and fills its disk again every second or two.
 
-**Cause, mostly from reading.** `Group.setAside` (internal/replica/checkpoint.go) writes each replica out unpacked, even one that has nothing which the best lacks, so its new copy does not fit beside that. `PeerService.DiscardSetAside` (internal/server/admin/erase.go) serves only a node that is ready, which this one cannot become without it.
+**Cause.** A survivor's overruled replica is saved before it is rebuilt, and the copy did not fit. `DiscardSetAside` served only a node that was ready, which this one could not become.
 
-**What would be right.** Delete the set-aside snapshots of a node that is not ready too, and let the operator's word end a copy that cannot fit.
+**Fix.** Only the shards of an undone split need a ready node. Any node now deletes its snapshots, and the same word lets the replicas that wait for room go on with no copy. An alert tells of those, so the command lists them first.
 
-**Test.** `experiments/finds`: `TestFinds/set-aside-never-fits`, which is expected to fail.
+**Not done.** A replica that has nothing which the best lacks is still saved. It cannot tell that from its own log.
+
+**Test.** `TestAnOverruledReplicaWithNoRoomForItsCopyWaitsForTheOperatorsWord`, `TestANodeThatIsNotReadyDiscardsItsSnapshotsButNoShard`, and `TestFinds/set-aside-never-fits`.

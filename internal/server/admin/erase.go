@@ -93,11 +93,12 @@ func (p PeerService) DiscardSetAside(ctx context.Context, _ *api.DiscardSetAside
 	if err := p.refreshTopology(ctx); err != nil {
 		return nil, err
 	}
-	if !p.Assessment().Ready {
-		return nil, status.Errorf(codes.Unavailable, "nothing was deleted, since node %d is not ready", p.ID)
+	discard := hosted.DiscardSetAside
+	if !p.Assessment().Ready { // it may need the room before it can be
+		discard = hosted.DiscardSnapshots
 	}
 	p.Logger.Warn("an operator discards what accepted losses have set aside")
-	if err := hosted.DiscardSetAside(p.Replicas); err != nil {
+	if err := discard(p.Replicas); err != nil {
 		return nil, status.Errorf(codes.Unavailable, "node %d: %v", p.ID, err)
 	}
 	return &api.DiscardSetAsideResponse{}, nil

@@ -1,7 +1,9 @@
 package hosted
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -33,7 +35,11 @@ func (env *env) discardAdvice() string {
 }
 
 // SetAsideNotice tells of the replicas that accepting loss has overruled on this node.
-func SetAsideNotice(set *Set) []string {
+func SetAsideNotice(set *Set) (alerts []string) {
+	if waiting := set.env.Host.Overruled(); waiting > 0 {
+		alerts = append(alerts, fmt.Sprintf(setAsideWords+" %d of its replicas, which are rebuilt only once it has saved their data, with meters' keys and perhaps lost readings. "+
+			"If this lasts, make room on its disk. %s", waiting, set.env.discardAdvice()))
+	}
 	dir := set.env.asideDir()
 	names, _ := set.env.FS.List(dir) // there is seldom such a directory
 	var files, bytes int64
@@ -43,10 +49,10 @@ func SetAsideNotice(set *Set) []string {
 		}
 	}
 	if files == 0 {
-		return nil
+		return alerts
 	}
-	return []string{fmt.Sprintf(setAsideWords+" %d of its replicas. Their data, %d MB with meters' keys and perhaps lost readings, "+
-		"is in %s. %s", files, (bytes+1<<20-1)>>20, dir, set.env.discardAdvice())}
+	return append(alerts, fmt.Sprintf(setAsideWords+" %d of its replicas. Their data, %d MB with meters' keys and perhaps lost readings, "+
+		"is in %s. %s", files, (bytes+1<<20-1)>>20, dir, set.env.discardAdvice()))
 }
 
 // strays returns the shards that neither the topology nor a parent on this node names.
@@ -76,6 +82,18 @@ func strayAlerts(set *Set) []string {
 // dropped from the log, so that the alert outlasts a crash which leaves the stray's other files behind.
 const strayMark = "stray-"
 
+// ErrStraysKept ends DiscardSnapshots on a node that has shards which may be strays.
+var ErrStraysKept = errors.New("its snapshots are deleted, but not the shards of an undone split, since only a node that is ready can tell those from true ones")
+
+// DiscardSnapshots deletes only the overruled replicas' data, also where that has yet to be saved. It is safe on any node.
+func DiscardSnapshots(set *Set) error {
+	err := discardFiles(set)
+	if err == nil && strays(set) != nil {
+		return ErrStraysKept
+	}
+	return err
+}
+
 // DiscardSetAside deletes both kinds of data. The node's topology must be up to date, or a true child may seem to be a stray.
 func DiscardSetAside(set *Set) error {
 	env, dir := set.env, set.env.asideDir()
@@ -91,8 +109,15 @@ func DiscardSetAside(set *Set) error {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 	}
+	return discardFiles(set)
+}
+
+// discardFiles deletes the snapshots, and what is left of the strays that have been dropped.
+func discardFiles(set *Set) error {
+	env, dir := set.env, set.env.asideDir()
+	env.Host.WaiveSetAside()
 	names, err := env.FS.List(dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, name := range names {

@@ -84,3 +84,12 @@ func (l *lone) filesWith(text []byte) (paths []string) {
 	}
 	return paths
 }
+
+func TestANodeThatIsNotReadyDiscardsItsSnapshotsButNoShard(t *testing.T) {
+	l := newLone(t)
+	l.Start(2)
+	l.check(errors.Join(os.MkdirAll(l.env.asideDir(), 0o700), os.WriteFile(filepath.Join(l.env.asideDir(), "group-0"), nil, 0o600)))
+	if err := DiscardSnapshots(l.Set); !errors.Is(err, ErrStraysKept) || l.Get(2) == nil || SetAsideNotice(l.Set) != nil {
+		t.Errorf("it ended with %v, and says %q", err, SetAsideNotice(l.Set))
+	}
+}
