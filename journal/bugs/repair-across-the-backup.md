@@ -1,13 +1,13 @@
-# A restore loses a reading that was repaired after the backup with a copy from before it, if a consumer had not read it
+# A restore lost a reading that was repaired with a copy from before the backup
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Who found it.** A tester, which was a model, showed it on real processes of db888d70.
 
-**What it takes.** Rarer. A gateway's uplink is down for over a minute before the backup, and returns after it. A consumer is behind at the loss. No gateway loses anything.
+**How it showed.** A gateway's uplink returned after the backup, and a second pass repaired 30 frames with its copies and earlier ones. After the restore, a table that had lagged never got them.
 
-**How it showed.** The lost cluster had repaired and delivered the readings, but the table that lagged never gets them. Both stations still remember their copies, and both are `done`.
+**The cause.** The earlier copy lies in the verdicts, which no backup has, and stations send again only what was acknowledged since the backup.
 
-**Cause, mostly from reading.** A second pass takes the earlier copy from the verdicts, which `Export` in `internal/server/hosted/export.go` leaves out. `topology.Recall` asks only for what was acknowledged from a minute before the backup, so that copy is in neither.
+**The fix.** That of `resent-plain-not-repaired.md`: the restore takes the rebuilt frame from the table or topic that has the reading.
 
-**What would be right.** Stations send again every damaged report that they remember, or all that were heard since the oldest resent one. Or the backup holds the last hour's unexplained reports.
+**What remains.** If none has it, see `unstored-repair-is-lost.md`.
 
-**Test.** `experiments/finds`: `TestFinds/repair-across-the-backup`, which is expected to fail.
+**The test.** `TestARepairedReadingComesAgainWithoutItsCopies`, and the script of this name.

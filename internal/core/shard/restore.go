@@ -26,6 +26,8 @@ type Delivery struct {
 	// AppSKey is the one that it was decrypted with, if HasAppSKey.
 	AppSKey    frame.Fingerprint
 	HasAppSKey bool
+	// Evidence is nil unless it was repaired, and its store has the rebuilt frame. It has that, its copies, and the reading's address, profile and time.
+	Evidence *api.Reading
 }
 
 // WithAppSKey takes a fingerprint as the forwarders store it. Earlier releases stored none.

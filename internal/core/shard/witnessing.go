@@ -19,6 +19,7 @@ type Witnessing struct {
 	// open has the readings that it has listed, oldest first. Stations remember only an hour, so it keeps no more than mostOpen.
 	open     []table.Row
 	mostOpen int
+	repairs  repairs
 }
 
 // Witness follows Reopen. The lost cluster heard nothing after untilMs, and stores has the ones that the restore reads, by their consumers' names.
@@ -53,8 +54,12 @@ func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
 			return rekeyed
 		}
 	}
-	if row, isNew := w.s.repeats.Add(reading); isNew {
+	row, isNew := w.s.repeats.Add(reading)
+	if isNew {
 		w.open = append(w.open, row)
+	}
+	if d.Evidence != nil {
+		w.repairs.add(row, w.s.format, d.Evidence)
 	}
 	if len(w.open) > w.mostOpen {
 		w.close(w.open[0])
@@ -66,9 +71,10 @@ func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
 func (w *Witnessing) close(row table.Row) {
 	w.s.closeWitnessed(w.s.repeats.At(row))
 	w.s.repeats.Remove(row)
+	w.repairs.drop(row)
 }
 
-// Finish closes the counters of the readings that every consumer has turned out to have.
+// Finish closes the counters of the readings that every consumer has turned out to have, and keeps the rebuilt frames of the others.
 func (w *Witnessing) Finish() {
 	for _, row := range w.open {
 		if w.allHave(w.s.repeats.At(row).By) {
@@ -76,4 +82,5 @@ func (w *Witnessing) Finish() {
 		}
 	}
 	w.s.repeats.Shrink()
+	w.repairs.keepIn(&w.s.parts)
 }

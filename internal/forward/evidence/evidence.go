@@ -3,6 +3,7 @@ package evidence
 
 import (
 	"strings"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -49,6 +50,16 @@ func Of(r *api.Reading) *Record {
 		}
 	}
 	return e
+}
+
+// ForRestore returns what a restore needs to deliver a repaired reading again, or nil if e is.
+func (e *Record) ForRestore(addr uint32, profile string, heard time.Time, timeUncertain bool) *api.Reading {
+	if e == nil {
+		return nil
+	}
+	r := &api.Reading{DevAddr: addr, Profile: api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(profile)]), TimeUnixMs: heard.UnixMilli(), TimeUncertain: timeUncertain}
+	e.PutIn(r)
+	return r
 }
 
 // PutIn is the reverse of Of. The reports are numbered, since two of one station may be alike.

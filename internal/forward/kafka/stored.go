@@ -27,7 +27,7 @@ import (
 const clockError = 10 * time.Minute
 
 // Stored reads back which readings a topic has, and changes nothing. A topic is divided by
-// meter and a restore goes by shard, so they wait in files, at 36 bytes each.
+// meter and a restore goes by shard, so they wait in files, at 40 bytes each, and a repaired one with its evidence.
 type Stored struct {
 	name     string
 	position position
@@ -45,6 +45,43 @@ type shardFile struct {
 type storedReading struct {
 	Offset uint64
 	shard.Delivery
+}
+
+// storedHead is all of one but its evidence, which follows in the file.
+type storedHead struct {
+	Offset, EUI, Session uint64
+	Addr, FCnt           uint32
+	AppSKey              frame.Fingerprint
+	HasAppSKey           bool
+	EvidenceBytes        uint32
+}
+
+func (r storedReading) write(w io.Writer) error {
+	evidence, err := r.Evidence.MarshalVT()
+	if err == nil {
+		err = binary.Write(w, binary.LittleEndian, storedHead{r.Offset, r.EUI, r.Session, r.Addr, r.FCnt, r.AppSKey, r.HasAppSKey, uint32(len(evidence))})
+	}
+	if err == nil {
+		_, err = w.Write(evidence)
+	}
+	return err
+}
+
+func readStored(in io.Reader) (r storedReading, _ error) {
+	var h storedHead
+	if err := binary.Read(in, binary.LittleEndian, &h); err != nil {
+		return r, err
+	}
+	r = storedReading{h.Offset, shard.Delivery{EUI: h.EUI, Session: h.Session, Addr: h.Addr, FCnt: h.FCnt, AppSKey: h.AppSKey, HasAppSKey: h.HasAppSKey}}
+	if h.EvidenceBytes == 0 {
+		return r, nil
+	}
+	evidence := make([]byte, h.EvidenceBytes)
+	if _, err := io.ReadFull(in, evidence); err != nil {
+		return r, io.ErrUnexpectedEOF
+	}
+	r.Evidence = new(api.Reading)
+	return r, r.Evidence.UnmarshalVT(evidence)
 }
 
 // OpenStored reads a cluster's readings from a time on, into a new directory within parent. The caller closes the result.
@@ -101,7 +138,8 @@ func (s *Stored) add(record *kgo.Record) error {
 		samples[era] = &api.Reading{Shard: new(r.Shard), Offset: r.Offset, DevAddr: uint32(r.DevAddr)}
 	}
 	delivery := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}.WithAppSKey(r.Fingerprint)
-	return binary.Write(s.shards[r.Shard].buffered, binary.LittleEndian, storedReading{r.Offset, delivery})
+	delivery.Evidence = r.Evidence.ForRestore(delivery.Addr, r.Profile, r.Time, r.TimeUncertain)
+	return storedReading{r.Offset, delivery}.write(s.shards[r.Shard].buffered)
 }
 
 // Close removes the files.
@@ -156,8 +194,7 @@ func (f *shardFile) each(visit func(storedReading)) error {
 	}
 	for in := bufio.NewReader(f); err == nil; {
 		var r storedReading
-		err = binary.Read(in, binary.LittleEndian, &r)
-		if err == nil {
+		if r, err = readStored(in); err == nil {
 			visit(r)
 		}
 	}

@@ -3,19 +3,24 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/forward/evidence"
 )
 
 // Stored reads back which readings a table has, and changes nothing.
@@ -25,8 +30,8 @@ type Stored struct {
 	conn     *pgx.Conn
 	place    client.Place
 	consumer string
-	// fingerprint selects that of a row's AppSKey. An earlier release's table may lack the column.
-	fingerprint string
+	// later selects the later columns that a restore reads. An earlier release's table may lack any.
+	later string
 }
 
 // ErrNoTable says that a database has neither the table nor its cursors.
@@ -68,8 +73,7 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 		return nil
 	})
 	if err == nil {
-		err = conn.QueryRow(opening, `SELECT coalesce(min(attname::text), 'NULL::text') FROM pg_attribute
-			WHERE attrelid = to_regclass($1) AND attname = 'app_s_key_fingerprint' AND atttypid = 'text'::regtype`, t.readings.Sanitize()).Scan(&s.fingerprint)
+		err = s.selectLater(opening, "app_s_key_fingerprint", "profile", "time_uncertain", "evidence")
 	}
 	var hasEras bool
 	if err == nil {
@@ -85,25 +89,47 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	return s, nil
 }
 
+// selectLater gives null for a column that is missing, has another type, or may not be read.
+func (s *Stored) selectLater(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		sqlType := laterColumns[slices.IndexFunc(laterColumns, func(c column) bool { return c.name == name })].sqlType
+		var selected string
+		if err := s.conn.QueryRow(ctx, `SELECT coalesce(min(attname::text), 'NULL::' || $3) FROM pg_attribute
+			WHERE attrelid = to_regclass($1) AND attname = $2 AND format_type(atttypid, NULL) = $3 AND has_column_privilege(attrelid, attnum, 'SELECT')`,
+			s.table.readings.Sanitize(), name, sqlType).Scan(&selected); err != nil {
+			return err
+		}
+		s.later += ", " + selected
+	}
+	return nil
+}
+
 // Close ends the connection.
 func (s *Stored) Close(ctx context.Context) { s.conn.Close(ctx) }
 
 // Delivered visits a shard's readings from an offset on, in order, and returns its cursor.
 func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visit func(uint64, shard.Delivery)) (cursor uint64, err error) {
-	rows, _ := s.conn.Query(ctx, "SELECT feed_offset, dev_eui, session, dev_addr, fcnt, "+s.fingerprint+" FROM "+s.table.readings.Sanitize()+
+	rows, _ := s.conn.Query(ctx, "SELECT feed_offset, dev_eui, session, dev_addr, fcnt, time"+s.later+" FROM "+s.table.readings.Sanitize()+
 		" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset", number, from) // ForEachRow has the error
 	var eui, session, addr string
 	var fingerprint *string
+	var heard time.Time
+	var profile pgtype.Text
+	var timeUncertain pgtype.Bool
+	var proof []byte
 	var fcnt uint32
 	var offset uint64
 	tally := forward.Tally{}
-	_, err = pgx.ForEachRow(rows, []any{&offset, &eui, &session, &addr, &fcnt, &fingerprint}, func() (bad error) {
+	_, err = pgx.ForEachRow(rows, []any{&offset, &eui, &session, &addr, &fcnt, &heard, &fingerprint, &profile, &timeUncertain, &proof}, func() (bad error) {
 		parse := func(hex string, bits int) uint64 {
 			n, err := strconv.ParseUint(hex, 16, bits)
 			bad = errors.Join(bad, err)
 			return n
 		}
 		d := shard.Delivery{EUI: parse(eui, 64), Session: parse(session, 64), Addr: uint32(parse(addr, 32)), FCnt: fcnt}
+		if record := (*evidence.Record)(nil); proof != nil && json.Unmarshal(proof, &record) == nil { // the table's owner may have put anything there
+			d.Evidence = record.ForRestore(d.Addr, profile.String, heard, timeUncertain.Bool)
+		}
 		if bad == nil {
 			visit(offset, d.WithAppSKey(fingerprint))
 			tally.Add(offset)

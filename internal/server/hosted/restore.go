@@ -139,6 +139,7 @@ func (r Restorer) Copy(original RestoredShard, files io.Reader) (RestoredShard, 
 
 // SendFiles writes a snapshot without the state.
 func (r RestoredShard) SendFiles(w io.Writer) error {
+	r.s.kept.Publish() // the frames that the restore has added
 	// A backup's holes are in no other replica, and a feed passes on only damage that it has tried to mend.
 	nowhere := func(uint64, int) ([]byte, error) { return nil, feed.ErrCorrupt }
 	for _, f := range []*feed.Feed{r.s.Readings, r.s.kept} {
@@ -154,6 +155,7 @@ func (r RestoredShard) SendFiles(w io.Writer) error {
 // Save stores the replica. Its feeds' offsets will go on in an era, which all replicas must be given alike.
 func (r RestoredShard) Save(ctx context.Context, era, salt uint64) error {
 	env := r.s.env
+	r.s.kept.Publish()
 	seed := replica.Seed{Voters: MembersOf(env.Layout.Get().Shards[r.s.number]), Era: era, Salt: salt}
 	return env.Host.Plant(ctx, replica.GroupID(r.s.number), seed, r.s.Capture())
 }

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/retry"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -170,6 +171,7 @@ func (s *Shard) Lead() {
 		KeepSettings: leader.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
 			LostHistories: func() int { return len(env.Layout.Get().Histories) },
+			Shut:          func() bool { return topology.Shut(env.Layout.Get(), s.number) },
 			InFleet:       func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})

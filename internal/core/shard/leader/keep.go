@@ -27,6 +27,8 @@ type KeepSettings struct {
 	RetryRate float64
 	// LostHistories, if set, counts the restores and accepted losses that have led to the cluster.
 	LostHistories func() int
+	// Shut, if set, reports whether the shard has yet to be told what it forgot. No kept frame is tried meanwhile, since its meter may have been erased.
+	Shut func() bool
 }
 
 // keeper keeps the frames that no session verifies. Its queue tries them again.
@@ -188,7 +190,7 @@ func (t *term) hadRoomForAny() bool {
 }
 
 func (k *keeper) tick(now time.Duration) {
-	if k.KeptRoom == 0 {
+	if k.KeptRoom == 0 || k.Shut != nil && k.Shut() {
 		return
 	}
 	if now-k.tendedAt >= time.Second {
