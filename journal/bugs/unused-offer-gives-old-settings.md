@@ -1,6 +1,6 @@
 # A pending session that was never used gives its old settings to the meter's later sessions
 
-**Found** by a model, as a tester, by comparing random imports with the manual's rules (`upgrades/settings-lib`). It is open.
+**Found** by a model, as a tester, by comparing random imports with the manual's rules (`upgrades/settings-lib`).
 
 **How it shows.** A meter is offered a session that it never uses, so that stays pending. It later joins with other firmware, and its list gives the new port. Its readings come. Then it joins again, and the export is imported with `--profile full` alone. Or it is removed, and imported again with no settings. Either way it gets the old port back, and the import exits with 0. None of 60 clean frames gave a reading. Without the unused offer, all did.
 
@@ -10,6 +10,7 @@
 
 The same comparison showed that a pending session follows no change of `frame_version`, which `changeFrom` leaves out. That loses no clean frame.
 
-**The right behaviour.** The model is the newest confirmed session, and a pending one only if there is no other.
+**Fix.** A pending session now follows the settings that a join brings, as it follows any other change of those that it shared. And the look-up puts pending sessions first, so that a confirmed one is the model.
+A removal forgets which session was pending. So an unused offer that was given settings of its own is still the model for a removed meter that returns with none.
 
-**The script.** `experiments/finds/testdata/upgrades/unused-offer-gives-old-settings`.
+**Test.** `TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings`, and the script of this name.

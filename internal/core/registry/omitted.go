@@ -16,7 +16,7 @@ import (
 // knownMeters has the sessions of some meters, oldest first.
 type knownMeters map[uint64][]*api.SessionInfo
 
-// lookUp returns those of the meters whose put depends on them. It changes nothing in the cluster.
+// lookUp returns those of the meters whose put depends on them, with the pending ones first. It changes nothing in the cluster.
 func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters, error) {
 	var euis []uint64
 	for _, m := range meters {
@@ -29,7 +29,9 @@ func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters,
 	if err != nil {
 		return nil, err
 	}
-	return g.byMeter(ctx, listed)
+	// A shard takes a pending session for a current one, and the last of those is a meter's model.
+	pending := slices.DeleteFunc(slices.Clone(listed), func(ref *control.SessionRef) bool { return !ref.Pending })
+	return g.byMeter(ctx, append(pending, slices.DeleteFunc(listed, (*control.SessionRef).GetPending)...))
 }
 
 // byMeter describes those of some sessions that have a row, in their order.

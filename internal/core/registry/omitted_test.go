@@ -205,3 +205,28 @@ func TestAHeaderIsTakenWithoutAProfile(t *testing.T) {
 		t.Errorf("a new meter has %s", newestSettings(t, g))
 	}
 }
+
+func TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings(t *testing.T) {
+	onPort := func(m *api.Meter, fport uint32) *api.Meter {
+		return with(m, &api.Meter{Profile: api.Profile_PROFILE_FULL, Fport: fport, KeepFport: fport == 0})
+	}
+	for _, story := range []struct {
+		offeredOn uint32
+		removed   bool
+	}{{2, false}, {2, true}, {9, false}} {
+		_, g := newCluster(3)
+		mustPut(t, g, onPort(joined(1, 1), 2), onPort(offered(2), story.offeredOn))
+		mustPut(t, g, onPort(joined(1, 3), 1))
+		if story.removed {
+			if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		mustPut(t, g, onPort(joined(1, 4), 0))
+		for _, s := range sessionsOf(t, g, 1) {
+			if s.State == api.SessionState_SESSION_STATE_CURRENT && s.Fport != 1 {
+				t.Errorf("%+v: the new session has port %d", story, s.Fport)
+			}
+		}
+	}
+}

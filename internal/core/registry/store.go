@@ -224,7 +224,7 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 					changes = appendCorrection(changes, ref, changeToFollow(k.rows[nameOf(ref)], was, m))
 				}
 			}
-			if offered != nil && isLive(row) {
+			if offered != nil && was != nil {
 				if change := changeToFollow(k.rows[nameOf(offered)], was, m); change != nil {
 					change.Ref, changes = offered, append(changes, change)
 				}
