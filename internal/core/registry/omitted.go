@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -135,7 +137,12 @@ func fillHeader(m *api.Meter, was *api.SessionInfo) {
 		m.Adr = was.Adr
 	}
 	if m.KeepOtherFormats {
-		m.OtherFormats = was.OtherFormats
+		m.OtherFormats = nil
+		for _, f := range was.OtherFormats { // a flag that was the usual one stays so
+			f = proto.CloneOf(f)
+			f.UsualConfirmed, f.UsualAdr = f.Confirmed == was.Confirmed, f.Adr == was.Adr
+			m.OtherFormats = append(m.OtherFormats, f)
+		}
 	}
 	for _, f := range m.OtherFormats {
 		if f.UsualConfirmed {
@@ -144,5 +151,6 @@ func fillHeader(m *api.Meter, was *api.SessionInfo) {
 		if f.UsualAdr {
 			f.Adr = m.Adr
 		}
+		f.UsualConfirmed, f.UsualAdr = false, false
 	}
 }

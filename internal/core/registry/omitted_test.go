@@ -230,3 +230,14 @@ func TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptFormatFollowsAFlagThatWasTheUsualOne(t *testing.T) {
+	_, g := newCluster(3)
+	wrong := fullMeter()
+	wrong.OtherFormats = []*api.UplinkFormat{{ReadingBytes: 96, Fport: 3, Confirmed: true}, {ReadingBytes: 12, Fport: 4}}
+	mustPut(t, g, wrong)
+	mustPut(t, g, with(joined(1, 1), &api.Meter{KeepProfile: true, KeepFport: true, KeepAdr: true, KeepOtherFormats: true}))
+	if got := newestSettings(t, g); got != "PROFILE_FULL 2 false true 32 900 w2 96@3 false 12@4 false" {
+		t.Errorf("the meter has %s", got)
+	}
+}
