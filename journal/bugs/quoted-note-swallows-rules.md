@@ -1,6 +1,6 @@
 # A note that begins with a quoted word swallows the later rules, or rows of settings
 
-**Found** by a model, as a tester. It is open.
+**Found** by a model, as a tester.
 
 **How it shows.** A file of rules that was typed by hand has the note `"Aqua" water meter`. All the rules after it are dropped. An import with it exits with 0, and only counts the meters "with no rule for their type". They become `plain`, with the flags' header, and none of 40 clean frames gave a reading. `sync` reads the same file. With such a note in its third row, `meters set --list` set 3 of 20 meters, and exited with 0. A spreadsheet quotes such a cell rightly.
 
@@ -8,6 +8,6 @@
 
 **The cause.** `newCSV` in `internal/ops/meterlist/csv.go` takes lazy quotes, so such a cell runs on to the next quote that ends a cell, or to the end of the file. The guard, `swallowsRows`, looks only for a key of 32 hex digits on a later line, and neither kind of file has keys.
 
-**The right behaviour.** The file is refused, as a list with keys is. A cell with a line break could be required to have its quotes in order.
+**Fix.** A cell with several lines must stand in its row with its quotes in order, as every spreadsheet writes it. Otherwise the file is refused.
 
-**The script.** `experiments/finds/testdata/upgrades/quoted-note-swallows-rules`.
+**Test.** `TestAStrayQuoteHidesNoRules`, and the script of this name.

@@ -77,10 +77,12 @@ var bareReturn = regexp.MustCompile(`\r[^\r\n]`)
 
 // rows calls visit for each row after the header, until it returns false.
 func (t *table) rows(visit func(line int, cells []string) bool) error {
-	limit := &rowLimit{Reader: t.text}
+	var unparsed bytes.Buffer
+	limit := &rowLimit{Reader: io.TeeReader(t.text, &unparsed)}
 	rows, line := newCSV(limit, t.separator), t.line
 	for {
 		cells, err := rows.Read()
+		raw := unparsed.Next(int(rows.InputOffset() - limit.rowStart))
 		if err == nil {
 			err = limit.endRow(rows.InputOffset())
 		}
@@ -94,7 +96,7 @@ func (t *table) rows(visit func(line int, cells []string) bool) error {
 		}
 		line, _ = rows.FieldPos(0)
 		line += t.line
-		if slices.ContainsFunc(cells, swallowsRows) {
+		if slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, raw) }) {
 			return fmt.Errorf("line %d: a quote is not closed, and takes in the rows after it", line)
 		}
 		if t.isHeader(cells) {
@@ -126,9 +128,13 @@ func (t *table) repeatedBy(names []string) bool {
 
 var keyOnALaterLine = regexp.MustCompile(`(?s)\n.*([[:xdigit:]]{2}[:\- ]?){16}`)
 
-// swallowsRows tells a cell that ran on from one that has several lines of text.
-func swallowsRows(cell string) bool {
-	return strings.IndexByte(cell, '\n') >= 0 && keyOnALaterLine.MatchString(cell)
+// swallowsRows tells a cell that ran on from one that has several lines of text. That stands in its row with its quotes in order, and has no later row's key.
+func swallowsRows(cell string, row []byte) bool {
+	if strings.IndexByte(strings.TrimRight(cell, "\n"), '\n') < 0 {
+		return false
+	}
+	quoted := `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+	return !strings.Contains(strings.ReplaceAll(string(row), "\r\n", "\n"), quoted) || keyOnALaterLine.MatchString(cell)
 }
 
 func newCSV(r io.Reader, separator rune) *csv.Reader {
