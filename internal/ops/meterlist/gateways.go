@@ -151,7 +151,7 @@ func isAddressColumn(name string) bool {
 	return slices.Contains(addressColumns, bare(name)) || slices.Contains(addressColumns, strings.TrimRight(bare(name), "0123456789"))
 }
 
-// rowsUnder reads the rows. A column "address" is left out if another names IP addresses, since it is then the street's.
+// rowsUnder reads the rows. If some column names IP addresses, one such as "address" may be the street's, and counts only where it has one too.
 func rowsUnder(header heading) (rows []gatewayRow, _ error) {
 	names := header.names
 	namesIP := func(name string) bool { return isAddressColumn(name) && strings.HasPrefix(bare(name), "ip") }
@@ -170,12 +170,13 @@ func rowsUnder(header heading) (rows []gatewayRow, _ error) {
 		line, _ := table.FieldPos(0)
 		row := gatewayRow{line: header.line + line}
 		for at, cell := range cells {
+			name := names[min(at, len(names)-1)] // the last column's may have run on past its separator
 			switch {
 			case hasEUIOnALaterLine(cell):
 				return nil, fmt.Errorf("line %d: a quote is not closed, and takes in the rows after it", row.line)
 			case at == euiAt:
 				row.eui = strings.TrimSpace(cell)
-			case wanted(names[min(at, len(names)-1)]): // the last column's may have run on past its separator
+			case wanted(name), isAddressColumn(name) && slices.ContainsFunc(wordsOf(cell), isAddress):
 				row.addresses = append(row.addresses, wordsOf(cell)...)
 			}
 		}
@@ -219,6 +220,11 @@ func (row gatewayRow) addTo(list Gateways, need Addresses) error {
 		return fmt.Errorf("gateway %v has no address to send from", eui)
 	}
 	return nil
+}
+
+func isAddress(word string) bool {
+	_, err := parseAddresses(word)
+	return err == nil
 }
 
 func parseAddresses(text string) (netip.Prefix, error) {

@@ -22,6 +22,7 @@ func TestAListOfGatewaysAsUsersSaveIt(t *testing.T) {
 		"clean": clean, "UTF-16": utf16, "Macintosh": strings.ReplaceAll(clean, "\n", "\r"),
 		"no header":     "# gateway, address\n00800000A0001234   10.8.0.7 # the mast\n\neui-7276ff002e060001,\"10.9.0.0/24, 2001:db8::1\"",
 		"a row each":    "EUI|IP\n00800000a0001234|::ffff:10.8.0.7\n7276ff002e060001|10.9.0.0/24\nEUI|IP\n7276ff002e060001|2001:db8::1\n00800000a0001234|10.8.0.7\n",
+		"a second link": "gateway_eui,address,IP 2\n00800000a0001234,10.8.0.7,\n7276ff002e060001,10.9.0.0/24,2001:db8::1\n",
 		"run on":        "gateway,addresses\n00800000a0001234,10.8.0.7\n7276ff002e060001,10.9.0.0/24,2001:db8::1\n",
 		"aligned":       "gateway            address\n00800000a0001234   10.8.0.7\n7276ff002e060001   10.9.0.0/24 2001:db8::1\n",
 		"an id as well": "gateway_id,IP 1,IP 2,gateway_eui\nnorth,10.8.0.7,,00 80 00 00 A0 00 12 34\nsouth,10.9.0.0/24,2001:DB8::1,0x7276FF002E060001\n",
