@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -15,27 +17,45 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// copyDays writes the fullest day book of the nodes that answer, and an empty day after it.
+// dayPatience is how long a node has to list its days, or to give one.
+const dayPatience = 5 * time.Second
+
+// copyDays writes each day that some node gives, and an empty day after them. No reading depends on a day, so one that none can read stops no backup.
 func copyDays(ctx context.Context, w *writer, nodes map[uint32]node) error {
-	const patience = 5 * time.Second
-	var fullest node
-	var days []uint32
-	var silence error
+	holders, silent := map[uint32][]uint32{}, map[uint32]error{}
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
-		asking, cancel := context.WithTimeout(ctx, patience)
+		asking, cancel := context.WithTimeout(ctx, dayPatience)
 		list, err := nodes[id].ListDays(asking, &control.ListDaysRequest{})
-		cancel()
-		if silence = errors.Join(silence, err); err == nil && (fullest == nil || len(list.AsOfUnixMs) > len(days)) {
-			fullest, days = nodes[id], slices.Sorted(maps.Keys(list.AsOfUnixMs))
+		if cancel(); err != nil {
+			silent[id] = err
+		}
+		for day := range list.GetAsOfUnixMs() {
+			holders[day] = append(holders[day], id)
 		}
 	}
-	if fullest == nil {
-		return fmt.Errorf("no node gives its day book: %w", silence)
+	if len(silent) == len(nodes) {
+		return fmt.Errorf("no node gives its day book: %w", errors.Join(slices.Collect(maps.Values(silent))...))
 	}
-	for _, day := range days {
-		d, err := fullest.GetDay(ctx, &control.DayRequest{Day: day})
+	for _, day := range slices.Sorted(maps.Keys(holders)) {
+		var d *control.Day
+		var err error
+		for _, id := range holders[day] {
+			if err = silent[id]; err != nil {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, dayPatience)
+			if d, err = nodes[id].GetDay(asking, &control.DayRequest{Day: day}); asking.Err() != nil {
+				silent[id] = err
+			}
+			if cancel(); err == nil {
+				break
+			}
+		}
 		if err == nil {
 			err = w.write(d)
+		} else if ctx.Err() == nil && len(silent) < len(nodes) {
+			slog.Warn("the backup lacks the figures of a day that no node can read", "day", time.UnixMilli(int64(day)*api.DayMs).UTC().Format(time.DateOnly), "error", err)
+			continue
 		}
 		if err != nil {
 			return err
