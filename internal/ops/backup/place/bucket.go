@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -112,21 +113,47 @@ func (b *bucket) upload(ctx context.Context, name string, content io.Reader) (er
 		}
 	}()
 	var sent []minio.CompletePart
+	var ahead bytes.Buffer
 	for part.Len() > 0 {
-		sum := md5.Sum(part.Bytes())
+		sum, stop := md5.Sum(part.Bytes()), trickle(&ahead, content)
 		stored, err := core.PutObjectPart(ctx, b.name, key, id, len(sent)+1, bytes.NewReader(part.Bytes()), int64(part.Len()),
 			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:])})
-		if err != nil {
+		if err := cmp.Or(stop(), err); err != nil {
 			return err
 		}
 		sent = append(sent, minio.CompletePart{PartNumber: len(sent) + 1, ETag: stored.ETag})
 		part.Reset()
-		if _, err := io.CopyN(&part, content, partBytes); err != nil && !errors.Is(err, io.EOF) {
+		if _, err := io.CopyN(&part, io.MultiReader(&ahead, content), partBytes); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 	}
 	_, err = core.CompleteMultipartUpload(ctx, b.name, key, id, sent, minio.PutObjectOptions{})
 	return err
+}
+
+// trickle reads on slowly while a part is sent, since a node ends an export that has not moved for a minute. It holds two parts at most.
+func trickle(ahead *bytes.Buffer, content io.Reader) (stop func() error) {
+	const step, every = 1 << 20, 15 * time.Second
+	stopped, done := make(chan struct{}), make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && ahead.Len() < 2*partBytes {
+			select {
+			case <-time.After(every):
+				_, err = io.CopyN(ahead, content, step)
+			case <-stopped:
+				err = io.EOF
+			}
+		}
+		done <- err
+	}()
+	return func() error {
+		close(stopped)
+		if err := <-done; !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	}
 }
 
 // Open fetches ranges, since a server ends a response that is not read for a while.

@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -110,4 +112,40 @@ func TestFilesOfAnySizeGoToGoogleCloudStorage(t *testing.T) {
 	for _, size := range []int{1, 2 << 20, partBytes, 2*partBytes + 1} {
 		wantRoundTrip(t, new(oneObject), "https://storage.googleapis.com/meters", size)
 	}
+}
+
+// thinLink takes 90 s for each part.
+type thinLink struct{ oneObject }
+
+func (l *thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Query().Has("partNumber") {
+		time.Sleep(90 * time.Second)
+	}
+	return l.oneObject.RoundTrip(r)
+}
+
+func TestAnUploadReadsOnWhileAPartIsSent(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_REGION", "us-east-1")
+	synctest.Test(t, func(t *testing.T) {
+		link, sent := new(thinLink), make([]byte, 3*partBytes+1)
+		rand.Read(sent)
+		b, err := bucketThrough(link, "https://bucket.example/meters")
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = b.Put(t.Context(), "file", func(w io.Writer) error {
+			for chunk := range slices.Chunk(sent, 256<<10) {
+				began := time.Now()
+				if _, err := w.Write(chunk); err != nil || time.Since(began) >= time.Minute {
+					return fmt.Errorf("a write took %v: %w", time.Since(began), err)
+				}
+			}
+			return nil
+		})
+		if err != nil || !bytes.Equal(link.data, sent) {
+			t.Errorf("%d of %d bytes are stored: %v", len(link.data), len(sent), err)
+		}
+	})
 }
