@@ -11,6 +11,7 @@
 The same comparison showed that a pending session follows no change of `frame_version`, which `changeFrom` leaves out. That loses no clean frame.
 
 **Fix.** A pending session now follows the settings that a join brings, as it follows any other change of those that it shared. And the look-up puts pending sessions first, so that a confirmed one is the model.
-A removal forgets which session was pending. So an unused offer that was given settings of its own is still the model for a removed meter that returns with none.
+
+**What remains.** `removed-meter-takes-offers-settings`: a removal forgets which session was pending. So an unused offer that was given settings of its own is still the model for a removed meter that returns with none.
 
 **Test.** `TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings`, and the script of this name.

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func fullMeter() *api.Meter {
@@ -210,25 +211,27 @@ func TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings(t *testing.T) {
 	onPort := func(m *api.Meter, fport uint32) *api.Meter {
 		return with(m, &api.Meter{Profile: api.Profile_PROFILE_FULL, Fport: fport, KeepFport: fport == 0})
 	}
-	for _, story := range []struct {
-		offeredOn uint32
-		removed   bool
-	}{{2, false}, {2, true}, {9, false}} {
+	story := func(offeredOn uint32, removed bool) error {
 		_, g := newCluster(3)
-		mustPut(t, g, onPort(joined(1, 1), 2), onPort(offered(2), story.offeredOn))
+		mustPut(t, g, onPort(joined(1, 1), 2), onPort(offered(2), offeredOn))
 		mustPut(t, g, onPort(joined(1, 3), 1))
-		if story.removed {
+		if removed {
 			if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
 				t.Fatal(err)
 			}
 		}
 		mustPut(t, g, onPort(joined(1, 4), 0))
 		for _, s := range sessionsOf(t, g, 1) {
-			if s.State == api.SessionState_SESSION_STATE_CURRENT && s.Fport != 1 {
-				t.Errorf("%+v: the new session has port %d", story, s.Fport)
+			if s.State == api.SessionState_SESSION_STATE_CURRENT && s.Fport == 1 {
+				return nil
 			}
 		}
+		return fmt.Errorf("after an offer on port %d, the new session lacks port 1. It was removed: %t", offeredOn, removed)
 	}
+	if err := errors.Join(story(2, false), story(2, true), story(9, false)); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "removed-meter-takes-offers-settings", func() error { return story(9, true) })
 }
 
 func TestAKeptFormatFollowsAFlagThatWasTheUsualOne(t *testing.T) {
