@@ -56,9 +56,12 @@ func init() {
 						flags += "N"
 					}
 				}
-				tail := fmt.Sprintf(" %d %08x %x %x %s %d %d %s %d %s %s %d %d\n", f.ReadingBytes, m.DevAddr, m.NwkSKey, m.AppSKey, usual, f.Fport, m.NextFcnt+n, flags, port, text(fopts), text(payload),
-					pick(0, 7, 8, 9, 10, 11, 12), pick(0, 0, 26, 66, 68, 130, 140, 237, 257))
-				input.WriteString(profile.String() + tail + "plain" + tail)
+				head := fmt.Sprintf(" %d %08x %x %x %s %d %d %s %d %s %s", f.ReadingBytes, m.DevAddr, m.NwkSKey, m.AppSKey, usual, f.Fport, m.NextFcnt+n, flags, port, text(fopts), text(payload))
+				rate := func() string {
+					return fmt.Sprintln("", pick(0, 7, 8, 9, 10, 11, 12), pick(0, 0, 26, 66, 68, 130, 140, 237, 257))
+				}
+				tail := head + rate()
+				input.WriteString(profile.String() + tail + "plain" + tail + profile.String() + head + rate()) // the last is a retransmission
 				all = append(all, uplink{key{m.DevEui, m.NextFcnt + n}, profile.String() + tail, payload})
 			}
 		}
@@ -67,13 +70,19 @@ func init() {
 		driver.Stdin = strings.NewReader(input.String())
 		frames := strings.Split(string(must(driver.Output())), "\n")
 		a := r.agent(1, "none").start().connected()
-		copies := map[int]*heard{}
+		copies, repeats := map[int]*heard{}, map[int]*heard{}
+		copyOf := func(line string) *heard {
+			crc, data, _ := strings.Cut(line, " ")
+			return &heard{frame: must(hex.DecodeString(data)), stat: map[string]int{"crc-on": 1}[crc], snr: 5}
+		}
 		for n := range 12 {
-			for i := n; i < len(all); i += 12 {
-				if crc, data, ok := strings.Cut(frames[2*i], " "); ok {
-					copies[i] = &heard{frame: must(hex.DecodeString(data)), stat: map[string]int{"crc-on": 1}[crc], snr: 5}
-					a.gateways[0].push(copies[i])
-					time.Sleep(1500 * time.Microsecond)
+			for try, sent := range []map[int]*heard{copies, repeats} {
+				for i := n; i < len(all); i += 12 {
+					if line := frames[3*i+2*try]; line != "refused" {
+						sent[i] = copyOf(line)
+						a.gateways[0].push(sent[i])
+						time.Sleep(1500 * time.Microsecond)
+					}
 				}
 			}
 		}
@@ -91,8 +100,14 @@ func init() {
 				}
 			case !bytes.Equal(append(got[0].Payload, got[0].RelayedPayload...), all[i].payload):
 				what = fmt.Sprint("BAD payload on port ", got[0].GetFport())
-			case frames[2*i+1] != "crc-on "+hex.EncodeToString(got[0].PhyPayload):
+			case frames[3*i+1] != "crc-on "+hex.EncodeToString(got[0].PhyPayload):
 				what = "BAD standard frame"
+			case repeats[i].acked.Load():
+				if v := verdicts[repeats[i].tmst]; len(v) == 0 {
+					what = "BAD no verdict on the repeat"
+				} else if v[0].Outcome == api.Outcome_OUTCOME_UNRECOVERABLE || got[0].Confirmed && !bytes.Equal(v[0].PhyPayload, got[0].PhyPayload) {
+					what = fmt.Sprint("BAD repeat ", v[0].Outcome, v[0].Reason, " stats ", h.stat, repeats[i].stat)
+				}
 			}
 			if counts[what]++; what != "sound" && counts[what] <= 6 {
 				say("%s: %d bytes, stat %d: %.220s", what, len(h.frame), h.stat, all[i].line)

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+func init() {
+	scenarios["failed-disk-floods-the-log"] = floodedLog
+	scenarios["deleted-spool-folder-stays-gone"] = deletedFolder
+}
+
+// The spool's disk is read-only, and the uplink is down for 30 s. In the control the disk is sound.
+func floodedLog(r *rig) (bool, string) {
+	r.cluster(3, 3)
+	meters := r.addMeters(1000, frame.Full, 40)
+	a := r.agent(1, "none")
+	spool := r.path(a.name + "-spool")
+	check(os.Mkdir(spool, 0o700))
+	system("mount", "-t", "tmpfs", "-o", "size=8m", "spool", spool)
+	a.start().connected()
+	time.Sleep(2 * time.Second)
+	if !control {
+		system("mount", "-o", "remount,ro", spool)
+	}
+	r.firewall(r.cut(a.group, 1, 2, 3)...)
+	defer paced(20, func(i int) { a.gateways[0].push(meters[i].clean()) })()
+	time.Sleep(12 * time.Second)
+	ready := 0
+	for range 100 {
+		if code, _ := fetch(a.probe, "/readyz"); code == 200 {
+			ready++
+		}
+		time.Sleep(173 * time.Millisecond)
+	}
+	cleared := strings.Count(a.log(), "the backlog is cleared")
+	return cleared > 1, fmt.Sprintf("with no uplink, the log said %d times that the backlog is cleared, and /readyz passed %d of 100 times; %d reports were lost", cleared, ready, a.reports("cluster", "turned_away"))
+}
+
+// Someone empties the spool's directory, which has no backlog. Later the network server is down for 10 s.
+func deletedFolder(r *rig) (bool, string) {
+	r.cluster(3, 3)
+	meters := r.addMeters(2000, frame.Plain, 40)
+	ns := r.server()
+	a := r.agent(1, ns.address).start().connected()
+	var all []*heard
+	stop := paced(10, func(i int) {
+		all = append(all, meters[i].clean())
+		a.gateways[0].push(all[i])
+	})
+	time.Sleep(3 * time.Second)
+	for _, path := range must(filepath.Glob(r.path(a.name + "-spool/*"))) {
+		if !control {
+			check(os.RemoveAll(path))
+		}
+	}
+	time.Sleep(35 * time.Second)
+	code, _ := fetch(a.probe, "/readyz")
+	warnings := strings.Count(a.log(), "WARN")
+	ns.down.Store(true)
+	time.Sleep(10 * time.Second)
+	ns.down.Store(false)
+	time.Sleep(20 * time.Second)
+	stop()
+	time.Sleep(time.Second)
+	lost := 0
+	for _, h := range all {
+		lost += 1 - min(len(ns.copiesOf(h)), 1)
+	}
+	return lost > 0, fmt.Sprintf("before the outage /readyz gave %d, and the log had %d warnings; the server never got %d of %d frames", code, warnings, lost, len(all))
+}
