@@ -17,6 +17,15 @@ With five replicas the same script had no refusal, and the slowest verdict took 
 | A restore on too few nodes makes three replicas, and says so | After a disaster machines are scarce, and the cluster can grow again as it runs |
 | `status` counts the leader's voters that are current | A group that is growing, or has had a loss accepted, has fewer than its placement |
 
+## The default
+
+Two of five nodes are a minority, and with three replicas their loss stopped shards, against the fourth promise. So `cluster init` gives five replicas from five nodes on. That ends the case up to six nodes. From seven on, three nodes are a minority, and can still stop a shard.
+
+It costs two thirds more memory and disk, about a sixth more CPU, and [the waits below](#what-five-do-worse). Such a cluster cannot shrink below five nodes until it has gone back to three replicas.
+Three zones of which only one has several nodes outlive a zone with three replicas, and not with five. The command warns of that, and names `--replicas 3`.
+
+A cluster that exists, grows or is restored keeps its number, since its machines were sized for that. `cluster up` and `sim run` keep three, since all their nodes fail with one machine.
+
 ## What assumed three
 
 | place | what was found |

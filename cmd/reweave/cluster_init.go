@@ -16,7 +16,7 @@ type clusterInitCmd struct {
 	Dir          string   `arg:"" help:"A new directory for the cluster's files."`
 	Nodes        []string `arg:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE, as stations and other nodes will reach them."`
 	Shards       int      `placeholder:"N" help:"Number of shards (default: four a node). 'cluster split' adds more later."`
-	Replicas     int      `default:"3" enum:"3,5" help:"Copies of each shard. Three outlive the loss of any node, and five of any two. 'cluster replicas' changes that later."`
+	Replicas     *int     `enum:"3,5" placeholder:"N" help:"Copies of each shard (default: 5 with five nodes or more, and otherwise 3). Three outlive the loss of any node, and five of any two. 'cluster replicas' changes that later."`
 	ReadingBytes int      `default:"40" help:"Length of a reading, for meters that are given none. It cannot change later."`
 }
 
@@ -29,12 +29,18 @@ func (c *clusterInitCmd) Run() error {
 		}
 		return hosted.Bootstrap(loop.System, vfs.System, data, id, genesis, credential.StorageKeys()...)
 	}
-	plan := provision.Plan{Nodes: provision.ParseNodes(c.Nodes), Shards: c.Shards, Replicas: c.Replicas, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
+	plan := provision.Plan{Nodes: provision.ParseNodes(c.Nodes), Shards: c.Shards, Replicas: topology.SizeFor(len(c.Nodes)), ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
+	if c.Replicas != nil {
+		plan.Replicas = *c.Replicas
+	}
 	genesis, err := dir.Init(plan)
 	if err != nil {
 		return err
 	}
 	printNextSteps("Made", dir, genesis)
+	if c.Replicas == nil && plan.Replicas > topology.Replicas {
+		fmt.Println("Five replicas outlive any two nodes. `--replicas 3` takes two fifths less memory and disk, and outlives any one node, or one of three zones of any size.")
+	}
 	return nil
 }
 

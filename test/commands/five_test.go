@@ -92,3 +92,12 @@ func TestInitNeedsANodeForEachReplica(t *testing.T) {
 		t.Errorf("with zones of 4, 2 and 1 nodes, init said\n%s", said)
 	}
 }
+
+func TestANewClusterOfFiveNodesGetsFiveReplicas(t *testing.T) {
+	t.Parallel()
+	s := &site{T: t, ctx: t.Context(), work: t.TempDir(), Cluster: &localcluster.Cluster{}}
+	const four = " a:1 b:1 c:1 d:1"
+	s.run("cluster init four"+four, "with 3 replicas")
+	s.run("cluster init five e:1"+four, "with 5 replicas", "--replicas 3")
+	s.run("cluster init chosen --replicas 3 e:1"+four, "with 3 replicas")
+}

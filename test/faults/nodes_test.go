@@ -65,8 +65,8 @@ func (r *rig) startCluster() {
 			argv[len(argv)-1] += fmt.Sprint("@site", n.site())
 		}
 	}
-	if r.replicas != 0 {
-		argv = append(argv, "--replicas", strconv.Itoa(r.replicas))
+	if r.replicas != 0 || r.setup.nodes >= 5 { // the default would be five
+		argv = append(argv, "--replicas", strconv.Itoa(cmp.Or(r.replicas, 3)))
 	}
 	r.command(argv...)
 	var err error

@@ -13,6 +13,14 @@ import (
 // SizeOf returns how many voters a group should have. Its placement may list fewer nodes after an accepted loss.
 func SizeOf(group *api.Placement) int { return cmp.Or(int(group.GetSize()), Replicas) }
 
+// SizeFor returns the default size for a new cluster. From five nodes on, two are a minority, which must stop no shard.
+func SizeFor(nodes int) int {
+	if nodes >= quorum.MaxSize {
+		return quorum.MaxSize
+	}
+	return Replicas
+}
+
 // NodesNeeded returns how many nodes it takes to place every group. All have one size.
 func NodesNeeded(t *api.Topology) int { return SizeOf(t.GetMetadata()) }
 
