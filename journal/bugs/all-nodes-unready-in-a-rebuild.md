@@ -14,6 +14,6 @@
 **Fix.** `/readyz` leaves out a replica that has not been ready since it was placed on the node, and asks of the others only that they are current. `/readyz?settled` is the old answer, and the manifest uses it. `status` and `reweave_ready` are as they were.
 A node that has restarted, or was marked dead, gets no such allowance until it has had its whole share. So a rolling restart that still uses plain `/readyz` waits for the node that it has just restarted, as before.
 
-**What remains.** Every node fails both while any shard has had no leader for a second.
+**What remained.** Every node failed both while [any shard had no leader](all-nodes-unready-beside-a-shard.md).
 
 **Test.** `TestNodesServeWhileTheyRebuildALostOnesReplicas`, `TestANodeServesWhileItGainsReplicasButNotWhileItCatchesUp`, `TestOnlyThoseWhoAskWaitForAMemberToSettle`.

@@ -41,7 +41,7 @@ type Observations struct {
 type Assessment struct {
 	// Started says that it has been ready, and Ready that another node may be stopped.
 	Started, Ready bool
-	// Serving says that clients may use it. Unlike Ready, it lasts while the node gains replicas.
+	// Serving says that clients may use it. Unlike Ready, it lasts while the node gains replicas, or a shard has no leader anywhere.
 	Serving bool
 	Door    Door
 	// Mustering says that the Door is Shut only until the shards have started, which is worth a station's wait.
@@ -85,9 +85,9 @@ type Judge struct {
 func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	passed := min(now-j.last, timing.Watch*3/2) // one late look is not a lasting trouble
 	j.last = now
-	ready := j.ready.judge(o.replicasReady(), o, passed)
-	serving := j.serving.judge(j.holdings.judge(o), o, passed)
+	ready := j.ready.judge(o.replicasReady(), o.Unreachable == 0, passed)
 	j.started = j.started || ready
+	serving := j.serving.judge(j.holdings.judge(o), j.started && o.reachesEnough(), passed)
 	j.peers = judgePeers(j.peers, o, passed)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o), Fsync: o.Disk.latency()}

@@ -317,3 +317,25 @@ func TestANodeServesWhileItGainsReplicasButNotWhileItCatchesUp(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeServesBesideAShardThatHasNoLeaderAnywhere(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers       []uint32
+		own, theirs uint32
+		serving     bool
+	}{
+		"no node reaches it":       {[]uint32{2, 3}, 1, 1, true},
+		"a peer reaches it":        {[]uint32{2, 3}, 1, 0, false},
+		"no shard has a leader":    {[]uint32{2, 3}, 6, 6, false},
+		"it hears only a minority": {[]uint32{2, 3, 4, 5}, 1, 1, false},
+	} {
+		r := newRig()
+		r.Replicas = []Replica{{Current: true, Ready: true}}
+		r.after(time.Second)
+		r.Replicas = []Replica{{Leaderless: true}}
+		r.Peers, r.Unreachable, r.Alive = c.peers, c.own, map[uint32]*control.Beacon{2: {Unreachable: c.theirs}}
+		if a := r.after(time.Minute); a.Serving != c.serving || a.Ready {
+			t.Errorf("%s: serving is %v, and ready is %v", name, a.Serving, a.Ready)
+		}
+	}
+}

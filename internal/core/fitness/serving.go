@@ -12,6 +12,8 @@ type Replica struct {
 	Group int
 	// Current says that it has caught up, and Ready that it also votes in a settled group.
 	Current, Ready bool
+	// Leaderless says that the node reaches no leader of its group, without which it cannot be Current.
+	Leaderless bool
 }
 
 // holdings tells a replica that has fallen behind from one that the node is still gaining. A lost node's
@@ -32,7 +34,7 @@ func (h *holdings) judge(o *Observations) (intact bool) {
 	for _, r := range o.Replicas {
 		if at, ever := h.heldAt[r.Group]; r.Ready || ever && at == h.looks-1 {
 			h.heldAt[r.Group] = h.looks
-			intact = intact && r.Current
+			intact = intact && (r.Current || r.Leaderless)
 		}
 	}
 	// A dead node has no share. A rolling restart must wait for the one that it is about to get back.
@@ -50,15 +52,29 @@ func (o *Observations) replicasReady() bool {
 	return true
 }
 
+// reachesEnough says that a client would do no better at another node. A shard that has no leader
+// anywhere is no reason to leave this one, or a load balancer would drop them all, and the other shards with them.
+func (o *Observations) reachesEnough() bool {
+	if o.Unreachable == 0 {
+		return true
+	}
+	for _, peer := range o.Alive {
+		if peer.Unreachable < o.Unreachable {
+			return false
+		}
+	}
+	return o.Unreachable < o.Shards && 2*len(o.Alive) >= len(o.Peers)
+}
+
 // grace is how much longer a shard may lack a leader, as one that changes hands does.
 type grace time.Duration
 
-// judge reports whether the node's replicas are sound, and it has lately reached every leader while they were.
-func (g *grace) judge(sound bool, o *Observations, passed time.Duration) bool {
+// judge reports whether the node's replicas are sound, and it has lately reached the leaders while they were.
+func (g *grace) judge(sound, reaches bool, passed time.Duration) bool {
 	*g -= grace(passed)
 	if !sound {
 		*g = 0
-	} else if o.Unreachable == 0 {
+	} else if reaches {
 		*g = grace(timing.ChangeOfLeader)
 	}
 	return *g > 0

@@ -29,3 +29,23 @@ func TestNodesServeWhileTheyRebuildALostOnesReplicas(t *testing.T) {
 		})
 	})
 }
+
+func TestNodesServeWhileOnlySomeShardsHaveLeaders(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 5, 10 }, func(c *cluster) {
+		lost := c.topology().Shards[0].Nodes[:2]
+		survivors := slices.DeleteFunc(c.active(), func(m *machine) bool { return slices.Contains(lost, m.id) })
+		c.throughFaults(func() {
+			for _, m := range c.active() {
+				if slices.Contains(lost, m.id) {
+					m.kill()
+				}
+			}
+			c.wait(5 * time.Second)
+			for _, m := range survivors {
+				if !m.life.node.Serving() || m.ready() {
+					c.fail("node %d: serving is %v, and ready is %v", m.id, m.life.node.Serving(), m.ready())
+				}
+			}
+		})
+	})
+}

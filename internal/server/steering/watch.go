@@ -183,7 +183,7 @@ func (w *Watcher) placedReplicas(top *api.Topology) (placed []fitness.Replica) {
 		if !slices.Contains(placement.Nodes, w.ID) || !begun(w.Router.Map(), group) {
 			continue
 		}
-		r := fitness.Replica{Group: group}
+		r := fitness.Replica{Group: group, Leaderless: !w.Router.Reachable(group)}
 		if h := w.Replicas.Get(group); h != nil {
 			s := h.Reported()
 			r.Current, r.Ready = s.Current || s.Ready, s.Ready && slices.Contains(s.Voters, replica.NodeID(w.ID))
