@@ -1,6 +1,7 @@
 package space
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 type noFeed struct{}
@@ -72,4 +74,15 @@ func TestWaitingCopiesTakeAtMostAnEighthOfASmallMachine(t *testing.T) {
 			t.Errorf("the shards and the search may take %d bytes of %d", most, memory)
 		}
 	}
+}
+
+// The figures are those of journal/bugs/memory-guard-counts-fixed-costs.md.
+func TestASmallNodeTakesTheReplicasThatFit(t *testing.T) {
+	knownbug.Expect(t, "memory-guard-counts-fixed-costs", func() error {
+		const memory, used, each, held, wanted = 256 << 20, 174e6, 8e6, 12, 16
+		if most := MostReplicas(memory, used, held); most < wanted && used+(wanted-held)*each <= usable(memory) {
+			return fmt.Errorf("it takes only %d", most)
+		}
+		return nil
+	})
 }
