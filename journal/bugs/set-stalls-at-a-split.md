@@ -1,13 +1,9 @@
-# `meters set` waits for five seconds if it meets a split
+# `meters set` waited for five seconds if it met a split
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, in a review of the design, and shown by a tester: a call took 5.2 to 5.6 s, where the others took under one.
 
-**What it takes.** Plain use.
+**Cause.** `Command.Sorted` lacked `Configure`, so the call went on to the sealed shard until its time was up. It lacked `Wake`, `Relist` and `SupersedeSuspended` too.
 
-**How it showed.** A call that takes 5.2 to 5.6 s, where the others take under one.
+**Fix.** It has all four, so such a call begins again at once.
 
-**Cause, mostly from reading.** `Command.Sorted` in `internal/control/shards.go` lacks `Configure`, so the call is sent to the sealed shard until its time is up.
-
-**What would be right.** The call begins again at once, as an import does.
-
-**Test.** `experiments/finds`: `TestFinds/set-stalls-at-a-split`, which is expected to fail.
+**Test.** `TestEveryCommandOfAMetersLifeLeavesASealedShard`, and the script of this name.
