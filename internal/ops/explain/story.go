@@ -27,6 +27,8 @@ type Story struct {
 	Session string `json:"session,omitempty"`
 	// OtherSessions have a reading with the same counter.
 	OtherSessions []string `json:"other_sessions,omitempty"`
+	// PassedIn has the earlier sessions that passed the counter with no reading found, if this one has yet to reach it.
+	PassedIn []string `json:"passed_in,omitempty"`
 	// Packets has the one that delivered the counter, or else one for each
 	// undelivered transmission that may have had it.
 	Packets []Packet `json:"packets"`
@@ -119,6 +121,12 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	s.Summary = append(s.Summary, aboutSessions(e.Meter, chosen, others)...)
 	for _, other := range others {
 		s.OtherSessions = append(s.OtherSessions, sessionName(other.info.Session))
+	}
+	for _, other := range bySession(lengths, asked, e) {
+		if len(s.Packets) == 0 && asked.Fcnt >= chosen.info.GetNextFcnt() && other.reading == nil && other.info.GetLastDay() > 0 && asked.Fcnt < other.info.NextFcnt {
+			s.PassedIn = append(s.PassedIn, sessionName(other.info.Session))
+			s.Summary = append(s.Summary, fmt.Sprintf("An earlier session, %s, passed this counter, and no reading of it was found, so it may have been lost there.", sessionName(other.info.Session)))
+		}
 	}
 	if all := e.Meter.ByUse(); asked.Session == 0 && len(all) > api.ExplainedSessions {
 		s.Summary = append(s.Summary, fmt.Sprintf("Only the last %d of the meter's %d sessions were searched. To search an earlier one, name it: the meter's history lists them.", api.ExplainedSessions, len(all)))

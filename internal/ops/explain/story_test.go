@@ -181,3 +181,15 @@ func TestSessionsAreNeverMixed(t *testing.T) {
 		}
 	}
 }
+
+func TestACounterThatOnlyAnEarlierSessionHasPassedLeadsToThatSession(t *testing.T) {
+	for fcnt, want := range map[uint32]bool{20: true, 50: false} {
+		s := Tell(frame.Lengths{frame.DefaultReadingLen}, &api.ExplainRequest{Fcnt: fcnt}, &api.Explanation{Complete: true, Meter: &api.MeterInfo{Sessions: []*api.SessionInfo{
+			{Session: 0xa, NextFcnt: 42, LastDay: 1, State: api.SessionState_SESSION_STATE_SUPERSEDED},
+			{Session: 0xb, NextFcnt: 2, LastDay: 1, State: api.SessionState_SESSION_STATE_CURRENT},
+		}}})
+		if strings.Contains(s.String(), "lost there") != want || strings.Contains(s.String(), "--session 000000000000000a") != want {
+			t.Errorf("counter %d:\n%v", fcnt, s)
+		}
+	}
+}

@@ -15,7 +15,7 @@ const bytesALine = 32
 func (s Story) String() string {
 	var b strings.Builder
 	sentences := slices.Clone(s.Summary)
-	for _, other := range s.OtherSessions {
+	for _, other := range slices.Concat(s.OtherSessions, s.PassedIn) {
 		sentences = append(sentences, "See that one with --session "+other+".")
 	}
 	for _, sentence := range sentences {

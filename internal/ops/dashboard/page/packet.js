@@ -52,6 +52,7 @@ async function explain(wanted, packets, signal) {
     const story = await ask("explain", wanted, signal);
     const others = (story.other_sessions ?? []).map((session) =>
       element("p", "", link({ ...wanted, session }, "", `Show the reading with counter ${wanted.fcnt} of session ${session}`)));
+    others.push(...(story.passed_in ?? []).map((session) => element("p", "", link({ ...wanted, session }, "", `Look for counter ${wanted.fcnt} in session ${session}`))));
     show(story.packets.length || !packets.length ? { notes: [...say(story.summary), ...others], packets: story.packets } : { notes: [], packets });
   } catch (error) {
     if (signal.aborted) return;
