@@ -52,6 +52,8 @@ func encode(w io.Writer, answer any, format string) (contentType string, err err
 type failure struct {
 	Message string `json:"message"`
 	Detail  string `json:"detail,omitempty"`
+	// Refused says that the cluster no longer lets the dashboard in, which must then show nothing that it had from there.
+	Refused bool `json:"refused,omitempty"`
 	code    int
 }
 
@@ -68,7 +70,7 @@ func failureOf(err error) *failure {
 	case code == codes.FailedPrecondition:
 		return &failure{Message: f.Detail, code: http.StatusConflict}
 	case code == codes.Unauthenticated, code == codes.PermissionDenied:
-		f.Message = "The cluster refuses the dashboard's credential. Run `reweave dashboard` with one that is valid."
+		f.Message, f.Detail, f.Refused = "The cluster refuses the dashboard's credential: "+f.Detail+". Run `reweave dashboard` with one that is valid.", "", true
 	case code == codes.Unavailable, errors.Is(err, context.DeadlineExceeded):
 		f.Message = "The cluster does not answer, or a shard has no leader. Check that its nodes run, and that this machine can reach them."
 	default:

@@ -40,6 +40,7 @@ type fakeCluster struct {
 	late uint64
 	// silentFor is how long ago the stations last reported.
 	silentFor time.Duration
+	revoked   bool
 	// paused holds up every status while it is locked.
 	paused sync.RWMutex
 }
@@ -136,6 +137,11 @@ func (c *fakeCluster) GetStatus(context.Context, *api.StatusRequest) (*api.Clust
 	c.paused.RLock()
 	defer c.paused.RUnlock()
 	s := c.at(time.Since(c.started).Seconds())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.revoked {
+		return nil, status.Error(codes.Unauthenticated, "the credential of viewer:desk is revoked")
+	}
 	if !slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Error == "" }) {
 		return nil, status.Error(codes.Unavailable, "transport: connection refused")
 	}

@@ -25,7 +25,7 @@ const (
 
 // view is all that the page shows. It is never changed once published.
 type view struct {
-	// Error says why the last poll failed. The rest is then from the one before.
+	// Error says why the last poll failed. The rest is then from the one before, unless the credential is refused.
 	Error       *failure            `json:"error,omitempty"`
 	Health      *health.Report      `json:"health"`
 	History     []point             `json:"history"`
@@ -75,7 +75,9 @@ func (m *monitor) poll(ctx context.Context, source Source) {
 		return
 	}
 	stale := *m.latest.Load()
-	stale.Error = failureOf(err)
+	if stale.Error = failureOf(err); stale.Error.Refused {
+		stale = view{Error: stale.Error}
+	}
 	m.latest.Store(&stale)
 }
 

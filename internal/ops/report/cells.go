@@ -10,7 +10,13 @@ import (
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }
 
-func percent(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }
+// percent rounds no share up to the whole, since a single missing reading must show.
+func percent(share float64) string {
+	if share < 1 {
+		share = min(share, 0.9999)
+	}
+	return fmt.Sprintf("%.2f%%", 100*share)
+}
 
 // Printable keeps a name that someone chose from steering the terminal.
 func Printable(s string) string {

@@ -5,6 +5,14 @@ import { bytes, count, plural } from "./numbers.js";
 
 const risks = { safe: "data is safe", at_risk: "data at risk", losing: "losing data" };
 
+// A phone shows no tooltip, so a shard that is tapped has its details written out.
+let tapped = -1;
+const showTapped = () => fill($("#shard"), $("#shards").children[tapped]?.title.replaceAll("\n", ". ") ?? "");
+$("#shards").addEventListener("click", (event) => {
+  tapped = [...$("#shards").children].indexOf(event.target);
+  showTapped();
+});
+
 export function showHealth(health, loads) {
   const { totals } = health;
   $("#fleet").textContent = `${totals.partial ? "At least " : ""}${plural(totals.sessions, "meter session")} on ${plural(health.nodes.length, "node")}`;
@@ -34,6 +42,7 @@ export function showHealth(health, loads) {
       ...g.waiting.map((w) => `Node ${w.node}: ${w.for}`)].join("\n");
     return cell;
   }));
+  showTapped();
 
   const lags = health.consumers.map((c) => `${c.name} is ${plural(c.lag_readings, "reading")} behind` +
     (c.in_doubt_readings ? `, of which ${count(c.in_doubt_readings)} in doubt` : ""));

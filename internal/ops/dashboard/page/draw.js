@@ -35,12 +35,18 @@ let mouseMovedAt = -Infinity;
 addEventListener("pointermove", (event) => {
   if (event.pointerType === "mouse") mouseMovedAt = performance.now();
 });
+let touched = { at: -Infinity };
+for (const kind of ["touchstart", "touchmove", "touchend"]) {
+  addEventListener(kind, (event) => (touched = { target: event.target, at: event.touches.length ? Infinity : performance.now() }), { passive: true });
+}
+addEventListener("touchcancel", () => (touched.at = performance.now()));
 
-// fillUnlessInUse holds a list still under a mouse that has just moved, the keyboard's
+// fillUnlessInUse holds a list still under a finger, a mouse that has just moved, the keyboard's
 // focus or a selection, so that a row can be opened or copied.
 export function fillUnlessInUse(container, ...children) {
   const inUse = container.hasChildNodes() && (container.matches(":has(:focus-visible)") ||
-    (performance.now() - mouseMovedAt < mouseRestsAfterMs && container.matches(":hover")) || selected(container));
+    (performance.now() - mouseMovedAt < mouseRestsAfterMs && container.matches(":hover")) || selected(container) ||
+    (performance.now() - touched.at < mouseRestsAfterMs && container.contains(touched.target)));
   container.classList.toggle("held", inUse);
   if (!inUse) fill(container, ...children);
 }

@@ -3,7 +3,7 @@
 import { ask } from "./ask.js";
 import { showHealth, showMeters } from "./cluster.js";
 import { $, element, fill, trouble } from "./draw.js";
-import "./exports.js";
+import { endOutage } from "./exports.js";
 import "./meter.js";
 import { when } from "./numbers.js";
 import { showRecoveries } from "./packet.js";
@@ -33,6 +33,7 @@ async function refresh() {
   try {
     const asked = Date.now(), view = await ask("view", {}, AbortSignal.timeout(10_000));
     latest = { state: view.health?.state, at: view.health ? asked - view.age_ms : undefined, error: view.error };
+    if (view.error?.refused && !$("main").hidden) location.reload(); // which drops all that the panels hold
     if (!view.health) return;
     if ($("main").hidden) {
       $("main").hidden = false;
@@ -43,6 +44,7 @@ async function refresh() {
     showRates(view.history ?? [], view.health);
     showStations(view.stations);
     showRecoveries(view.recoveries ?? []);
+    if (!view.error) endOutage();
   } catch (error) {
     latest.error = error;
   } finally {

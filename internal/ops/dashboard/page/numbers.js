@@ -2,7 +2,8 @@
 
 export const count = (n) => n.toLocaleString("en", { maximumFractionDigits: Math.abs(n) < 10 ? 1 : 0 });
 export const short = (n) => (n < 1e7 ? count(n) : n.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 4 }));
-export const percent = (share, digits = 0) => share.toLocaleString("en", { style: "percent", maximumFractionDigits: digits });
+// percent rounds no share up to the whole, since a single missing reading must show.
+export const percent = (share, digits = 0) => (share < 1 ? Math.min(share, 1 - 0.01 / 10 ** digits) : share).toLocaleString("en", { style: "percent", maximumFractionDigits: digits });
 export const plural = (n, one, many = one + "s") => `${count(n)} ${n === 1 ? one : many}`;
 export const bytes = (n) => (n >= 1e9 ? `${count(n / 1e9)} GB` : `${count(n / 1e6)} MB`);
 

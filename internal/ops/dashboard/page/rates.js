@@ -18,7 +18,7 @@ export function showRates(history, { totals, problems }) {
     lost: [totals.lost, problems.some((p) => p.kind === "backlog") ?
       `gaps in meters' counters, which stations' backlogs are filling at ${count(lately("found") || 0)} a second` :
       `${ofSent(totals.lost)}: gaps in meters' counters`],
-    overdue: [totals.overdue, totals.scheduled_meters || totals.overdue ? "due by meters' intervals, though no gap shows them: they may yet come" :
+    overdue: [totals.overdue, totals.scheduled_meters || totals.overdue ? "due by meters' intervals, though no gap shows them: they were not sent, or have yet to come" :
       "no meter has an interval, so a loss shows only when its meter is heard again"],
     failed: [failed.reduce((sum, [, n]) => sum + n, 0), failed.map(([reason, n]) => `${short(n)} ${reason.replaceAll("_", " ")}`).join(", ")],
   };

@@ -6,16 +6,19 @@ import { count, percent, when } from "./numbers.js";
 import { follow, go } from "./route.js";
 
 const listed = 50;
+// A station that has stopped keeps the damage of its last copies, which says nothing of now.
+const hasStopped = (s) => !s.up || s.seen < newest - 30;
 const ranks = {
-  damaged: (a, b) => b.damaged - a.damaged || b.copies - a.copies,
+  damaged: (a, b) => hasStopped(a) - hasStopped(b) || b.damaged - a.damaged || b.copies - a.copies,
   silent: (a, b) => a.seen - b.seen,
   busy: (a, b) => b.rate - a.rate,
 };
 const search = $("[name=station]"), rank = $("[name=rank]");
-let stations = [];
+let stations = [], newest = 0;
 
 export function showStations(latest, put = fillUnlessInUse) {
   stations = latest;
+  newest = stations.reduce((seen, s) => Math.max(seen, s.seen), 0);
   const sought = search.value.toLowerCase().replace(/[\s:-]/g, "");
   const found = stations.filter((s) => s.eui.includes(sought)).sort(ranks[rank.value]);
   showMap(stations, found.length === 1 ? found[0].eui : "");
