@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"math"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -35,7 +34,8 @@ type KeepSettings struct {
 type keeper struct {
 	*term
 	queue     *retry.Queue
-	copies    verify.Seen // of the frames that it has kept, with the minute
+	copies    keptCopies
+	noted     verify.Seen // the frames that it has dropped, or kept in a second pass
 	unapplied uint64      // bytes of frames
 	ownHeld   uint64      // the first copy that was held in this term
 	// unkeptBefore is past the number of each intact frame that this term has held and not kept.
@@ -85,19 +85,13 @@ func (t *term) copyKey(r record.Report) uint64 {
 	return 0
 }
 
-// wasKept reports whether this leader has kept a frame in some minute or the one before. A later copy is owed 72 hours of its own.
-func (k *keeper) wasKept(now time.Duration, data []byte, key uint64) bool {
-	minute := uint64(now / time.Minute)
-	return k.copies.Has(data, key, minute) || k.copies.Has(data, key, minute-1)
-}
-
 // keep adds a new frame if its station's share has room.
 func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) keeping {
 	if k.KeptRoom == 0 {
 		return notKept
 	}
 	key := k.copyKey(r)
-	if k.wasKept(now, r.Frame(), key) {
+	if k.copies.has(now, r.Frame(), key, hearingOf(r)) {
 		return keptBefore
 	}
 	limit, failure := k.KeptRoom, noRoom
@@ -107,7 +101,7 @@ func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) ke
 	if !k.keepWithin(limit, r, nil, next, entry.Came{}) {
 		return failure
 	}
-	k.copies.Add(r.Frame(), key, uint64(now/time.Minute))
+	k.copies.add(now, r.Frame(), key, hearingOf(r))
 	return keptNow
 }
 
@@ -134,10 +128,12 @@ func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next 
 	return true
 }
 
+// The ways in which a frame is noted.
+const asDropped, asKeptAgain = 0, 1
+
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.
 func (k *keeper) countDropped(r record.Report) (first bool) {
-	const noMinute = math.MaxInt64 // not even the one before the first
-	if first = k.KeptRoom > 0 && k.copies.Add(r.Frame(), 0, noMinute); first {
+	if first = k.KeptRoom > 0 && k.noted.Add(r.Frame(), 0, asDropped); first {
 		k.step(entry.Step{Code: entry.DropFrame})
 	}
 	return first
@@ -159,7 +155,7 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 	switch {
 	case k.KeptRoom == 0:
 		outcome = notKept
-	case h.Reason != api.Reason_REASON_UNKNOWN_METER || h.Number >= max(k.ownHeld, k.unkeptBefore) || k.wasKept(h.Since-k.skew, data, 0):
+	case h.Reason != api.Reason_REASON_UNKNOWN_METER || h.Number >= max(k.ownHeld, k.unkeptBefore) || k.copies.has(h.Since-k.skew, data, 0, hearingOf(h.Report)):
 	case h.Number < k.ownHeld && k.hadRoomForAny() && !k.shard.Sessions.AnyAt(addr):
 		outcome = likelyKept
 	default:

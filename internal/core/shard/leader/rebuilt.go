@@ -44,7 +44,7 @@ func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
 // its keys will bring a second pass. Nothing would for a sure one whose meter is registered.
 func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request *control.Candidates) {
 	sources := request.Reports
-	if k.KeptRoom == 0 || !k.level().Has(levels.RebuiltKept) || k.wasKept(now, c.Frame, 0) {
+	if k.KeptRoom == 0 || !k.level().Has(levels.RebuiltKept) || k.copies.has(now, c.Frame, 0, hearingOf(sources)) {
 		return
 	}
 	layout := record.RebuiltLayout(k.shard.Format, c.Frame, sources)
@@ -53,7 +53,7 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 		next = entry.FollowsSearch
 	}
 	key := math.MaxUint64 - uint64(next) // a clean copy is still new, and so is one that has earned a search
-	if k.wasKept(now, c.Frame, key) {
+	if k.copies.has(now, c.Frame, key, hearingOf(sources)) {
 		return
 	}
 	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2
@@ -70,7 +70,7 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 		}
 		return
 	}
-	if k.copies.Add(c.Frame, key, uint64(now/time.Minute)); !k.keepWithin(limit, r, sources, next, came) {
+	if k.copies.add(now, c.Frame, key, hearingOf(sources)); !k.keepWithin(limit, r, sources, next, came) {
 		k.countDropped(r)
 	}
 }

@@ -105,7 +105,7 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 	for r := range l.shard.Sessions.Find(addr) {
 		meters += uint64(l.shard.Sessions.At(r).Next())
 	}
-	if !l.keeper.copies.Has(h.Report.Frame(), meters, noMinute) {
+	if !l.keeper.noted.Has(h.Report.Frame(), meters, noMinute) {
 		if result := l.tryIntact(now, h.Report, layout, addr); result.OK {
 			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) {
 				l.step(entry.Step{Code: entry.DeliverAgain, Came: came, Proof: p, Report: h.Report})
@@ -114,7 +114,7 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 		}
 	}
 	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, came); !taken {
-		l.keeper.copies.Add(h.Report.Frame(), meters, noMinute)
+		l.keeper.noted.Add(h.Report.Frame(), meters, noMinute)
 	}
 	return taken
 }
@@ -122,16 +122,15 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 // keepAgain keeps a frame whose reports have had their verdicts and that no session verifies, once for each change
 // of the sessions at its address. It reports false if that must wait for room.
 func (k *keeper) keepAgain(limit uint64, r record.Report, sources []byte, came entry.Came) bool {
-	const noMinute = math.MaxInt64 - 1
 	addr, step := k.addrOf(r), entry.Step{Code: entry.KeepAgain, Came: came, Report: r, Data: sources}
 	key := k.copyKey(r) ^ uint64(k.shard.Kept.ChangesAt(addr))
-	if k.KeptRoom == 0 || k.copies.Has(r.Frame(), key, noMinute) {
+	if k.KeptRoom == 0 || k.noted.Has(r.Frame(), key, asKeptAgain) {
 		return true
 	}
 	if !k.reserve(limit, r, sources) {
 		return false
 	}
-	k.copies.Add(r.Frame(), key, noMinute)
+	k.noted.Add(r.Frame(), key, asKeptAgain)
 	k.step(step)
 	return true
 }

@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// newDisabledRig has a meter that was disabled an hour after the rig's start, an hour ago.
+func newDisabledRig(t *testing.T, profile frame.Profile) (*rig, meter) {
+	r, m := newRig(t), newMeter(1, profile, 0)
+	r.put(m)
+	r.wait(time.Hour)
+	r.disable(m)
+	r.wait(time.Hour)
+	return r, m
+}
+
+func TestALaterCopyDoesNotHideOneThatWasHeardInTime(t *testing.T) {
+	for _, profile := range allProfiles {
+		for _, edit := range []func(record.Report){func(record.Report) {}, record.Report.DoubtTime} {
+			r, m := newDisabledRig(t, profile)
+			r.offerEdited(edit, time.Hour+2*time.Second, m, 0)
+			r.offerEdited(edit, time.Hour+4*time.Second, m, 0)
+			if r.wantCounters(m); r.state.Kept().Added != 1 {
+				t.Errorf("a still later copy takes room: %+v", r.state.Kept())
+			}
+			r.offerHeard(time.Hour-time.Second, m, 0)
+			r.wantCounters(m, 0)
+		}
+	}
+}
