@@ -32,3 +32,22 @@ func TestALaterCopyDoesNotHideOneThatWasHeardInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeThatHasGoneColdKeepsItsRoomForBacklogsAlone(t *testing.T) {
+	for _, elected := range []bool{false, true} {
+		r, m := newRig(t), inNewRange(newMeter(2, frame.Lean, 0))
+		r.put(newMeter(1, frame.Lean, 0))
+		r.put(m)
+		r.wait(time.Hour)
+		if r.disable(m); elected {
+			r.elect()
+		}
+		r.wait(time.Hour)
+		r.leader.KeptRoom, r.leader.UnixMs = 40_000, func() int64 { return r.now.Milliseconds() }
+		for fcnt := uint32(0); r.state.Kept().Dropped == 0; fcnt++ { // none may be refused
+			r.offerHeard(r.now, inNewRange(newMeter(3, frame.Lean, 0)), fcnt)
+		}
+		r.offerHeard(time.Hour-time.Second, m, 0)
+		r.wantCounters(m, 0)
+	}
+}

@@ -117,6 +117,7 @@ func keysName(keys *control.ColdKeys) name {
 
 // AddKeys takes those of a session that ends.
 func (s *Store) AddKeys(keys *control.ColdKeys, clock time.Duration) {
+	s.keysCameAt[frame.DevAddr(keys.Meter.DevAddr).Prefix()] = clock
 	s.set(keysName(keys), control.Encode(keys), clock)
 	s.set(meterOf(keys.Meter.DevEui).pointer(frame.DevAddr(keys.Meter.DevAddr)), []byte{1}, clock)
 }

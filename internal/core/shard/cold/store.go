@@ -60,6 +60,9 @@ type View struct {
 	lastErasure time.Duration
 
 	anyID bool
+
+	// keysCameAt has the last AddKeys in each range, since the store was made or read. It is not stored, so no entry's effect may depend on it.
+	keysCameAt [1 << frame.PrefixBits]time.Duration
 }
 
 // Store holds a shard's cold records.
@@ -98,6 +101,11 @@ func (v *View) SpillDue(most int, clock time.Duration) bool {
 // MayHave is false for an address of a range in which no session has ended.
 func (v *View) MayHave(addr frame.DevAddr) bool {
 	return v.prefixes[addr.Prefix()/64]>>(addr.Prefix()%64)&1 == 1
+}
+
+// LapsedBy returns a time after which no cold session in an address's range has lapsed, given one after which the store was not made or read.
+func (v *View) LapsedBy(addr frame.DevAddr, loaded time.Duration) time.Duration {
+	return max(loaded, v.keysCameAt[addr.Prefix()])
 }
 
 func (s *Store) hold(r archive.Record, clock time.Duration) {

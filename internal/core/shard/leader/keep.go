@@ -41,11 +41,12 @@ type keeper struct {
 	// unkeptBefore is past the number of each intact frame that this term has held and not kept.
 	unkeptBefore uint64
 	tendedAt     time.Duration // the last tendRefunds
+	resumedAt    time.Duration // on the shard's clock
 }
 
 func (k *keeper) resume(t *term, now time.Duration) {
 	shard := retry.Shard{Cold: t.shard.Cold, Range: t.shard.Range(), Format: t.shard.Format, Sessions: t.shard.Sessions, Counters: t.shard.Counters, Kept: t.shard.Kept}
-	*k = keeper{term: t, queue: retry.New(shard, forRetries{t}, t.limits.Limits, now), ownHeld: t.shard.Held.End()}
+	*k = keeper{term: t, queue: retry.New(shard, forRetries{t}, t.limits.Limits, now), ownHeld: t.shard.Held.End(), resumedAt: now + t.skew}
 	t.riskDueAt = now
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {
 		t.Budget.RestorePlain(risk, now, now+t.skew-at)
@@ -55,10 +56,13 @@ func (k *keeper) resume(t *term, now time.Duration) {
 
 func (k *keeper) addrOf(r record.Report) frame.DevAddr { return k.layoutOf(r).Addr(r.Frame()) }
 
-// inFleet reports whether a frame's address lies in a range that the fleet uses.
-func (t *term) inFleet(r record.Report) bool {
-	addr := t.layoutOf(r).Addr(r.Frame())
-	return t.shard.Sessions.Prefixes()[addr.Prefix()] > 0 || t.InFleet(addr)
+// inFleet reports whether a frame's address lies in a range that the fleet uses, or may still have used when the frame was heard.
+// A cold session delivers only frames that are kept, but a range that the fleet has left must not hold other networks' for good.
+func (k *keeper) inFleet(now time.Duration, r record.Report) bool {
+	const clocksDiffer = time.Minute
+	addr, cold := k.addrOf(r), k.shard.Cold
+	return k.shard.Sessions.Prefixes()[addr.Prefix()] > 0 || k.InFleet(addr) ||
+		cold.MayHave(addr) && r.WaitedBy(k.nowMs()) > now+k.skew-cold.LapsedBy(addr, k.resumedAt)-clocksDiffer
 }
 
 // keeping is what became of a frame that was to be kept.
@@ -95,7 +99,7 @@ func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) ke
 		return keptBefore
 	}
 	limit, failure := k.KeptRoom, noRoom
-	if !k.inFleet(r) {
+	if !k.inFleet(now, r) {
 		limit, failure = limit/othersPart, notKept
 	}
 	if !k.keepWithin(limit, r, nil, next, entry.Came{}) {

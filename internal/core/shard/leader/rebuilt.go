@@ -57,7 +57,7 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 		return
 	}
 	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2
-	if copy(r.Frame(), c.Frame); !k.inFleet(r) {
+	if copy(r.Frame(), c.Frame); !k.inFleet(now, r) {
 		limit = k.KeptRoom / othersPart
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
