@@ -180,8 +180,26 @@ func (p *plainBuckets) guessWindows(f Frame) (nearby bool) {
 			})
 			nearby = nearby || m.Overdue || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
 		}
+		for _, fcnt := range f.wrapsBehind(i, true) {
+			p.guesses = append(p.guesses, guess{meter: i, fcnt: fcnt, matched: p.matches(f.Layout, f.Data, m.Session, fcnt), grounds: 1 << old, arriving: true})
+		}
 	}
 	return nearby
+}
+
+// wrapsBehind returns a meter's open counters below its Window at which a plain frame is expected: those that the meter can have
+// passed while the frame waited, and those at which it fillsGap. Every imported meter has many that are open, so no other is worth a trial.
+func (f Frame) wrapsBehind(meter int, arriving bool) []uint32 {
+	const leastInterval = 5 * time.Second
+	m, counter := &f.Meters[meter], CounterOf(f.Layout, f.Data)
+	inWindow := counter.guess(m.Next)
+	if m.Gaps == nil || f.Waited < backlogAfter || inWindow < counter.wrap {
+		return nil
+	}
+	return slices.DeleteFunc(m.Gaps.Matching(m.ID, f.Layout, f.Data, 1+plainFarWrapsBehind), func(fcnt uint32) bool {
+		passed := f.Waited != math.MaxInt64 && time.Duration(m.Next-fcnt) <= f.Waited/leastInterval
+		return int64(fcnt) >= inWindow || !passed && !fillsGap(f, guess{meter: meter, fcnt: fcnt, arriving: arriving})
+	})
 }
 
 // judgeArrival believes the one match among those of p.guesses that have grounds, or pays for their failure. That contests the address if the

@@ -202,7 +202,7 @@ func (s *Resolver) untried(i int) []choice {
 				around(m, hint.FCnt)
 			}
 		}
-		for rank, fcnt := range f.Meters[m].unusedBehind(f.Layout, f.Data) {
+		for rank, fcnt := range f.paidBehind(m) {
 			choices = append(choices, choice{guess{meter: m, fcnt: fcnt}, int(f.Meters[m].Odds)*beyondDistances + 4*Behind + rank})
 		}
 	}
@@ -214,6 +214,14 @@ func (s *Resolver) untried(i int) []choice {
 	choices = slices.DeleteFunc(choices, func(c choice) bool { return c.distance < 0 })
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.distance - b.distance })
 	return choices
+}
+
+// paidBehind returns the counters below a meter's Window that a frame gets in every look, whether it matches or not.
+func (f Frame) paidBehind(meter int) []uint32 {
+	if f.Layout.HasOnlyMIC() {
+		return f.wrapsBehind(meter, false)
+	}
+	return f.Meters[meter].unusedBehind(f.Layout, f.Data)
 }
 
 // try reports whether a frame has matched. A plain one gets every guess, and one
@@ -405,10 +413,11 @@ func (s *Resolver) leaveUnconfirmed(m Match) {
 
 // isOnlyALead reports whether a plain frame was tried with a counter just because it
 // matches there. The frames that failed that free trial have paid nothing.
-func (s *Resolver) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
-	counter := CounterOf(f.Layout, f.Data)
+func (s *Resolver) isOnlyALead(f Frame, meter int, fcnt uint32) bool {
+	m, counter := &f.Meters[meter], CounterOf(f.Layout, f.Data)
 	leadsThere := func(other uint32) bool { return other != fcnt && counter.guess(other) == int64(fcnt) }
-	return s.isUnpaid(Match{m.ID, fcnt}) && counter.guess(m.Next) != int64(fcnt) && !slices.ContainsFunc(s.matched[m.ID], leadsThere)
+	return s.isUnpaid(Match{m.ID, fcnt}) && counter.guess(m.Next) != int64(fcnt) && !slices.ContainsFunc(s.matched[m.ID], leadsThere) &&
+		!slices.Contains(f.paidBehind(meter), fcnt)
 }
 
 // weigh gives each guess its grounds. That a counter is expected counts only as
@@ -423,7 +432,7 @@ func (s *Resolver) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
 		g := &guesses[i]
 		m := &f.Meters[g.meter]
 		g.grounds, g.onAppeal = groundsFor(m, g.fcnt)&^(1<<expected|1<<overdue), onAppeal
-		if !m.open(g.fcnt) || s.isOnlyALead(f, m, g.fcnt) {
+		if !m.open(g.fcnt) || s.isOnlyALead(f, g.meter, g.fcnt) {
 			g.grounds = 0
 			continue
 		}

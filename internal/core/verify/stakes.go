@@ -119,12 +119,14 @@ func farFetched(which int, ahead int64, waited time.Duration) (part float64) {
 // A stranger or a meter that counts again fails with every frame, and would alone take all that live frames may at any address.
 const afterAFailure = 1.5
 
+// backlogAfter is the wait from which on a frame is a backlog's.
+const backlogAfter = 10 * time.Second
+
 // fillsGap reports whether a backlog's frame lies beside a closed counter, which explains any depth: its meter has jumped, or sends often.
 // Few open counters do, and few frames come in backlogs, so other meters' seldom pass for one.
 //
 // A later look must not ask again. A match sets one off and a failure does not, so the failures would not have paid.
 func fillsGap(f Frame, g guess) bool {
-	const backlogAfter = 10 * time.Second
 	if !g.arriving || f.Waited < backlogAfter {
 		return false
 	}
