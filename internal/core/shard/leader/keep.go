@@ -169,6 +169,9 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 	case keptNow:
 		if k.shard.Sessions.AnyAt(addr) {
 			k.queue.Search(addr, h.Report)
+			if layout.HasOnlyMIC() {
+				k.queue.LookAsAfterPut(addr)
+			}
 		}
 	case keptBefore:
 		if k.queue.Found(data) && !layout.HasOnlyMIC() { // see whyUndelivered

@@ -114,6 +114,9 @@ func (q *Queue) Search(addr frame.DevAddr, r record.Report) { q.far.begin(q.at(a
 // Look has an address's frames tried in the next Round.
 func (q *Queue) Look(addr frame.DevAddr) { q.markDue(addr, 0) }
 
+// LookAsAfterPut is Look for a frame that came before a put, and was kept too late for that one's. It must not depend on a match.
+func (q *Queue) LookAsAfterPut(addr frame.DevAddr) { q.markDue(addr, kept.Put|kept.Changed) }
+
 // LookSoon has them tried after a brief pause, as if its sessions had changed.
 func (q *Queue) LookSoon(addr frame.DevAddr) { q.postpone(q.at(addr), briefPause) }
 
