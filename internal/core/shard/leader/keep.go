@@ -35,7 +35,7 @@ type keeper struct {
 	*term
 	queue     *retry.Queue
 	copies    keptCopies
-	noted     verify.Seen // the frames that it has dropped, or kept in a second pass
+	noted     verify.Seen // the frames that it has dropped, or met in a second pass
 	unapplied uint64      // bytes of frames
 	ownHeld   uint64      // the first copy that was held in this term
 	// unkeptBefore is past the number of each intact frame that this term has held and not kept.
@@ -133,7 +133,7 @@ func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next 
 }
 
 // The ways in which a frame is noted.
-const asDropped, asKeptAgain = 0, 1
+const asDropped, asKeptAgain, asTriedAgain = 0, 1, 2
 
 // countDropped notes that an acknowledged frame has not been kept. Its copies count once.
 func (k *keeper) countDropped(r record.Report) (first bool) {

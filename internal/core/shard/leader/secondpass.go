@@ -96,7 +96,6 @@ func (s SecondPass) Offer(now time.Duration, r record.Report, age record.Age) (t
 // offerIntact is for a frame that found no room to be kept in. If it must be kept now and still finds none, it will be offered
 // again. It is then tried only if the meters at its address have moved on, or its wait would drain the risk budget.
 func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.Layout, came entry.Came) (taken bool) {
-	const noMinute = math.MaxInt64 - 2
 	l, addr := s.l, layout.Addr(h.Report.Frame())
 	if !l.shard.Sessions.AnyAt(addr) {
 		return true
@@ -105,7 +104,7 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 	for r := range l.shard.Sessions.Find(addr) {
 		meters += uint64(l.shard.Sessions.At(r).Next())
 	}
-	if !l.keeper.noted.Has(h.Report.Frame(), meters, noMinute) {
+	if !l.keeper.noted.Has(h.Report.Frame(), meters, asTriedAgain) {
 		if result := l.tryIntact(now, h.Report, layout, addr); result.OK {
 			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) {
 				l.step(entry.Step{Code: entry.DeliverAgain, Came: came, Proof: p, Report: h.Report})
@@ -114,7 +113,7 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 		}
 	}
 	if taken = l.keeper.keepAgain(l.KeptRoom, h.Report, nil, came); !taken {
-		l.keeper.noted.Add(h.Report.Frame(), meters, noMinute)
+		l.keeper.noted.Add(h.Report.Frame(), meters, asTriedAgain)
 	}
 	return taken
 }
