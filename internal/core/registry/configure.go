@@ -124,7 +124,7 @@ func correctionsOf(m *api.Meter, replaced []*api.SessionInfo) (changes []*contro
 }
 
 // appendCorrection adds the part of a change, which may be nil, that bears on reading a replaced
-// session's frames. Its shard leaves that out too if the session's readings have needed the old formats.
+// session's frames. Its shard keeps the old formats too if the session's readings have needed them.
 func appendCorrection(changes []*control.SettingsChange, replaced *control.SessionRef, c *control.SettingsChange) []*control.SettingsChange {
 	if !c.GetHeader() && !c.GetLength() {
 		return changes

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func leanJoin(join, port uint32) *api.Meter {
@@ -121,16 +119,12 @@ func TestAHeaderThatChangedWithinAReplacedSessionIsCorrected(t *testing.T) {
 		}
 		return c.readings()
 	}
-	if err := setPort(t, g, 1); err != nil || readings() < 2 {
-		t.Fatalf("%v, and %d readings", err, readings())
-	}
-	knownbug.Expect(t, "set-spares-proved-header", func() error {
-		if got := readings(); got != 4 {
-			return fmt.Errorf("%d of 4 readings came", got)
+	for _, mistyped := range []uint32{11, 12, 13, 14} {
+		if err := setPort(t, g, mistyped); err != nil || readings() > 2 {
+			t.Fatalf("%v, and %d readings", err, readings())
 		}
-		return nil
-	})
-	if mustPut(t, g, leanJoin(1, 1)); readings() != 4 {
-		t.Errorf("the old session's own row gave %d of 4 readings", readings())
+	}
+	if err := setPort(t, g, 1); err != nil || readings() != 4 {
+		t.Fatalf("%v, and %d of 4 readings", err, readings())
 	}
 }

@@ -41,17 +41,22 @@ func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 	}
 }
 
-// configureReplaced changes a replaced session's header and length, unless its readings have needed
-// the old ones: its meter then got other firmware, and stations may hold more of the old frames. It reports false if there is no room.
+// configureReplaced changes a replaced session's header and length. If its readings have needed the old ones, it keeps
+// those too: its meter got other firmware, perhaps before it joined again, and stations may hold frames of either. It reports false if there is no room.
 func (c corrections) configureReplaced(r table.Row, change *control.SettingsChange, room sessions.Correction) bool {
 	m := c.sessions.At(r)
 	if !c.level.Has(levels.Corrections) || !m.Live() || !m.Is(record.Superseded) || !change.Header && !change.Length {
 		return true
 	}
 	keep := sessions.Keeps{Header: !change.Header, Type: true, Length: !change.Length, Interval: true}
-	kind, ok := room.KindFor(c.sessions, m, change.Settings, keep)
-	if ok && sessions.ProvedOf(c.sessions, r).Outlast(c.sessions, r, change.Settings, kind, keep.Header) {
-		c.sessions.Configure(r, change.Settings, kind, keep.Header)
+	settings, proved := change.Settings, sessions.ProvedOf(c.sessions, r)
+	kind, ok := room.KindFor(c.sessions, m, settings, keep)
+	if ok && !proved.Outlast(c.sessions, r, settings, kind, keep.Header) {
+		settings, keep.Header, keep.Length = proved.Beside(c.sessions, r, settings, kind, keep.Header), false, true
+		kind, ok = room.KindFor(c.sessions, m, settings, keep)
+	}
+	if ok {
+		c.sessions.Configure(r, settings, kind, keep.Header)
 		c.sessionChanged(r)
 	}
 	return ok

@@ -51,14 +51,24 @@ func (k *kind) otherFormats() []otherFormat {
 	return k.others[:]
 }
 
+// describe leaves out a second format of one length, which no list may have: see Proved.Beside.
 func (k *kind) describe(info *api.SessionInfo) {
 	info.Type, info.ReadingBytes, info.IntervalS = k.deviceType, uint32(k.readingLen), k.intervalS
+	var shown [256]bool
+	shown[k.readingLen] = true
 	for _, f := range k.otherFormats() {
-		header := f.usual.Header()
-		info.OtherFormats = append(info.OtherFormats, &api.UplinkFormat{
-			ReadingBytes: uint32(f.readingLen), Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
-		})
+		if !shown[f.readingLen] {
+			shown[f.readingLen], info.OtherFormats = true, append(info.OtherFormats, listed(f)...)
+		}
 	}
+}
+
+func listed(formats ...otherFormat) (all []*api.UplinkFormat) {
+	for _, f := range formats {
+		header := f.usual.Header()
+		all = append(all, &api.UplinkFormat{ReadingBytes: uint32(f.readingLen), Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR})
+	}
+	return all
 }
 
 // kinds numbers the kinds in use. Number 0 is the zero kind, and any other zero kind is a free number.

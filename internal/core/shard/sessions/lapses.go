@@ -155,7 +155,7 @@ func (ch Chill) Keys(r table.Row) *control.ColdKeys {
 		DevEui: m.EUI(), DevAddr: info.DevAddr, NwkSKey: slices.Clone(m.NwkSKey()), AppSKey: new(m.AppSKey())[:],
 		NextFcnt: m.Next(), CounterUnknown: m.Is(record.CounterUnknown),
 		Profile: info.Profile, Fport: info.Fport, Confirmed: info.Confirmed, Adr: info.Adr,
-		Type: &info.Type, ReadingBytes: info.ReadingBytes, OtherFormats: info.OtherFormats, IntervalS: &info.IntervalS, FrameVersion: uint32(m.Version()),
+		Type: &info.Type, ReadingBytes: info.ReadingBytes, OtherFormats: listed(ch.s.kindOf(m).otherFormats()...), IntervalS: &info.IntervalS, FrameVersion: uint32(m.Version()),
 	}}
 	if l, has := ch.s.lapses[r]; l.Clock != 0 {
 		keys.Lapsed = &control.ColdKeys_Clock{Clock: int64(l.Clock)}

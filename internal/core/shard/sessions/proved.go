@@ -33,6 +33,22 @@ func (p Proved) Outlast(s *Store, r table.Row, meter *api.Meter, kind uint16, ke
 	return !slices.ContainsFunc(p, func(f otherFormat) bool { return !slices.Contains(left, f) })
 }
 
+// Beside returns settings that have these formats, and as many as fit of those that a Configure would give a session.
+// The first stays the usual one. Of too many others, the oldest give way, so the latest correction always has room.
+func (p Proved) Beside(s *Store, r table.Row, meter *api.Meter, kind uint16, keepHeader bool) *api.Meter {
+	trial := slices.Clone(s.At(r))
+	configure(trial, meter, kind, keepHeader)
+	given := s.Ways().formatsOf(nil, trial)
+	others := slices.DeleteFunc(slices.Clone(p[1:]), func(f otherFormat) bool { return slices.Contains(given, f) })
+	given = slices.DeleteFunc(given, func(f otherFormat) bool { return f == p[0] })
+	others = append(others, given[:min(len(given), MaxOtherFormats)]...)
+	header := p[0].usual.Header()
+	return &api.Meter{
+		Profile: record.APIProfile(s.At(r).Profile()), Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
+		OtherFormats: listed(others[max(0, len(others)-MaxOtherFormats):]...),
+	}
+}
+
 // AwaitRest marks a pending session's other formats as unproved.
 func (p Proved) AwaitRest(s *Store, r table.Row) {
 	var unproved byte

@@ -84,14 +84,16 @@ func (s Ways) appendInOwnVersion(ways []Way, m record.Session, layout *frame.Lay
 
 // AppendIn appends those in one profile, and in the session's own version.
 func (s Ways) AppendIn(ways []Way, m record.Session, layout *frame.Layout, p frame.Profile, odds verify.Odds) []Way {
+	var space [1 + MaxOtherFormats]otherFormat
+	formats, explicit := s.formatsOf(space[:0], m), odds
 	if p != frame.Full {
-		if header, ok := s.HeaderFor(m, layout.ReadingLen()); ok {
-			ways = append(ways, Way{header.In(p, 0).InVersion(m.Version()), odds})
+		for _, f := range formats { // only a replaced session has two of one length: see Proved.Beside
+			if int(f.readingLen) == layout.ReadingLen() {
+				ways, odds = append(ways, Way{f.usual.In(p, 0).InVersion(m.Version()), odds}), max(odds, verify.Possible)
+			}
 		}
 		return ways
 	}
-	var space [1 + MaxOtherFormats]otherFormat
-	formats, explicit := s.formatsOf(space[:0], m), odds
 	// The shorter reading has more check bytes, so other frames are less often taken for it.
 	slices.SortFunc(formats, func(a, b otherFormat) int { return cmp.Compare(a.readingLen, b.readingLen) })
 	for _, f := range formats {
