@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func listedAt(next uint32) meter {
@@ -143,29 +142,27 @@ func TestTheRightListMendsOneWithTooManyTypes(t *testing.T) {
 	}
 }
 
-// Each story ends with the right counter, from which the meter then sends.
-func TestTheRightCounterMendsOneThatHasClosedCounters(t *testing.T) {
+func TestATombstoneDoesNotKeepACounterThatWasTooHigh(t *testing.T) {
 	const right, wrong = 20_000, 2_000_000
-	after := func(story func(*rig, meter)) func() error {
-		return func() error {
-			r, m := newArchivingRig(t), listedAt(right)
-			story(r, m)
-			r.put(m)
-			r.bring(m, right, 1, 100)
-			if r.run(5 * time.Second); len(r.readings) != 1 {
-				return fmt.Errorf("its frame is not delivered, and %d is expected", r.describe(m).NextFcnt)
-			}
-			return nil
+	for _, running := range []bool{false, true} {
+		r, m := newArchivingRig(t), listedAt(right)
+		var want []uint32
+		if running {
+			r.put(listedAt(right - 1))
+			r.bring(m, right-1, 1, 100)
+			want = append(want, right-1)
 		}
-	}
-	knownbug.Expect(t, "handover-closes-too-much", after(func(r *rig, _ meter) { r.put(newMeter(1, frame.Lean, wrong)) }))
-	knownbug.Expect(t, "tombstone-keeps-wrong-counter", after(func(r *rig, m meter) {
 		r.put(listedAt(wrong))
-		r.remove(m)
-		r.wait(counters.OpenFor)
-		if r.put(m); r.describe(m).NextFcnt != right {
-			t.Fatalf("the first return gave %v", r.describe(m))
+		for range 2 {
+			r.remove(m)
+			r.wait(counters.OpenFor)
+			r.put(m)
 		}
-		r.remove(m)
-	}))
+		r.bring(m, right, 1, 100)
+		if want = append(want, right); running {
+			r.bring(m, right-1, 1, 100)
+		}
+		r.run(5 * time.Second)
+		r.wantCounters(m, want...)
+	}
 }

@@ -40,6 +40,9 @@ func (s sessionRows) add(o record.Origin, next uint32, tagged bool) table.Row {
 
 // free is for a session that has ended. handedOver is as in sessions.Store.Free.
 func (s sessionRows) free(r table.Row, handedOver bool) {
+	if s.level.Has(levels.Corrections) { // its tombstone is for good, and must not keep a counter that only a list has given
+		counters.Lower(s.counters, r, 0, s.clock)
+	}
 	for _, c := range s.columns() {
 		c.Free(r)
 	}
