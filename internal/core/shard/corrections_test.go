@@ -166,3 +166,48 @@ func TestATombstoneDoesNotKeepACounterThatWasTooHigh(t *testing.T) {
 		r.wantCounters(m, want...)
 	}
 }
+
+func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
+	const right, wrong = 20_000, 30_000
+	m := newMeter(1, frame.Lean, right)
+	hear := func(r *rig, fcnts ...uint32) {
+		for _, fcnt := range fcnts {
+			r.bring(m, fcnt, 1, 100)
+		}
+		r.run(10 * time.Second)
+	}
+	for name, c := range map[string]struct {
+		before, between func(*rig)
+		right           meter
+		want            []uint32
+	}{
+		"at once":                {right: m, want: []uint32{right, right + 1}},
+		"after a still higher":   {between: func(r *rig) { r.put(listedAt(2 * wrong)) }, right: m, want: []uint32{right, right + 1}},
+		"after a removal":        {between: func(r *rig) { r.remove(m) }, right: m, want: []uint32{right, right + 1}},
+		"after a kept frame":     {before: func(r *rig) { hear(r, right) }, right: m, want: []uint32{right, right + 1}},
+		"not by an ordinary put": {right: listedAt(right)},
+		"not after a reading":    {between: func(r *rig) { hear(r, wrong); r.put(listedAt(2 * wrong)) }, right: m, want: []uint32{wrong}},
+		"not once that kept frame is forgotten": {
+			before: func(r *rig) { hear(r, right) }, between: func(r *rig) { r.wait(4 * day); r.run(2 * time.Second) }, right: m, want: []uint32{right},
+		},
+		"not after a restore has closed a counter": {between: func(r *rig) { r.state.counters.Close(0, right, r.state.clock) }, right: m},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if c.before != nil {
+				c.before(r)
+			}
+			r.put(newMeter(1, frame.Lean, wrong))
+			if r.run(10 * time.Second); c.between != nil {
+				c.between(r)
+			}
+			r.elect()
+			r.put(c.right)
+			hear(r, right, right+1, right-1, 0, right)
+			r.wantCounters(m, c.want...)
+			if r.describe(m).CounterReset {
+				t.Error("it is said to count again")
+			}
+		})
+	}
+}

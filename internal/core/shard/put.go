@@ -152,6 +152,8 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 		}
 		if r = (sessionRows{l.parts}).add(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN); p.isNew() && !handedOver {
 			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
+		} else if handedOver && l.level.Has(levels.Corrections) {
+			counters.NoteHandover(l.counters, r)
 		}
 	}
 	before, seenMs := chill{l}.keysBefore(r, m), l.dormant.SeenMs(r)

@@ -10,7 +10,7 @@
 // These must stay true, and the tests hold them against a plain map:
 //
 //  1. Only Take gives a counter a reading, and it does so at most once.
-//  2. No counter ever goes against an arrow. Whatever is dropped to save memory closes counters.
+//  2. No counter ever goes against an arrow, but as handover.go says. Whatever is dropped to save memory closes counters.
 //  3. Delivered is never said of a counter that has no reading.
 //
 // The last 128 counters are bits in the session's row. Below those come a ring of
@@ -181,6 +181,7 @@ func (s *Sets) Take(r table.Row, f *Frame, clock time.Duration) Receipt {
 }
 
 func (s *Sets) takeOpen(r table.Row, f *Frame, clock time.Duration) {
+	settleHandover(s, r)
 	s.keepOpen(r, f.FCnt+1, true, clock) // which does nothing for the highest counter
 	w := s.edit(r)
 	switch _, inWindow := w.state(f.FCnt); {
@@ -201,6 +202,7 @@ func (s *Sets) takeOpen(r table.Row, f *Frame, clock time.Duration) {
 
 // Close keeps a counter from being delivered again, when a consumer is known to have its reading.
 func (s *Sets) Close(r table.Row, fcnt uint32, clock time.Duration) {
+	settleHandover(s, r)
 	if state, _ := s.keptOnlyOf(r).state(fcnt); state == OpenToKept {
 		s.takeKeptOnly(r, fcnt)
 	}

@@ -93,6 +93,9 @@ func (s *Sets) rowCanRemember(r table.Row, k keptOnly) bool {
 }
 
 func (s *Sets) closeToKept(r table.Row) {
+	if len(s.keptOnlyOf(r).taken) > 0 {
+		settleHandover(s, r)
+	}
 	if k := s.keptOnlyOf(r); s.rowCanRemember(r, k) {
 		w := s.edit(r)
 		w.account(k.taken[len(k.taken)-1].from, w.bottom())

@@ -108,7 +108,7 @@ func (f *Frame) mark() byte { return max(1, byte(digestOf(f.PHY))) }
 
 // marksDiffer reports whether a frame has one of the first two counters, and another reading was delivered with that.
 func (w window) marksDiffer(f *Frame) bool {
-	return f.FCnt < 2 && !slices.Contains([]byte{0, f.mark(), f.micEnd()}, w.micEnds()[f.FCnt])
+	return f.FCnt < 2 && !w.isOnlyHandedOver() && !slices.Contains([]byte{0, f.mark(), f.micEnd()}, w.micEnds()[f.FCnt])
 }
 
 // hasOpen reports whether it tracks any counter that is.

@@ -1,0 +1,61 @@
+package counters
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// A handover closes counters on a list's word alone, so the next handover may correct it. That is the one way in which a closed
+// counter opens, and is safe only while the set is known to have given no reading but to the kept frames that keptOnly lists.
+// The row says so by a mark in place of its micEnds, which have no use before a reading. Whatever else closes a counter takes it away.
+
+var onlyHandedOver = [2]byte{0xff, 0xff}
+
+func (w window) isOnlyHandedOver() bool {
+	return [2]byte(w.micEnds()) == onlyHandedOver && w.DeliveredInWindow() == 0 && !w.Is(record.HeardEarlier)
+}
+
+// settleHandover must come before counters close for another reason.
+func settleHandover(s *Sets, r table.Row) {
+	if s.Level.Has(levels.Corrections) && s.at(r).isOnlyHandedOver() {
+		clear(s.edit(r).micEnds())
+	}
+}
+
+// NoteHandover follows Begin, from the sixth level on, for an address and network key that are new to the cluster.
+func NoteHandover(s *Sets, r table.Row) {
+	if s.at(r).Next() > record.WindowBits {
+		copy(s.edit(r).micEnds(), onlyHandedOver[:])
+	}
+}
+
+// HandOverAgain opens a session's counters from one on, if that lies a whole window below those that
+// a handover has closed, and no reading has borne them out. It stops above any kept frame's reading. It reports whether it did.
+func HandOverAgain(s *Sets, r table.Row, next uint32, clock time.Duration) bool {
+	if !s.at(r).isOnlyHandedOver() {
+		return false
+	}
+	was := s.copyOf(r)
+	if taken := was.keptOnly.taken; len(taken) > 0 {
+		next = max(next, taken[len(taken)-1].to)
+	}
+	if !isFarBelow(next, append(was.open(), run{from: was.Next()})[0].from) {
+		return false
+	}
+	w := s.edit(r)
+	le.PutUint32(w.Session[record.NextAt:], next)
+	w.Session[record.TrackedAt] = 0
+	w.account(next, next)
+	s.reopen(r, nil, clock)
+	if k := was.keptOnly; k.to > 0 {
+		k.to = next
+		s.keptOnly[r] = k
+	}
+	if next <= record.WindowBits { // micEnds may now be needed
+		clear(w.micEnds())
+	}
+	return true
+}
