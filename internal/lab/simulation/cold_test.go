@@ -151,3 +151,34 @@ func (c *cluster) readingsOf(eui uint64) (count int) {
 	}
 	return count
 }
+
+// Any node may take the call, so the wrong clock is each one's in turn.
+func TestOneWrongClockDoesNotMoveTheTimeOfADisabling(t *testing.T) {
+	scenario(t, 2, func(s *shape) { quietUndamagedFleet(s); threeNodes(s) }, func(c *cluster) {
+		for i := range uint64(12) {
+			s := &sleeper{meter: meter{eui: 1<<33 + i, session: c.newSession()}, heardOn: c.calendar()}
+			s.session.Profile = frame.Lean
+			c.do("a meter", func() { c.register(&s.meter) })
+			setClocks := func(oneBy time.Duration) {
+				for j, m := range c.machines {
+					if m.stepClock(-m.skew); uint64(j) == i%3 {
+						m.stepClock(oneBy)
+					}
+				}
+				c.wait(2 * time.Second)
+			}
+			setClocks(time.Duration(i%2*2)*time.Hour - time.Hour)
+			c.do("a disabling", func() { c.removeMeters(&api.RemoveMetersRequest{DevEuis: []uint64{s.eui}, KeepSettings: true}) })
+			setClocks(0)
+			c.sendHeld(s, c.encode(s.eui, &s.session, 0, c.randomReading(), false))
+			c.wait(2 * time.Second)
+			s.heardOn = c.calendar()
+			late := c.encode(s.eui, &s.session, 1, c.randomReading(), false)
+			c.forgo("its meter is disabled", late)
+			c.sendHeld(s, late)
+			if c.wait(10 * time.Second); c.readingsOf(s.eui) != 1 {
+				c.fail("meter %d has %d readings, and sent one frame before it was disabled and one after", i, c.readingsOf(s.eui))
+			}
+		}
+	})
+}

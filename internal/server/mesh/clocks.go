@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"encoding/binary"
+	"iter"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -54,13 +56,27 @@ func (m *Mesh) OwnTime(peer uint32, reading time.Duration) time.Duration {
 
 // TimesOfDay returns the earliest and the latest that this node and the peers which it hears show now.
 func (m *Mesh) TimesOfDay() (earliest, latest time.Time) {
-	now, wall := m.cfg.Process.Now(), m.cfg.Process.Wall().Round(0)
-	var least, most time.Duration
-	for _, l := range *m.links.Load() {
-		if c := l.peerClock(); c.known && now-c.heardAt < timing.Deadline {
-			ahead := c.zero.Add(now + c.ahead).Sub(wall)
-			least, most = min(least, ahead), max(most, ahead)
-		}
+	wall, least, most := m.cfg.Process.Wall().Round(0), time.Duration(0), time.Duration(0)
+	for ahead := range m.peersAhead(wall) {
+		least, most = min(least, ahead), max(most, ahead)
 	}
 	return wall.Add(least), wall.Add(most)
+}
+
+// Behind returns how far this node's time of day lies behind the middle one of those, or the later of two.
+func (m *Mesh) Behind() time.Duration {
+	all := slices.AppendSeq([]time.Duration{0}, m.peersAhead(m.cfg.Process.Wall().Round(0)))
+	slices.Sort(all)
+	return all[len(all)/2]
+}
+
+func (m *Mesh) peersAhead(wall time.Time) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		now := m.cfg.Process.Now()
+		for _, l := range *m.links.Load() {
+			if c := l.peerClock(); c.known && now-c.heardAt < timing.Deadline && !yield(c.zero.Add(now+c.ahead).Sub(wall)) {
+				return
+			}
+		}
+	}
 }
