@@ -2,15 +2,37 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/frame"
 )
 
-func init() { scenarios["returning-station-stalls-forwarding"] = returningStation }
+func init() {
+	// One station's uplink fails for 20 s.
+	scenarios["returning-station-stalls-forwarding"] = func(r *rig) (bool, string) {
+		return r.returning(setting("RATE", 50), func(one *agent, _ *lns) {
+			if !control {
+				r.firewall(r.cut(one.group, 1, 2, 3)...)
+			}
+			time.Sleep(20 * time.Second)
+			r.firewall()
+		})
+	}
+	// The server ignores one gateway for 80 s, and then answers it. In the control it goes on ignoring it.
+	scenarios["registered-gateway-stalls-forwarding"] = func(r *rig) (bool, string) {
+		return r.returning(setting("RATE", 30), func(one *agent, ns *lns) {
+			ns.ignored.Store(one.gateways[0].eui)
+			time.Sleep(80 * time.Second)
+			if !control {
+				ns.ignored.Store(0)
+			}
+		})
+	}
+}
 
-// One station's uplink fails for 20 s. No node fails, and four other gateways hear other meters.
-func returningStation(r *rig) (bool, string) {
+// returning times four gateways' readings after another's trouble has ended. No node fails, and each gateway hears meters of its own.
+func (r *rig) returning(rate int, trouble func(*agent, *lns)) (bool, string) {
 	r.cluster(3, 12)
 	meters := r.addMeters(20000, frame.Full, 40)
 	ns := r.lns()
@@ -21,25 +43,22 @@ func returningStation(r *rig) (bool, string) {
 		all = append(all, meters[i].clean())
 		others.gateways[i%4].push(all[i])
 	})
-	defer paced(setting("RATE", 50), func(i int) { one.gateways[0].push(meters[10000+i].clean()) })()
+	defer paced(rate, func(i int) { one.gateways[0].push(meters[10000+i].clean()) })()
 	time.Sleep(3 * time.Second)
-	if !control {
-		r.firewall(r.cut(one.group, 1, 2, 3)...)
-	}
-	time.Sleep(time.Duration(setting("OUTAGE", 20)) * time.Second)
-	r.firewall()
+	trouble(one, ns)
 	back := time.Now()
 	time.Sleep(35 * time.Second)
 	stop()
 	time.Sleep(12 * time.Second)
 	slow, doubted, worst, doubts := 0, 0, time.Duration(0), r.inDoubt()
+	all = slices.DeleteFunc(all, func(h *heard) bool { return h.at.Before(back) })
 	for i, h := range all {
 		came := ns.arrivals(h.key)
 		need(len(came) > 0, "a reading did not arrive")
 		took := came[0].at.Sub(h.at)
 		if worst = max(worst, took); took > time.Second {
-			if slow++; i%40 == 0 {
-				say("heard %.1f s after the station's return, and took %.1f s", h.at.Sub(back).Seconds(), took.Seconds())
+			if slow++; i%200 == 0 {
+				say("heard %.1f s after its end, and took %.1f s", h.at.Sub(back).Seconds(), took.Seconds())
 			}
 		}
 		if doubts[h.key] {
