@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -94,9 +93,6 @@ func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cu
 	return f.skip(ctx, conn, cursors, lost)
 }
 
-// lostAfter is how long a reading must fail to come.
-const lostAfter = 2 * time.Second
-
 // approach follows a session's cursor towards a span of lost readings, which may be nil.
 type approach struct {
 	lost    *api.Span
@@ -115,34 +111,6 @@ func (a *approach) reached(committed []*api.ReadingBatch) bool {
 		}
 	}
 	return a.lost.From <= a.cursor && a.cursor < a.lost.To && !a.movedAt.IsZero() && time.Since(a.movedAt) >= lostAfter
-}
-
-// UnreadablePart cuts a span short where the cluster has its readings again, so that a mistyped one drops no sound ones. No node calls a reading
-// lost, since its last holder may only be away. So one counts as lost if it does not come, while the shard answers for what follows the span.
-func (s Source) UnreadablePart(ctx context.Context, span *api.Span) (*api.Span, error) {
-	var failure error
-	comes := func(i int) bool {
-		trying, cancel := context.WithTimeout(ctx, lostAfter)
-		defer cancel()
-		one := &api.Span{Shard: span.Shard, From: span.From + uint64(i), To: span.From + uint64(i) + 1}
-		if failure != nil || s.Client.Replay(trying, one, func(*api.ReadingBatch) error { return nil }) == nil {
-			return true
-		}
-		asking, cancel := context.WithTimeout(ctx, lostAfter)
-		defer cancel()
-		if _, failure = s.FirstBatch(asking, span.Shard, client.Cursors{span.Shard: span.To}); failure != nil && asking.Err() != nil {
-			failure = storeError{failure}
-		}
-		return false
-	}
-	count := int(span.To - span.From)
-	if comes(0) {
-		count = 0
-	}
-	for count > 0 && comes(count-1) { // again, in case a slow answer has misled the search
-		count = sort.Search(count-1, comes)
-	}
-	return &api.Span{Shard: span.Shard, From: span.From, To: span.From + uint64(count)}, failure
 }
 
 // skip moves a store's cursor past readings that it will never get.

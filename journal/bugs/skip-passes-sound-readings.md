@@ -11,7 +11,6 @@ The span that `status` names can be wider than the loss too: in the test, 1,930 
 
 **Cost.** Each reading that is tried and fails takes 2 s, so the command takes 4 s for an exact span, and up to about half a minute for one that is too long.
 
-**Limit.** The check is a binary search. A span that joins two losses takes the sound readings between them too, so give each span that `status` names by itself. `TestSkipStopsBetweenTwoLosses` expects that to fail, as `skip-joins-two-losses`.
-A probe of every block would find them, but each lost one takes 2 s.
+**Limit.** A binary search alone [joined two losses](skip-joins-two-losses.md).
 
 **Test.** `TestSkipPassesOnlyLostReadings` in `test/commands`.

@@ -12,7 +12,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/tail"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -103,10 +102,7 @@ func TestSkipStopsBetweenTwoLosses(t *testing.T) {
 	}
 	sound := &api.Span{Shard: number, From: packs[1].first, To: packs[2].first}
 	s.check(s.admin.Replay(s.oneStep(), sound, func(*api.ReadingBatch) error { return nil }))
-	knownbug.Expect(t, "skip-joins-two-losses", func() error {
-		if skipped := s.skip(fmt.Sprintf("%d:0-%d", number, packs[2].end)); skipped.To > sound.From {
-			return fmt.Errorf("it skipped %v, though %v can be read", skipped, sound)
-		}
-		return nil
-	})
+	if skipped := s.skip(fmt.Sprintf("%d:0-%d", number, packs[2].end)); skipped.To != sound.From {
+		t.Errorf("it skipped %v, and the first readings that can be read are %v", skipped, sound)
+	}
 }

@@ -1,0 +1,30 @@
+package forward
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/store/numbering"
+)
+
+func TestEveryBlockBetweenTwoLossesIsFound(t *testing.T) {
+	const firstEraEnds = 9000
+	base := numbering.Base(1, 77)
+	for _, sound := range []uint64{1, 33, 2048, 2049, 8000, base, base + 4000} {
+		got := firstSound(0, base+5000, func(offset uint64) error {
+			switch {
+			case sound <= offset && offset < sound+probeEvery:
+				return nil
+			case firstEraEnds <= offset && offset < base:
+				return status.Error(codes.OutOfRange, "no such offset")
+			}
+			return context.DeadlineExceeded
+		}, func() bool { return true })
+		if got < sound || got >= sound+probeEvery {
+			t.Errorf("a block at %d was found at %d", sound, got)
+		}
+	}
+}
