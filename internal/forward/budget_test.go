@@ -61,7 +61,7 @@ func TestASlowStoreIsNotTakenForADeadOne(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 			defer cancel()
-			f := &storer{Source: Source{Counts: new(Counts)}, store: store, budget: newBudget()}
+			f := &storer{Source: Source{Counts: new(Counts)}, store: store, budget: newBudget(), feed: noneErased}
 			for ctx.Err() == nil {
 				backlog, received := new(api.ReadingBatch), make(chan *api.ReadingBatch, readings)
 				for offset := store.next; offset < readings; offset++ {

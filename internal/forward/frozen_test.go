@@ -3,8 +3,11 @@
 package forward_test
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -82,5 +85,27 @@ func TestMQTTChecksWhatWaitedBehindAMessageInFlight(t *testing.T) {
 				t.Errorf("%d readings arrived after their erasure, and %d are in doubt", late, doubtful)
 			}
 		})
+	}
+}
+
+func TestATransactionThatWaitedStoresNothingThatWasErasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	c.forward("postgres", db.url)
+	send := c.fiveMeters()
+	send(0)
+	db.awaitCount(t, 5, "reweave_readings")
+	check(db.with(func(ctx context.Context, owner *pgx.Conn) error {
+		must(owner.Exec(ctx, "BEGIN; LOCK reweave_readings"))
+		send(0)
+		c.readings(10)
+		c.erase(5)
+		time.Sleep(forward.TrustedFor)
+		_, err := owner.Exec(ctx, "DELETE FROM reweave_readings; COMMIT")
+		return err
+	}))
+	await.Until(t, "every reading", func() bool { return c.unconfirmed("postgres") == 0 })
+	if n := db.count("SELECT count(*) FROM reweave_readings"); n > 0 {
+		t.Errorf("%d readings were stored after their erasure", n)
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
 )
@@ -97,17 +99,27 @@ func Recheck(ctx context.Context, items []*Item) error {
 	return items[0].from.reread(ctx, items)
 }
 
-// reread blanks the items that were erased while they waited. It asks again if the answer itself has waited.
 func (s *Subscriber) reread(ctx context.Context, items []*Item) error {
+	return rereader{s.Client.Replay, s.Log, &s.rereadNote}.reread(ctx, items)
+}
+
+type rereader struct {
+	feed ReadingFeed
+	log  *slog.Logger
+	note *rate.Sometimes
+}
+
+// reread blanks the items that were erased while they waited. It asks again if the answer itself has waited.
+func (r rereader) reread(ctx context.Context, items []*Item) error {
 	for {
 		askedAt := time.Now()
-		if err := s.rereadAged(ctx, items, askedAt); err != nil || !IsAged(askedAt, time.Now()) {
+		if err := r.rereadAged(ctx, items, askedAt); err != nil || !IsAged(askedAt, time.Now()) {
 			return err
 		}
 	}
 }
 
-func (s *Subscriber) rereadAged(ctx context.Context, items []*Item, now time.Time) error {
+func (r rereader) rereadAged(ctx context.Context, items []*Item, now time.Time) error {
 	aged := map[uint32][]*Item{}
 	for _, p := range items {
 		if p.isAged(now) {
@@ -118,7 +130,7 @@ func (s *Subscriber) rereadAged(ctx context.Context, items []*Item, now time.Tim
 	var unanswered atomic.Bool
 	for shard, items := range aged {
 		shards.Go(func() error {
-			erased, answered, err := ReadingFeed(s.Client.Replay).ErasedIn(ctx, &api.Span{Shard: shard, From: items[0].Reading.Offset, To: items[len(items)-1].Reading.Offset + 1})
+			erased, answered, err := r.feed.ErasedIn(ctx, &api.Span{Shard: shard, From: items[0].Reading.Offset, To: items[len(items)-1].Reading.Offset + 1})
 			if !answered {
 				unanswered.Store(true)
 			}
@@ -136,7 +148,7 @@ func (s *Subscriber) rereadAged(ctx context.Context, items []*Item, now time.Tim
 	if err := shards.Wait(); unanswered.Load() {
 		return errUnchecked
 	} else if err != nil { // the cluster has lost them, so these are the last copies
-		s.rereadNote.Do(func() { s.Log.Warn(CannotReread, "error", err) })
+		r.note.Do(func() { r.log.Warn(CannotReread, "error", err) })
 	}
 	return nil
 }

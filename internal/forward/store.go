@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -77,6 +78,7 @@ type StoreConn interface {
 	// the cursor after the last reading before these batches, and moves on with them.
 	// The children that a batch names begin at offset 0. With no batches it
 	// changes nothing, but fails if it finds that the store has lost commits.
+	// It calls MayCommit just before it ends a transaction with readings.
 	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
 	// Skip moves a shard's cursor to the end of a span of lost readings, unless it is past that.
 	Skip(ctx context.Context, lost *api.Span) error
@@ -150,6 +152,8 @@ type storer struct {
 	gapAcceptedAt time.Time
 	budget        budget
 	holder        uint64 // of its first registration
+	feed          ReadingFeed
+	rereadNote    rate.Sometimes
 
 	mu          sync.Mutex
 	unconfirmed client.Place // committed in the store
@@ -158,7 +162,7 @@ type storer struct {
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
 // for a failed store without end. If the store waits at a span of lost readings, which may be nil, it is moved past them.
 func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) error {
-	f := &storer{Source: from, store: store, lost: lost, budget: newBudget()}
+	f := &storer{Source: from, store: store, lost: lost, budget: newBudget(), feed: from.Client.Replay, rereadNote: rate.Sometimes{Interval: time.Minute}}
 	if err := f.CheckNew(ctx, func() error {
 		f.unused = true
 		conn, _, err := f.open(ctx, nil)
@@ -317,56 +321,26 @@ func (f *storer) read(ctx context.Context, from client.Place, into chan<- *api.R
 	return fmt.Errorf("the cursors of %s are from an old backup, of a history that the cluster gave up, or in need of --skip: %w", f.store, err)
 }
 
-// piecesOf divides a batch so that no piece has more than so many readings. The batch itself becomes the last.
-func piecesOf(b *api.ReadingBatch, most int) (pieces []*api.ReadingBatch) {
-	for len(b.Readings) > most {
-		typed := min(len(b.Types), most)
-		pieces = append(pieces, &api.ReadingBatch{Shard: b.Shard, Readings: b.Readings[:most], Types: b.Types[:typed], NextOffset: b.Readings[most].Offset, History: b.History})
-		b.Readings, b.Types = b.Readings[most:], b.Types[typed:]
-	}
-	return append(pieces, b)
-}
-
-// uncommitted has the batches that wait for a transaction.
-type uncommitted struct {
-	received <-chan *api.ReadingBatch
-	pieces   []*api.ReadingBatch // of one that was too large, and they come first
-}
-
-// next returns a transaction's batches, or none after a quiet while.
-func (u *uncommitted) next(ctx context.Context, readings int) (group []*api.ReadingBatch, _ error) {
-	if len(u.pieces) == 0 {
-		select {
-		case first := <-u.received:
-			if readings >= leastCommit {
-				return Gather(first, u.received, readings), nil
-			}
-			u.pieces = piecesOf(first, readings)
-		case <-time.After(checkIdleEvery):
-			return nil, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	group, u.pieces = u.pieces[:1], u.pieces[1:]
-	return group, nil
-}
-
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
 	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
-	waiting, filter := uncommitted{received: received}, repeatFilter{from: f.Source, conn: conn}
+	waiting, filter := uncommitted{received: received, drainedAt: time.Now()}, repeatFilter{from: f.Source, conn: conn}
 	for pace := time.Tick(commitEvery); ; {
 		group, err := waiting.next(ctx, f.budget.readings)
 		if err != nil {
 			return err
 		}
 		f.Counts.offer()
-		if err := filter.apply(ctx, group); err != nil {
+		err = filter.apply(ctx, group)
+		held := rereader{f.feed, f.Log, &f.rereadNote}.hold(group, waiting.drainedAt)
+		if err == nil {
+			_, err = held.blankErased(ctx)
+		}
+		if err != nil {
 			f.Counts.due.Store(0)
 			return storeError{err}
 		}
 		began := time.Now()
-		storing, cancel := context.WithTimeout(ctx, f.budget.patience)
+		storing, cancel := context.WithTimeout(context.WithValue(ctx, transactionKey{}, held), f.budget.patience)
 		count, err := conn.Commit(storing, read, group)
 		f.Counts.due.Store(0)
 		cancel()

@@ -1,13 +1,13 @@
-# PostgreSQL and Kafka can get a meter's readings long after its erasure, if their link stalls meanwhile
+# PostgreSQL and Kafka got a meter's readings long after its erasure, if their link stalled meanwhile
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-**What it takes.** One ordinary fault. The link to the store stalls for 20 s, and a meter is erased meanwhile. A slow store with a backlog, or a frozen forwarder, should do the same.
+**How it showed.** The link to the store stalled for 20 s. `meters erase` returned, and the owner deleted the meter's rows. Its five readings were then inserted, and stayed.
 
-**How it showed.** `meters erase` returns, and the owner deletes the meter's rows as the manual says. Its five readings, with their payloads, are then inserted, and stay. `TARGET=kafka` shows the same. With `TARGET=http` they are held back.
+**Cause.** `storer.write` committed up to 256 waiting batches, and whatever lay in the streams' buffers, with no check like that of `reread.go`.
 
-**Cause, mostly from reading.** `internal/forward/store.go`, `write`, commits up to 256 waiting batches, and whatever lies in the streams' buffers, with no check like that of `reread.go`.
+**Fix.** Stores now share that check. A reading is dated by the last time that nothing waited, or by when it was heard, if that is later. One that is 5 s old is read again before the transaction, and again just before its end (`MayCommit`), where an erasure aborts it. Opening the streams anew every 5 s was considered: a slow store would then fetch and drop 65,000 readings each time.
 
-**What would be right.** A store's readings are checked for erasure after 5 s in hand, like the others'.
+**Cost.** Once a store has been behind for 5 s, each reading of its backlog is read from the cluster twice. A store that keeps up asks nothing. A commit whose last message is held up can still land late.
 
-**Test.** `experiments/finds`: `TestFinds/stores-take-erased-readings`, which is expected to fail.
+**Test.** `forward.TestAStoreGetsNoReadingThatWasErasedWhileItStalled`, `TestATransactionThatWaitedStoresNothingThatWasErasedMeanwhile`, and `TestFinds/stores-take-erased-readings`.

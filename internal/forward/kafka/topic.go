@@ -189,7 +189,10 @@ func (c *connection) store(ctx context.Context, readings ...*kgo.Record) error {
 			}
 			c.position.Marks[r.Partition] = markAfter(r)
 		}
-		return c.producePosition(ctx)
+		if err := c.producePosition(ctx); err != nil {
+			return err
+		}
+		return forward.MayCommit(ctx)
 	})
 }
 

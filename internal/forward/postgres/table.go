@@ -428,7 +428,10 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if err := c.awaitEarlierQueries(ctx, tx); err != nil {
 			return err
 		}
-		return c.moveCursors(ctx, tx, moved, stamp)
+		if err := c.moveCursors(ctx, tx, moved, stamp); err != nil {
+			return err
+		}
+		return forward.MayCommit(ctx)
 	})
 	if err != nil {
 		return 0, err
