@@ -1,7 +1,13 @@
-# `forward kafka` accepts a cursor topic that is limited by size, and not compacted
+# `forward kafka` accepted a cursor topic that was limited by size, and not compacted
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-[The tester's notes](../runs/testers) have its cause.
+**How it showed.** The forwarder stored readings though the cursor topic had `retention.bytes`, which deletes the anchors that mend a loss.
 
-**Test.** `experiments/finds`: `TestFinds/size-limit-on-cursors-passes`, which is expected to fail.
+**Cause.** `hazardOf` looked only at `retention.ms`.
+
+**Fix.** It looks at both limits.
+
+**Cost.** Readings wait until the owner of such a topic changes it.
+
+**Test.** `kafka.TestAnOwnersSettingsThatWouldLoseReadingsAreRefused`, and `TestFinds/size-limit-on-cursors-passes`.

@@ -110,6 +110,8 @@ func TestAnOwnersSettingsThatWouldLoseReadingsAreRefused(t *testing.T) {
 		{"meters.cursors", "", "cleanup.policy to compact"},
 		{"meters.cursors", "cleanup.policy=compact,delete", "cleanup.policy to compact"},
 		{"meters.cursors", "retention.ms=-1", "<nil>"},
+		{"meters.cursors", "retention.ms=-1 retention.bytes=1048576", "cleanup.policy to compact"},
+		{"meters.cursors", "cleanup.policy=compact retention.bytes=1048576", "<nil>"},
 	} {
 		conn, _, err := madeByOwner(t, c.topic, c.settings).Open(t.Context(), forward.Source{}, nil)
 		if err == nil {

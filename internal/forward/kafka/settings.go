@@ -67,7 +67,7 @@ func (t *Topic) hazardOf(name string, replicas int, s settings) string {
 		return fmt.Sprintf("takes writes that too few brokers have: set its min.insync.replicas to %d", least)
 	case replicas > 1 && s["unclean.leader.election.enable"] == "true":
 		return "may elect a leader that lacks its last writes: set its unclean.leader.election.enable to false"
-	case name == t.cursors && s["cleanup.policy"] != "compact" && s["retention.ms"] != "-1":
+	case name == t.cursors && s["cleanup.policy"] != "compact" && (s["retention.ms"] != "-1" || s.number("retention.bytes", -1) >= 0):
 		return "would delete the cursors in time: set its cleanup.policy to compact"
 	case name == t.readings && s.compacts() && s.number("min.compaction.lag.ms", 0) == 0:
 		return "keeps only each meter's latest reading: set its cleanup.policy to delete, or its min.compaction.lag.ms to as long as readings must stay"
