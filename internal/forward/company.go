@@ -56,8 +56,8 @@ func (c company) vacancy() (vacant, displaces bool) {
 	return len(served) < len(own), displaces
 }
 
-// ahead counts the standbys that get their chance first. Those that are well come before the rest.
-func (c company) ahead() int {
+// ahead has the ids of the standbys that get their chance first. Those that are well come before the rest.
+func (c company) ahead() map[uint64]bool {
 	first := map[uint64]bool{}
 	for _, rival := range c.rivals() {
 		precedes := rival.Id < c.self.Id
@@ -68,7 +68,7 @@ func (c company) ahead() int {
 			first[rival.Id] = true
 		}
 	}
-	return len(first)
+	return first
 }
 
 // replaced reports whether a running forwarder must give way. Between two that are no standbys, their target decides.

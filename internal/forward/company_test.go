@@ -76,3 +76,25 @@ func TestAStandbyIsQuickOnlyIfItSawTheOtherGo(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTurnsOfTwoNewStandbysNeverFallTogether(t *testing.T) {
+	began := time.Now()
+	// dueAt is when one would begin, if the other did not.
+	dueAt := func(self, other uint64, starts, otherStarts time.Duration) time.Duration {
+		var watch vacancyWatch
+		for at := starts; ; at += reviewEvery {
+			c := company{self: &api.Forwarder{Id: self, Standby: true, Waiting: true}, families: 3}
+			if at >= otherStarts {
+				c.others = []*api.Forwarder{{Id: other, Standby: true, Waiting: true}}
+			}
+			if due, _ := watch.look(began.Add(at), began.Add(starts), c); due {
+				return at
+			}
+		}
+	}
+	for gap := -3 * time.Second; gap <= 3*time.Second; gap += reviewEvery {
+		if apart := (dueAt(1, 2, gap, 0) - dueAt(2, 1, 0, gap)).Abs(); apart < turnLasts {
+			t.Errorf("after starts %v apart, their turns are %v apart", gap, apart)
+		}
+	}
+}

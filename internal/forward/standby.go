@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -117,6 +118,19 @@ func (t *trial) withdraw() {
 type vacancyWatch struct {
 	servedAt, vacantSince time.Time
 	displaces             bool
+	metAt                 map[uint64]time.Time // each standby that is ahead
+}
+
+// meet returns when the latest of the standbys that are ahead appeared.
+func (w *vacancyWatch) meet(now time.Time, c company) (latest time.Time) {
+	metAt := map[uint64]time.Time{}
+	for id := range c.ahead() {
+		if metAt[id] = cmp.Or(w.metAt[id], now); metAt[id].After(latest) {
+			latest = metAt[id]
+		}
+	}
+	w.metAt = metAt
+	return latest
 }
 
 // look takes client.Present's Since, and reports whether the standby's turn has come, and whether a vacancy has a forwarder to displace.
@@ -125,13 +139,18 @@ func (w *vacancyWatch) look(now, since time.Time, c company) (due, displaces boo
 	if !vacant {
 		w.servedAt = now
 	}
+	// A standby that has just started waits for acquaintFor too. Unless those behind it count from then, two turns can fall together.
+	acquainted := now.Sub(since) >= acquaintFor
+	if newcomerAt := w.meet(now, c); !displaces && now.Sub(newcomerAt) < acquaintFor {
+		acquainted = false
+	}
 	// Just after a break, a forwarder that is well may still say that it is cut off.
-	if informed := !since.IsZero() && (w.servedAt.After(since) && !displaces || now.Sub(since) >= acquaintFor); !vacant || !informed {
+	if informed := !since.IsZero() && (w.servedAt.After(since) && !displaces || acquainted); !vacant || !informed {
 		w.vacantSince = time.Time{}
 		return false, false
 	}
 	if w.vacantSince.IsZero() || displaces != w.displaces {
 		w.vacantSince, w.displaces = now, displaces
 	}
-	return now.Sub(w.vacantSince) >= vacantFor+time.Duration(c.ahead())*turnLasts, displaces
+	return now.Sub(w.vacantSince) >= vacantFor+time.Duration(len(c.ahead()))*turnLasts, displaces
 }
