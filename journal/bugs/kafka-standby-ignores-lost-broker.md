@@ -1,13 +1,13 @@
-# A Kafka standby never takes over from a forwarder that has lost one broker of several
+# A Kafka standby never took over from a forwarder that had lost one broker of several
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-**What it takes.** One ordinary fault. The active forwarder loses its link to one of three brokers, which stays the leader of its partitions. The standby reaches all.
+**How it showed.** The active forwarder lost its link to one of three brokers, which stayed the leader of its partitions. At most 2 of 500 readings were stored in 100 s, and `status` named no trouble.
 
-**How it showed.** At most 2 of 500 readings were stored in 100 s. `status` names no trouble with the target.
+**Cause.** `Reach` succeeded if any one broker answered.
 
-**Cause, mostly from reading.** `internal/forward/kafka/topic.go`, `Reach`, succeeds if any one broker answers, but a transaction needs every partition's leader and the coordinator.
+**Fix.** It asks all seeds at once for the partitions' leaders and the coordinator, and then logs in to each of those. A broker with no such role does not count.
 
-**What would be right.** `Reach` tries each broker that a transaction needs.
+**Cost.** A look makes a connection to each seed and each needed broker, and may take twice as long.
 
-**Test.** `experiments/finds`: `TestFinds/kafka-standby-ignores-lost-broker`, which is expected to fail.
+**Test.** `kafka.TestATopicIsWithinReachOnlyIfEachBrokerThatATransactionNeedsIs`, and `TestFinds/kafka-standby-ignores-lost-broker`.

@@ -47,7 +47,7 @@ type Topic struct {
 
 	readings, cursors string
 	options           []kgo.Opt
-	seeds             int // how many brokers they name
+	seeds             []string
 }
 
 // Kafka allows 249 characters, and the cursors' topic has 8 more.
@@ -58,7 +58,7 @@ func New(c Config) (*Topic, error) {
 	if !topicName.MatchString(c.Topic) {
 		return nil, fmt.Errorf("the topic %q must be up to 241 letters, digits and . _ -", c.Topic)
 	}
-	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", Replicas: 3, seeds: len(c.Brokers), options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
+	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", Replicas: 3, seeds: c.Brokers, options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
 	if c.TLS != nil {
 		t.options = append(t.options, kgo.DialTLSConfig(c.TLS))
 	}
@@ -78,21 +78,10 @@ func New(c Config) (*Topic, error) {
 
 func (t *Topic) String() string { return t.readings }
 
+func (t *Topic) transactionalID() string { return "reweave." + t.readings }
+
 func (t *Topic) dial(options ...kgo.Opt) (*kgo.Client, error) {
 	return kgo.NewClient(append(options, t.options...)...)
-}
-
-// Reach sees whether a broker answers. It fences nobody.
-func (t *Topic) Reach(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, forward.ReachWithin*time.Duration(t.seeds))
-	defer cancel()
-	brokers, err := t.dial(kgo.DialTimeout(forward.ReachWithin))
-	if err != nil {
-		return err
-	}
-	defer brokers.Close()
-	defer context.AfterFunc(ctx, brokers.Close)()
-	return brokers.Ping(ctx)
 }
 
 // connection implements forward.StoreConn.
@@ -129,7 +118,7 @@ func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	producer, err := t.dial(kgo.TransactionalID("reweave."+t.readings), kgo.ProducerLinger(0),
+	producer, err := t.dial(kgo.TransactionalID(t.transactionalID()), kgo.ProducerLinger(0),
 		kgo.TransactionTimeout(patience), kgo.ProduceRequestTimeout(patience/3), kgo.RequestTimeoutOverhead(patience/3),
 		kgo.ProducerBatchMaxBytesFn(func(topic string) int32 {
 			return int32(min(usualBatchBytes, settings[topic].number("max.message.bytes", usualBatchBytes)))
