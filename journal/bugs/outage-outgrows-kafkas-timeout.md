@@ -1,13 +1,13 @@
-# After a long outage, the Kafka forwarder can ask for ever for a longer transaction than the brokers allow
+# After a long outage, the Kafka forwarder asked for ever for a longer transaction than the brokers allowed
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-**What it takes.** One ordinary fault, and brokers whose `transaction.max.timeout.ms` is under 4 minutes. Here it is 60 s, and Kafka's default is 15 minutes.
+**How it showed.** The brokers allowed 60 s, and one was out of reach for 100 s. Each later attempt failed with `INVALID_TRANSACTION_TIMEOUT`.
 
-**How it showed.** All is well until a broker is out of reach for 100 s. Afterwards each attempt fails with `INVALID_TRANSACTION_TIMEOUT`, and nothing is stored. By reading, only a restart ends that, and a standby does not take over.
+**Cause.** The forwarder's patience doubles at each timeout, and `Open` gave it as the transaction's timeout. Only a quick commit lowers it, and none could begin.
 
-**Cause, mostly from reading.** `internal/forward/budget.go`, `waitLonger`, doubles the patience at each timeout, and `kafka/topic.go`, `Open`, gives that as the transaction's timeout. Only a quick commit lowers it again, and none can now begin.
+**Fix.** `Open` halves a timeout that the brokers refuse, down to the usual 30 s.
 
-**What would be right.** It falls back to a timeout that the brokers take.
+**Cost.** Such a connection takes up to three more attempts.
 
-**Test.** `experiments/finds`: `TestFinds/outage-outgrows-kafkas-timeout`, which is expected to fail.
+**Test.** `kafka.TestALongPatienceFallsBackToATimeoutThatTheBrokersTake`, and `TestFinds/outage-outgrows-kafkas-timeout`.

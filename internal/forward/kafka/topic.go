@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -112,12 +113,22 @@ func (t *Topic) prepare(ctx context.Context) (map[string]settings, error) {
 
 // Open implements forward.Store.
 func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
-	const usualBatchBytes = 1_000_000
 	patience := forward.PatienceOf(ctx)
 	settings, err := t.prepare(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
+	// The caller's patience grows in an outage, perhaps past the brokers' transaction.max.timeout.ms.
+	for ; ; patience = max(patience/2, forward.StorePatience) {
+		conn, cursors, err := t.connect(ctx, from, initial, settings, patience)
+		if !errors.Is(err, kerr.InvalidTransactionTimeout) || patience == forward.StorePatience {
+			return conn, cursors, err
+		}
+	}
+}
+
+func (t *Topic) connect(ctx context.Context, from forward.Source, initial forward.Initial, settings map[string]settings, patience time.Duration) (forward.StoreConn, client.Cursors, error) {
+	const usualBatchBytes = 1_000_000
 	producer, err := t.dial(kgo.TransactionalID(t.transactionalID()), kgo.ProducerLinger(0),
 		kgo.TransactionTimeout(patience), kgo.ProduceRequestTimeout(patience/3), kgo.RequestTimeoutOverhead(patience/3),
 		kgo.ProducerBatchMaxBytesFn(func(topic string) int32 {

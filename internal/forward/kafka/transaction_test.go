@@ -65,3 +65,20 @@ func TestEveryTransactionNamesThePartitionOfItsReadings(t *testing.T) {
 		}
 	}
 }
+
+func TestALongPatienceFallsBackToATimeoutThatTheBrokersTake(t *testing.T) {
+	for longest, taken := range map[string]bool{"60000": true, "45000": true, "1000": false} {
+		broker := kfake.MustCluster(kfake.BrokerConfigs(map[string]string{"transaction.max.timeout.ms": longest}))
+		defer broker.Close()
+		topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+		defer cancel()
+		conn, _, err := topic.Open(ctx, forward.Source{}, nil)
+		if err == nil {
+			conn.Close(ctx)
+		}
+		if (err == nil) != taken {
+			t.Errorf("with a limit of %s ms: %v", longest, err)
+		}
+	}
+}
