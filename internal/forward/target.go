@@ -27,6 +27,14 @@ type Conn interface {
 	Close()
 }
 
+// BusyError is a target's refusal for now. The Conn may be used again after so long.
+type BusyError struct {
+	Refusal error
+	For     time.Duration
+}
+
+func (e *BusyError) Error() string { return e.Refusal.Error() }
+
 // Batcher is a Conn whose Send waits for one round of requests, and which so takes only some items at a time.
 type Batcher interface {
 	// Portion takes at least one item. Each family's items keep their order, with those that are due before the rest.

@@ -1,13 +1,13 @@
-# Behind a tight limit on the rate of requests, `forward http` can post only empty batches
+# Behind a tight limit on the rate of requests, `forward http` posted only empty batches
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-**What it takes.** Plain use, with nginx's `limit_req` at 5 requests a second and no `burst`, which is its default.
+**How it showed.** Behind nginx's `limit_req` at 5 requests a second, a receiver with `--discards-repeats` got 24 empty batches and none of 200 readings in 90 s. One that took a request in 6 s, and refused the rest with 429, got none of 3,000.
 
-**How it showed.** With `--discards-repeats`, the receiver gets 24 empty batches and 0 of 200 readings in 90 s, though one request could carry them all. Without the flag, at 10 requests a second, 6 of 3,000 readings arrived in 60 s and 23 went into doubt. A receiver that takes one request in 6 s, and answers the rest with 429 and `Retry-After`, got 0 of 3,000 in 60 s. Those two were run once each.
+**Cause.** After each refusal, `Connect` posted an empty batch, which used up the one request that the limit allowed. Each connection also began again with one reading, and batches grew only if no shard's was refused.
 
-**Cause, mostly from reading.** After each refusal, `Receiver.Connect` in `internal/forward/webhook/receiver.go` waits, and then posts an empty batch. That uses up the one request that the limit allows, and the reading that follows at once is refused again. Each new `conn` also begins again with one reading.
+**Fix.** After a refusal for now, the next connection posts no empty batch, and keeps the size of its batches. That grows with any batch that is taken, and is halved if none was, since a limit may count readings. With `--discards-repeats`, a bare 503 within a second of a delivery counts as such a refusal. Without the flag a bare 503 still puts its batch in doubt, since a proxy also gives one when the server behind it has stored the batch and died. The manual says to have the limit answer 429.
 
-**What would be right.** After a refusal that asks for patience, make the next request the batch itself, at the size that it had. With `--discards-repeats` no empty batch is needed at all.
+**Cost.** A standby's challenge is answered up to a second later after a refusal. A new name whose receiver says "not now" is registered, and waits.
 
-**Test.** `experiments/finds`: `TestFinds/empty-batch-takes-the-turn`, which is expected to fail.
+**Test.** `webhook.TestABacklogPassesATightLimitOnRequests`, and `TestFinds/empty-batch-takes-the-turn`.

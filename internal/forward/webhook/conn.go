@@ -2,8 +2,10 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +21,9 @@ type conn struct {
 	*Receiver
 	// size is the most readings in a batch. It is 0 until one has been taken, and only a single reading is in flight
 	// meanwhile. So a receiver that fails on every reading puts one in doubt for each attempt.
-	size int
+	size     int
+	tookSome bool        // since it was opened, or last refused
+	refused  atomic.Bool // by a bare 503, which may be a failure too
 }
 
 func (c *conn) Portion(items []*forward.Item) (due, rest []*forward.Item) {
@@ -38,45 +42,80 @@ func (c *conn) Portion(items []*forward.Item) (due, rest []*forward.Item) {
 }
 
 func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
-	batches, largest := map[uint32][]*forward.Item{}, 0
+	batches := map[uint32][]*forward.Item{}
 	for _, p := range items {
 		if p.Reading.Erased {
 			p.SetFate(forward.Delivered)
 		} else {
 			batches[p.Family] = append(batches[p.Family], p)
-			largest = max(largest, len(batches[p.Family]))
 		}
 	}
 	began := time.Now()
 	var all errgroup.Group // no failure cuts another request short, which would put it in doubt
+	var failed atomic.Bool // otherwise than by a refusal for now
 	for _, batch := range batches {
-		all.Go(func() error { return c.deliver(ctx, batch) })
+		all.Go(func() error {
+			err := c.deliver(ctx, batch)
+			if err != nil && !errors.As(err, new(*forward.BusyError)) {
+				failed.Store(true)
+			}
+			return err
+		})
 	}
-	if err := all.Wait(); err != nil {
-		return fmt.Errorf("the receiver at %s: %w", c.host, err)
+	err, largest := all.Wait(), 0
+	for _, batch := range batches {
+		if batch[len(batch)-1].Fate() == forward.Delivered {
+			largest = max(largest, len(batch))
+		}
 	}
 	if time.Since(began) < growWithin {
 		c.size = max(c.size, 2*largest)
 	}
 	c.size = min(max(c.size, min(largest, 1)), int(c.limit.Load()))
-	return nil
+	c.tookSome = c.tookSome || largest > 0
+	if c.resumed.Store(nil); err == nil {
+		return nil
+	}
+	if !c.tookSome { // the limit may be on readings, and not on requests
+		c.size /= 2
+	}
+	if c.tookSome = false; !failed.Load() {
+		c.resumed.Store(new(c.size))
+	} else if c.refused.Load() {
+		c.resumed.Store(new(0))
+	}
+	return fmt.Errorf("the receiver at %s: %w", c.host, err)
+}
+
+// offer posts a batch once. nginx's limit_req refuses with a bare 503, which is taken for that if it is safe to repeat, and other readings have just been taken.
+func (c *conn) offer(ctx context.Context, batch []*forward.Item) answer {
+	a := c.post(ctx, batch)
+	switch {
+	case a.fate == forward.Delivered:
+		c.tookAt.Store(time.Now().UnixNano())
+	case a.busyFor > 0:
+		c.keepQuiet(a.busyFor)
+		a.err = &forward.BusyError{Refusal: a.err, For: a.busyFor}
+	case a.status == http.StatusServiceUnavailable && c.config.DiscardsRepeats && time.Since(time.Unix(0, c.tookAt.Load())) < turnLasts:
+		a.busyFor, a.err = shortestRest, &forward.BusyError{Refusal: a.err, For: shortestRest}
+	case a.status == http.StatusServiceUnavailable && c.config.DiscardsRepeats:
+		c.refused.Store(true)
+	}
+	return a
 }
 
 // deliver sets the fates of a batch. It gives them back rather than wait long for a busy receiver.
 func (c *conn) deliver(ctx context.Context, batch []*forward.Item) error {
 	giveBackAt := time.Now().Add(forward.TrustedFor)
-	a := c.post(ctx, batch)
+	a := c.offer(ctx, batch)
 	for a.busyFor > 0 && a.busyFor < time.Until(giveBackAt) && sleep(ctx, a.busyFor) == nil {
-		a = c.post(ctx, batch)
+		a = c.offer(ctx, batch)
 	}
 	if a.fate == forward.Unsure && c.config.DiscardsRepeats {
 		a.fate = forward.Unsent
 	}
 	for _, p := range batch {
 		p.SetFate(a.fate)
-	}
-	if a.busyFor > 0 {
-		c.quietTill.Store(time.Now().Add(a.busyFor).UnixNano())
 	}
 	if a.status == http.StatusRequestEntityTooLarge && len(batch) > 1 {
 		half := len(batch) / 2

@@ -26,6 +26,8 @@ const (
 	shortestSecret = 32
 	// A request that meets a server's closing of an idle connection is in doubt. Gunicorn, the quickest of the usual ones, waits 2 s.
 	idleFor = time.Second
+	// turnLasts is how soon one request must follow another, to be taken for its rival under a limit on their rate.
+	turnLasts = time.Second
 	// reachWithin is for the empty batch, which takes no work.
 	reachWithin = 30 * time.Second
 )
@@ -50,6 +52,10 @@ type Receiver struct {
 	sockets   *sockets     // the transport's
 	limit     atomic.Int32 // on the readings of a batch; it falls when one is too large
 	quietTill atomic.Int64 // Unix nanoseconds, as the receiver has asked
+	tookAt    atomic.Int64 // the same, when it last took readings
+	// resumed is the size of the next connection's batches, or nil unless the last was refused. An empty batch would then take the
+	// one request that a limit on their rate allows, and a single reading would waste it.
+	resumed atomic.Pointer[int]
 	// anew makes a connection for each request. On an old one, a lost link would look like a slow receiver.
 	anew *Receiver
 }
@@ -91,7 +97,7 @@ func New(config Config) (*Receiver, error) {
 
 // Reach sees whether the receiver takes a new connection promptly, and then an empty batch. One that says "not now" is within reach.
 func (r *Receiver) Reach(ctx context.Context) error {
-	if time.Now().UnixNano() < r.quietTill.Load() {
+	if time.Now().Add(-turnLasts).UnixNano() < r.quietTill.Load() { // the next request is the readings'
 		return nil
 	}
 	if a := r.anew.postNothing(ctx); a.busyFor == 0 {
@@ -113,14 +119,28 @@ func (r *Receiver) postNothing(ctx context.Context) answer {
 
 // Connect implements forward.Target.
 func (r *Receiver) Connect(ctx context.Context) (forward.Conn, error) {
-	if err := sleep(ctx, time.Until(time.Unix(0, r.quietTill.Load()))); err != nil {
+	if err := r.awaitTurn(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.postNothing(ctx).err; err != nil {
+	if size := r.resumed.Swap(nil); size != nil {
+		return &conn{Receiver: r, size: *size}, nil
+	}
+	a := r.postNothing(ctx)
+	if a.busyFor > 0 {
+		r.keepQuiet(a.busyFor)
+		a.err = r.awaitTurn(ctx)
+	}
+	if a.err != nil {
 		r.hangUp()
-		return nil, err
+		return nil, a.err
 	}
 	return &conn{Receiver: r}, nil
+}
+
+func (r *Receiver) keepQuiet(d time.Duration) { r.quietTill.Store(time.Now().Add(d).UnixNano()) }
+
+func (r *Receiver) awaitTurn(ctx context.Context) error {
+	return sleep(ctx, time.Until(time.Unix(0, r.quietTill.Load())))
 }
 
 // hangUp leaves the next request a new connection.
