@@ -189,6 +189,29 @@ func TestABatchThatWasHeldUpInItsSendIsCheckedForErasureAgain(t *testing.T) {
 	}
 }
 
+func TestAReplayOutwaitsABusyReceiver(t *testing.T) {
+	t.Parallel()
+	c, r := startCluster(t), startReceiver(t)
+	c.backlogOfOneMeter(5)
+	r.trouble.Store(new(func(w http.ResponseWriter, _ func()) { w.WriteHeader(http.StatusInternalServerError) }))
+	forwarder := c.forward("http", r.URL)
+	await.Until(t, "every reading to be in doubt", func() bool { return len(c.inDoubt("http")) == 5 })
+	forwarder.Kill()
+	var requests atomic.Int32
+	r.trouble.Store(new(func(w http.ResponseWriter, store func()) {
+		if requests.Add(1) != 2 {
+			store()
+			return
+		}
+		w.Header().Set("Retry-After", "6")
+		w.WriteHeader(http.StatusTooManyRequests)
+	}))
+	run(t, c.forwardArgs("http", r.URL, "--replay")...)
+	if doubtful := len(c.inDoubt("http")); r.distinct() != 5 || doubtful > 0 {
+		t.Errorf("%d readings were posted, and %d are in doubt", r.distinct(), doubtful)
+	}
+}
+
 func BenchmarkHTTP(b *testing.B) {
 	c, r := startCluster(b), startReceiver(b)
 	keepUp(b, c, c.forward("http", r.URL), "http", r.distinct)

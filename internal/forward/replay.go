@@ -27,6 +27,7 @@ func (s *Subscriber) ReplaySpans(ctx context.Context, doubts []*api.Span) error 
 }
 
 func (s *Subscriber) replay(ctx context.Context, doubts []*api.Span) error {
+	s.patience = NewRetrier(s.Source)
 	conn, err := s.Target.Connect(ctx)
 	if err == nil {
 		conn, err = s.resumeAudit(ctx, conn, Holding{Subscription: fmt.Sprint("replay ", s.Share, " ", s.Cluster, " ", s.Name), Families: []uint32{0}})
@@ -78,6 +79,9 @@ func (s *Subscriber) sendAgain(ctx context.Context, conn Conn, doubts []*api.Spa
 			var err error
 			for unsent := items; len(unsent) > 0 && err == nil; {
 				if unsent, err = s.sendPortion(ctx, conn, unsent); errors.Is(err, errUnchecked) {
+					err = ctx.Err()
+				} else if busy, is := errors.AsType[*BusyError](err); is && s.patience != nil {
+					s.patience.Await(ctx, busy)
 					err = ctx.Err()
 				}
 			}

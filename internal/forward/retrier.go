@@ -45,3 +45,12 @@ func (r *Retrier) Pause(ctx context.Context, failure error) bool {
 		return false
 	}
 }
+
+// Await waits for as long as a busy target has asked, or until ctx ends.
+func (r *Retrier) Await(ctx context.Context, busy *BusyError) {
+	r.complaint.Do(func() { r.source.Log.Warn("the target is busy; waiting", "for", busy.For, "error", busy) })
+	select {
+	case <-time.After(busy.For):
+	case <-ctx.Done():
+	}
+}

@@ -104,6 +104,7 @@ type Subscriber struct {
 	abandon               context.CancelFunc // ends the work on the readings in hand
 	conn                  Conn
 	retrier               *Retrier
+	patience              *Retrier // of a replay, which has nothing to give back while its target is busy
 	settler               *settler
 	withheld              withheld
 	stalls                stalls
@@ -346,7 +347,7 @@ func (s *Subscriber) sendPortion(ctx context.Context, conn Conn, items []*Item) 
 	}
 	s.Counts.offer()
 	err := conn.Send(ctx, due)
-	if errors.Is(err, errUnchecked) { // a replay goes on after that, and the rest must not pass what was held back
+	if errors.Is(err, errUnchecked) || errors.As(err, new(*BusyError)) { // a replay goes on after that, and the rest must not pass what was held back
 		rest = slices.DeleteFunc(slices.Clone(items), func(p *Item) bool { return p.Fate() != Unsent })
 	}
 	return rest, err

@@ -1,7 +1,13 @@
-# `forward http --replay` gives up at a `Retry-After` of over 5 s
+# `forward http --replay` gave up at a `Retry-After` of over 5 s
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-[The tester's notes](../runs/testers) have its cause.
+**How it showed.** The replay exited with 1 at one 429 with `Retry-After: 10`, and the rest stayed in doubt.
 
-**Test.** `experiments/finds`: `TestFinds/replay-gives-up-at-retry-after`, which is expected to fail.
+**Cause.** `deliver` gives a batch back rather than wait over 5 s, and a replay took that for a failure.
+
+**Fix.** The refusal is a `forward.BusyError`. A replay waits it out, logs that, and goes on with the readings that were not taken.
+
+**Cost.** A replay now waits for as long as the receiver stays busy.
+
+**Test.** `forward.TestAReplayOutwaitsABusyReceiver`, and `TestFinds/replay-gives-up-at-retry-after`.
