@@ -14,7 +14,7 @@ type Replayer interface {
 
 // Replay prints spans. It calls settle, if that is set, once a span's lines would outlast a power cut.
 func Replay(ctx context.Context, cluster Replayer, out io.Writer, spans []*api.Span, settle func(*api.Span) error) error {
-	output, err := NewOutput(out)
+	output, err := NewOutput(interruptible(ctx, out))
 	if err != nil {
 		return err
 	}

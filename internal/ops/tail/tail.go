@@ -85,7 +85,7 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 			return nil //nolint:nilerr // the end of ctx is no error
 		}
 	}
-	output, err := NewOutput(out)
+	output, err := NewOutput(interruptible(ctx, out))
 	if err != nil {
 		return err
 	}
@@ -127,6 +127,8 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		if printErr == nil {
 			p.advance(end)
 			p.moveTrail()
+		} else if paused, is := errors.AsType[*pausedError](printErr); is {
+			p.advance(batchEnd{shard: end.shard, next: paused.Offset, history: end.history})
 		}
 		return printErr
 	}
