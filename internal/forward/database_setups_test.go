@@ -81,6 +81,16 @@ func TestReadingsWaitForTheEndOfADumpsRestore(t *testing.T) {
 	check(commit(batchAt(2)))
 }
 
+func TestAConnectionThatARestoreHasLeftIdleHoldsNoReadings(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	commit := connectTable(t, db.url)
+	pooled := must(pgx.Connect(t.Context(), db.url+"?application_name=pg_restore"))
+	defer pooled.Close(t.Context())
+	expectRefusal(t, commit(batchAt(0)), "pg_restore is at work")
+	await.Until(t, "the reading to be stored", func() bool { return commit(batchAt(0)) == nil })
+}
+
 // A dump made with --clean begins by dropping the triggers.
 func TestATriggerThatWasDroppedJustBeforeItsTablesIsAwaited(t *testing.T) {
 	t.Parallel()

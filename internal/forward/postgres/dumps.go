@@ -48,8 +48,10 @@ SELECT concat(to_regclass($2)::oid, '/', (SELECT min(oid) FROM pg_constraint WHE
 ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base WHERE NOT tgisinternal
 	UNION SELECT 'rule ' || rulename FROM bases JOIN pg_rewrite ON ev_class = base WHERE ev_type <> '1'
 	UNION SELECT 'policy ' || polname FROM bases JOIN pg_policy ON polrelid = base)`
-	// Any role may see these columns of another's session.
-	restoringQuery = `SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'`
+	// A pooler keeps pg_restore's name on a connection that it has left, whereas pg_restore itself is idle only while its workers are not.
+	// Any role may see another's names. Where it may not see the state, the session counts as at work.
+	restoringQuery = `SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'
+AND (state = 'idle' AND state_change < now() - interval '15 seconds') IS NOT TRUE`
 )
 
 // checkRestored fails while tables that are new to this forwarder may be only partly restored. In those that it knows, the owner may drop what they like.
@@ -64,7 +66,7 @@ func (c *connection) checkRestored(ctx context.Context, tx pgx.Tx) error {
 		if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
 			return err
 		} else if restoring {
-			return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore")
+			return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore, or grant this role pg_read_all_stats")
 		}
 		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(c.setup.hooks)), func(hook string) bool { return slices.Contains(names, hook) })
 		if remade && len(lacking) > 0 {
