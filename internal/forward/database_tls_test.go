@@ -24,11 +24,26 @@ openssl x509 -req -in db.csr -CA ca.crt -CAkey ca.key -CAcreateserial -out db.cr
 echo subjectAltName=DNS:elsewhere > names
 openssl x509 -req -in db.csr -CA ca.crt -CAkey ca.key -extfile names -out elsewhere.crt
 openssl req -new -key db.key -subj /CN=elsewhere/CN=localhost | openssl x509 -req -CA ca.crt -CAkey ca.key -out two.crt
+openssl req -new -key db.key -subj /CN=::ffff:127.0.0.1 | openssl x509 -req -CA ca.crt -CAkey ca.key -out mapped.crt
+openssl req -new -key db.key -subj /CN=127.0.0.1 | openssl x509 -req -CA ca.crt -CAkey ca.key -out address.crt
+echo basicConstraints=CA:true > authority
+for pair in upper:ca lower:upper; do
+	own=${pair%:*} parent=${pair#*:}
+	openssl req -new $key -subj /CN=$own -keyout $own.key | openssl x509 -req -CA $parent.crt -CAkey $parent.key -extfile authority -out $own.crt
+	sed "s/=ca\./=$own./" ca.conf > $own.conf
+done
+openssl x509 -req -in db.csr -CA lower.crt -CAkey lower.key -out deep.crt
+cat lower.crt upper.crt ca.crt > all.crt
 touch index
+for ca in lower upper; do openssl ca -config $ca.conf -gencrl; done > lower.crl
+openssl ca -config lower.conf -gencrl -out other.crl
 openssl ca -config ca.conf -gencrl -out clean.crl
 openssl ca -config twin.conf -gencrl -out forged.crl
 openssl ca -config ca.conf -gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20200102000000Z -out old.crl
 openssl ca -config ca.conf -revoke db.crt
+openssl ca -config ca.conf -revoke upper.crt
+cat lower.crl clean.crl > all.crl
+openssl ca -config ca.conf -gencrl | cat lower.crl - > upper.crl
 mkdir lists .postgresql
 openssl ca -config ca.conf -gencrl -out lists/revoked.crl
 openssl rehash lists
@@ -72,6 +87,14 @@ func TestADatabasesCertificateIsJudgedAsLibpqDoes(t *testing.T) {
 		expect(settings, refusal)
 	}
 	expect("port="+twoNames, "x509")
+	expect("host=127.0.0.1 port="+serve("address.crt"), "")
+	expect("host=127.0.0.1 port="+serve("mapped.crt"), "x509")
+	deep := "sslrootcert=all.crt port=" + serve("deep.crt")
+	expect(deep+" sslcrl=all.crl", "")
+	expect(deep+" sslcrl=upper.crl", "CN=upper "+revoked)
+	check(os.WriteFile(".postgresql/root.crl", nil, 0o600))
+	expect("", "")
+	check(os.Remove(".postgresql/root.crl"))
 	t.Setenv("HOME", os.DevNull)
 	expect("", "")
 	t.Setenv("HOME", dir)
@@ -79,4 +102,17 @@ func TestADatabasesCertificateIsJudgedAsLibpqDoes(t *testing.T) {
 	expect("", revoked)
 	t.Setenv("PGSSLCRL", "clean.crl")
 	expect("", "")
+}
+
+// Only a new process reads the system's authorities anew.
+func TestASystemsAuthorityNeedsNoListOfRevokedCertificates(t *testing.T) {
+	t.Parallel()
+	dir := must(os.MkdirTemp("", "certificates"))
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	run(t, "sh", "-ec", makeCertificates, dir)
+	c, db := startCluster(t), startPostgres(t, "-c", "ssl=on", "-c", "ssl_cert_file="+dir+"/db.crt", "-c", "ssl_key_file="+dir+"/db.key")
+	for _, step := range [][2]string{{"lists/revoked.crl", "has been revoked"}, {"other.crl", "forwarding"}} {
+		url := "host=localhost port=" + db.port + " user=test dbname=postgres sslrootcert=system sslcrl=" + filepath.Join(dir, step[0])
+		awaitLogged(t, start(t, append([]string{"env", "SSL_CERT_FILE=" + dir + "/ca.crt"}, c.forwardArgs("postgres", url)...)...), step[1])
+	}
 }

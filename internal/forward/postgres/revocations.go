@@ -27,15 +27,15 @@ func takeRevocations(settings map[string]string) revocations {
 	delete(settings, "sslcrldir")
 	if home, err := os.UserHomeDir(); err == nil && r == (revocations{}) {
 		usual := filepath.Join(home, ".postgresql", "root.crl")
-		if _, err := os.Stat(usual); err == nil { // a service's home may be closed to it, or be no folder
+		if info, err := os.Stat(usual); err == nil && info.Size() > 0 { // a service's home may be closed to it, or be no folder
 			r.file = usual
 		}
 	}
 	return r
 }
 
-// check wants a current list for every certificate, unless no lists are in use.
-func (r revocations) check(chains [][]*x509.Certificate) error {
+// check may demand a current list for every certificate, unless no lists are in use.
+func (r revocations) check(chains [][]*x509.Certificate, demandsLists bool) error {
 	lists, err := r.read()
 	if err != nil || len(lists) == 0 && r.dir == "" {
 		return err
@@ -48,7 +48,7 @@ func (r revocations) check(chains [][]*x509.Certificate) error {
 			} else if bytes.Equal(cert.RawIssuer, cert.RawSubject) {
 				issuer = cert
 			}
-			if err := checkNotRevoked(cert, issuer, lists); err != nil {
+			if err := checkNotRevoked(cert, issuer, lists, demandsLists); err != nil {
 				return err
 			}
 		}
@@ -56,7 +56,7 @@ func (r revocations) check(chains [][]*x509.Certificate) error {
 	return nil
 }
 
-func checkNotRevoked(cert, issuer *x509.Certificate, lists []*revocationList) error {
+func checkNotRevoked(cert, issuer *x509.Certificate, lists []*revocationList, demandsList bool) error {
 	now, vouched := time.Now(), false
 	for _, list := range lists {
 		var author pkix.Name
@@ -72,7 +72,7 @@ func checkNotRevoked(cert, issuer *x509.Certificate, lists []*revocationList) er
 		}
 		vouched = vouched || !now.Before(content.ThisUpdate) && (content.NextUpdate.IsZero() || now.Before(content.NextUpdate))
 	}
-	if !vouched {
+	if !vouched && demandsList {
 		return fmt.Errorf("no list of revoked certificates from %s is current: renew the one in sslcrl, sslcrldir or ~/.postgresql/root.crl", cert.Issuer)
 	}
 	return nil

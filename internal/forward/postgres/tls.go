@@ -1,12 +1,14 @@
 package postgres
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/asn1"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -41,8 +43,34 @@ func verifyAsLibpq(config *tls.Config, lists revocations) {
 		if err == nil && checksName {
 			err = checkName(chains[0], config.ServerName)
 		}
-		return cmp.Or(err, lists.check(chains))
+		system, _ := x509.SystemCertPool() // nil if there is none
+		if config.RootCAs != nil && config.RootCAs.Equal(system) {
+			return cmp.Or(err, lists.check(chains, false)) // libpq reads no list then, and no public authority's is likely to be at hand
+		}
+		for i, chain := range chains {
+			chains[i] = upToRoot(chain, options)
+		}
+		return cmp.Or(err, lists.check(chains, true))
 	}
+}
+
+// upToRoot goes on through the trusted authorities above the first, at which Verify stops.
+func upToRoot(chain []*x509.Certificate, options x509.VerifyOptions) []*x509.Certificate {
+	const longest = 16
+	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageAny}
+	for len(chain) < longest {
+		top := *chain[len(chain)-1]
+		if bytes.Equal(top.RawIssuer, top.RawSubject) {
+			break
+		}
+		top.Raw = top.RawTBSCertificate // a pool knows its members by Raw, and cannot be asked for an issuer otherwise
+		above, err := top.Verify(options)
+		if err != nil {
+			break
+		}
+		chain = slices.Concat(chain, above[0][1:])
+	}
+	return chain
 }
 
 // checkName takes the Common Name if no subjectAltName is of the host's kind, unless an
@@ -56,8 +84,8 @@ func checkName(chain []*x509.Certificate, host string) error {
 	named := x509.Certificate{}
 	if net.ParseIP(host) == nil && len(server.DNSNames) == 0 {
 		named.DNSNames = []string{firstCommonName(server)}
-	} else if len(server.IPAddresses) == 0 {
-		named.IPAddresses = []net.IP{net.ParseIP(firstCommonName(server))}
+	} else if len(server.IPAddresses) == 0 && strings.EqualFold(firstCommonName(server), host) { // as text, so no other spelling of the address
+		named.IPAddresses = []net.IP{net.ParseIP(host)}
 	}
 	if named.VerifyHostname(host) == nil {
 		return nil
