@@ -8,8 +8,8 @@
 
 **The fix.** Each cursor first moves past the readings that the topic has.
 
-**What remains.** An erased reading between the anchor and the backup leaves a gap in the topic's offsets, and the cursor stops there. The forwarder then exits as before.
+An erased reading between the anchor and the backup left a gap in the topic's offsets, at which the cursor stopped. So a position that has passed an erased reading is now an anchor too, under a key of its own.
 
-**The cost.** None is known.
+**The cost.** Such a transaction writes one more record to the cursor topic.
 
-**The test.** `TestCursorsPassTheSurvivorsUpToTheFirstLostReading`.
+**The test.** `TestCursorsPassTheSurvivorsUpToTheFirstLostReading` and `TestAMendGoesNoFurtherBackForAnErasedReading`.

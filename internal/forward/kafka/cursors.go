@@ -17,6 +17,7 @@ import (
 
 // In the cursors' topic, the last record of positionKey is the position, and one of openedKey only shows a new connection where to stop
 // reading. Each minute's first position is also an anchor, whose key ends with the minute of the hour, so that it outlasts compaction.
+// So is a position that has passed an erased reading, since the topic alone cannot tell that one's place from a loss.
 const (
 	positionKey, openedKey, anchorKey = "position", "opened", "anchor/"
 	positionVersion                   = 1
@@ -47,7 +48,10 @@ func (c *connection) producePosition(ctx context.Context) error {
 	records := []*kgo.Record{c.positionRecord()}
 	if minute != lastAnchored {
 		records = append(records, &kgo.Record{Topic: c.cursors, Key: fmt.Append(nil, anchorKey, minute%60), Value: records[0].Value})
+	} else if c.passedErased {
+		records = append(records, &kgo.Record{Topic: c.cursors, Key: fmt.Append(nil, anchorKey, minute%60, "/erased"), Value: records[0].Value})
 	}
+	c.passedErased = false
 	err := c.produce(ctx, records...)
 	c.cursorsEnd = records[0].Offset + 1
 	return err

@@ -169,3 +169,28 @@ func TestCompactionExplainsAMissingReadingOnlyAfterItsLag(t *testing.T) {
 		})
 	}
 }
+
+// A restored cluster no longer has the erased reading's place, and refuses a cursor there.
+func TestAMendGoesNoFurtherBackForAnErasedReading(t *testing.T) {
+	d, quiet := brokerDisk{t, t.TempDir()}, forward.Source{Log: slog.New(slog.DiscardHandler)}
+	d.step(func(topic *Topic) {
+		conn, cursors, err := topic.Open(t.Context(), quiet, forward.Initial{0: {0: 0}})
+		d.check(err)
+		defer conn.Close(t.Context())
+		batches := readingsOf(0, 10)
+		batches[0].Readings[5].Erased = true
+		_, err = conn.Commit(t.Context(), cursors, batches)
+		d.check(err)
+	})
+	putBack := d.save()
+	d.check(d.forward(20, 100))
+	putBack("meters-0")
+	putBack("meters-1")
+	d.step(func(topic *Topic) {
+		conn, cursors, err := topic.Open(t.Context(), quiet, nil)
+		d.check(err)
+		if conn.Close(t.Context()); cursors[0] != 10 {
+			t.Errorf("it goes on from %d", cursors[0])
+		}
+	})
+}

@@ -91,10 +91,11 @@ type connection struct {
 	producer *kgo.Client
 	position position
 	// cursorsEnd follows the last record that this connection wrote to the cursors' topic.
-	cursorsEnd int64
-	survivors  survivors
-	settings   settings        // of the topic of readings
-	written    map[string]bool // by topic
+	cursorsEnd   int64
+	survivors    survivors
+	passedErased bool            // since the last position
+	settings     settings        // of the topic of readings
+	written      map[string]bool // by topic
 }
 
 // prepare returns the topics' settings, once they exist and are fit for readings.
@@ -219,6 +220,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 		if n := len(batch.Readings); n > 0 {
 			next := batch.Readings[n-1].Offset + 1
 			read[batch.Shard] = next
+			c.passedErased = c.passedErased || slices.ContainsFunc(batch.Readings, (*api.Reading).GetErased)
 			c.position.Move(batch.Shard, next, batch.History)
 		}
 	}
