@@ -216,5 +216,5 @@ func (c *forwardPostgresCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.runStore(ctx, "postgres", table, forward.Job{Reach: table.Reach})
+	return c.runStore(ctx, "postgres", table, forward.Job{Reach: table.Reach, Watch: table.Watch})
 }

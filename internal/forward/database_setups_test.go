@@ -91,6 +91,24 @@ func TestAConnectionThatARestoreHasLeftIdleHoldsNoReadings(t *testing.T) {
 	await.Until(t, "the reading to be stored", func() bool { return commit(batchAt(0)) == nil })
 }
 
+func TestAStandbyAwaitsTheTriggersOfAPlainDump(t *testing.T) {
+	t.Parallel()
+	c, db := startCluster(t), startPostgres(t)
+	active, send := c.forward("postgres", db.url), c.fiveMeters()
+	bill := trigger("AFTER INSERT", "reweave_readings", "INSERT INTO billing VALUES (NEW.feed_offset); RETURN NULL;")
+	db.exec("CREATE TABLE billing (place bigint); %s", bill)
+	db.exec("CREATE ROLE writer LOGIN SUPERUSER; ALTER ROLE writer SET log_statement = 'all'")
+	standby := start(t, c.forwardArgs("postgres", db.writerURL(), "--standby")...)
+	awaitLogged(t, db.Process, "pg_stat_clear_snapshot") // the standby has seen the trigger
+	db.exec(`DROP FUNCTION owners CASCADE; ALTER TABLE reweave_readings_cursors RENAME TO dumped;
+		CREATE TABLE reweave_readings_cursors (LIKE dumped INCLUDING ALL); INSERT INTO reweave_readings_cursors TABLE dumped`)
+	active.Kill()
+	send(0)
+	awaitLogged(t, standby, "lacks its trigger owners")
+	db.exec("%s", bill)
+	db.awaitCount(t, 5, "billing")
+}
+
 // A dump made with --clean begins by dropping the triggers.
 func TestATriggerThatWasDroppedJustBeforeItsTablesIsAwaited(t *testing.T) {
 	t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,7 @@ const (
 // standBy returns nil once this forwarder is needed.
 func (t *turn) standBy(ctx context.Context) error {
 	t.Log.Info("standing by", "consumer", t.Name)
+	defer t.watchTarget(ctx)()
 	var watch vacancyWatch
 	trial, complaint, looked := trial{scout: t.scout}, rate.Sometimes{Interval: time.Minute}, false
 	for ticks := time.Tick(reviewEvery); ctx.Err() == nil; <-ticks {
@@ -60,6 +62,23 @@ func (t *turn) standBy(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// watchTarget calls the job's Watch until it is stopped.
+func (t *turn) watchTarget(ctx context.Context) (stop func()) {
+	const watchEvery = 10 * time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ticks := time.Tick(watchEvery); t.job.Watch != nil && ctx.Err() == nil; {
+			t.job.Watch(ctx)
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 // relieve asks the running forwarders to stop, and waits for that. It gives up if a later one begins meanwhile.

@@ -27,6 +27,8 @@ type Job struct {
 	Run func(context.Context, Source) error
 	// Reach sees whether the target answers. It may be called before and beside Run, and must not disturb that.
 	Reach func(context.Context) error
+	// Watch, if set, keeps a standby's knowledge of the target fresh. It is called now and then, and never beside Run.
+	Watch func(context.Context)
 	// SoleLogin, if set, reports whether another process's Reach could cut Run off. That process then calls Knock, which makes no login.
 	SoleLogin func() bool
 	Knock     func(context.Context) error

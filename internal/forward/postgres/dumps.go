@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"fernmoor.example/reweave/internal/forward"
 )
 
 // A dump brings back the cursors long before the owner's triggers, rules and policies, which would miss any rows stored in between.
@@ -54,29 +56,42 @@ ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base W
 AND (state = 'idle' AND state_change < now() - interval '15 seconds') IS NOT TRUE`
 )
 
+// Watch lets a standby know the tables as the active forwarder does, so that it awaits their hooks too after a dump's restore.
+// It must not be called while the table is open. A look that fails leaves what was known.
+func (t *Table) Watch(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, forward.StorePatience)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, t.toPrimary())
+	if err != nil {
+		return
+	}
+	defer conn.Close(ctx)
+	_ = pgx.BeginTxFunc(ctx, conn, beginRead, func(tx pgx.Tx) error { return t.checkRestored(ctx, tx) })
+}
+
 // checkRestored fails while tables that are new to this forwarder may be only partly restored. In those that it knows, the owner may drop what they like.
-func (c *connection) checkRestored(ctx context.Context, tx pgx.Tx) error {
+func (t *Table) checkRestored(ctx context.Context, tx pgx.Tx) error {
 	var found setup
 	var names []string
-	if err := tx.QueryRow(ctx, setupQuery, c.readings.Sanitize(), c.cursors.Sanitize()).Scan(&found.identity, &found.file, &names); err != nil {
+	if err := tx.QueryRow(ctx, setupQuery, t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&found.identity, &found.file, &names); err != nil {
 		return err
 	}
-	if remade := found.identity != c.setup.identity; remade || found.file != c.setup.file {
+	if remade := found.identity != t.setup.identity; remade || found.file != t.setup.file {
 		var restoring bool
 		if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
 			return err
 		} else if restoring {
 			return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore, or grant this role pg_read_all_stats")
 		}
-		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(c.setup.hooks)), func(hook string) bool { return slices.Contains(names, hook) })
+		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(t.setup.hooks)), func(hook string) bool { return slices.Contains(names, hook) })
 		if remade && len(lacking) > 0 {
-			return fmt.Errorf("the tables have been made again, and %s lacks its %s: readings wait until that is restored, or you restart the forwarder", c.Table, strings.Join(lacking, ", "))
+			return fmt.Errorf("the tables have been made again, and %s lacks its %s: readings wait until that is restored, or you restart the forwarder", t, strings.Join(lacking, ", "))
 		}
 		if _, err := tx.Exec(ctx, "SELECT pg_stat_clear_snapshot()"); err != nil { // or awaitEarlierQueries would see the sessions as they are now
 			return err
 		}
 	}
-	found.hooks = c.setup.hooks.with(names, time.Now())
-	c.setup = found
+	found.hooks = t.setup.hooks.with(names, time.Now())
+	t.setup = found
 	return nil
 }
