@@ -4034,9 +4034,11 @@ type ConsumerLag struct {
 	// It is past oldest_needed if readings are in doubt.
 	Confirmed uint64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// How many readings before confirmed are in doubt.
-	InDoubt       uint64 `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InDoubt uint64 `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// It has so many spans in doubt that it is sent nothing more until some are settled.
+	AwaitsSettling bool `protobuf:"varint,5,opt,name=awaits_settling,json=awaitsSettling,proto3" json:"awaits_settling,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConsumerLag) Reset() {
@@ -4095,6 +4097,13 @@ func (x *ConsumerLag) GetInDoubt() uint64 {
 		return x.InDoubt
 	}
 	return 0
+}
+
+func (x *ConsumerLag) GetAwaitsSettling() bool {
+	if x != nil {
+		return x.AwaitsSettling
+	}
+	return false
 }
 
 // StationStatus counts what one node has taken from a station since it started. The
@@ -5377,12 +5386,13 @@ const file_admin_proto_rawDesc = "" +
 	"\abelated\x187 \x01(\x04R\abelated\x12\x1c\n" +
 	"\twitnessed\x188 \x01(\x04R\twitnessed\x12)\n" +
 	"\x10unchecked_copies\x189 \x01(\x04R\x0funcheckedCopies\x12\"\n" +
-	"\roverdue_per_s\x18P \x01(\x01R\voverduePerS\"\x7f\n" +
+	"\roverdue_per_s\x18P \x01(\x01R\voverduePerS\"\xa8\x01\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\x12\x19\n" +
-	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\"\xd4\x03\n" +
+	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12'\n" +
+	"\x0fawaits_settling\x18\x05 \x01(\bR\x0eawaitsSettling\"\xd4\x03\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +

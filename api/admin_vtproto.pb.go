@@ -3785,6 +3785,16 @@ func (m *ConsumerLag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsSettling {
+		i--
+		if m.AwaitsSettling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.InDoubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InDoubt))
 		i--
@@ -6181,6 +6191,9 @@ func (m *ConsumerLag) SizeVT() (n int) {
 	}
 	if m.InDoubt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InDoubt))
+	}
+	if m.AwaitsSettling {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15737,6 +15750,26 @@ func (m *ConsumerLag) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsSettling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsSettling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,13 +1,13 @@
-# Once a shard has 1,024 spans in doubt, each further one takes in confirmed readings, which a replay then repeats
+# Once a shard had 1,024 spans in doubt, each further one took in confirmed readings
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester.
 
-**What it takes.** A subscriber or receiver that fails now and then, and a list that nobody has settled for long. This was a lead in an earlier tester's notes.
+**How it showed.** `tail --subscription` printed and confirmed over 6,000 readings with no fault. After one more failed batch they were all in doubt, and `consumers replay` printed them again.
 
-**How it showed.** `tail --subscription` prints and confirms over 6,000 readings with no fault. After one more failed batch they are all in doubt, and `consumers replay` prints them again. There is no bound.
+**Cause.** `consumers.doubt` kept the list bounded by joining a new span to the last one.
 
-**Cause, mostly from reading.** `internal/core/shard/consumers`, `doubt`, joins a new span to the last one from 1,024 on.
+**Fix.** From level 6 on (`SeparateDoubts`), only spans that touch are joined. At 4,096 spans the shard grants the subscription no more readings until some are settled, and `status` says so. A claim still succeeds, since that is how a holder learns of its doubts. A list with no bound was rejected, because each answer to a holder carries all of it.
 
-**What would be right.** A confirmed reading is never listed. If the list must be bounded, the holder waits and `status` says why.
+**Cost.** A subscription whose doubts nobody settles now stops after 4,096 separate failures in one shard. `ConsumerLag` has a new field. Levels 5 and below keep the old rule.
 
-**Test.** `experiments/finds`: `TestFinds/confirmed-readings-listed-in-doubt`, which is expected to fail.
+**Test.** `consumers.TestAFullListOfDoubtsHasNoConfirmedReadingAndItsHolderWaits`, and `TestFinds/confirmed-readings-listed-in-doubt`.

@@ -43,6 +43,7 @@ var lackedBelow = [Newest + 1][]string{
 	},
 	Sixth: {
 		"A session that sync first sees on a disabled device is not stored, so its readings can be lost, and a mixed pair of keys can follow it.",
+		"Once a subscription has 1,024 spans in doubt in a shard, each further one takes in confirmed readings.",
 		"What a disabled device sent is decrypted with the AppSKey that it has when it returns, even if that came later.",
 		"The right list does not mend a counter that was too high, a replaced session's header or too many types, and one that leaves out an AppSKey takes it away.",
 	},

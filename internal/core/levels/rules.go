@@ -74,5 +74,6 @@ const (
 const (
 	DisabledSessions Rule = Sixth // a disabled device's new session is stored
 	FormerAppSKeys   Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
+	SeparateDoubts   Rule = Sixth // spans in doubt are never joined across confirmed readings, and a subscription with too many waits
 	Corrections      Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out
 )

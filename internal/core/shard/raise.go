@@ -11,7 +11,7 @@ import (
 func (p *parts) raiseTo(level levels.Level) {
 	for p.level < level {
 		p.level++
-		p.counters.Level, p.accounts.Level, p.sessions.Level = p.level, p.level, p.level
+		p.counters.Level, p.accounts.Level, p.sessions.Level, p.consumers.Level = p.level, p.level, p.level, p.level
 		p.migrate()
 	}
 }

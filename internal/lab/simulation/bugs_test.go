@@ -53,7 +53,7 @@ var bugs = []bug{
 	{"a frame that is kept just after its import is not tried", singleMix + "newcomers", []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
 	{"a filled gap is not checkpointed", singleMix + "gaps", []edit{{"core/shard/counters/gaps.go", "g, i := gap(gs.Edit(at)),", "g, i := gap(gs.At(at)),"}}},
 	{"readings go once the last consumer has confirmed them", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(s.needed, c.oldestNeeded())", "min(s.end(), c.oldestNeeded())"}}},
-	{"a new holder is not told what is in doubt", singleMix + "holders", []edit{{"core/shard/consumers/consumers.go", "c.doubt(span{c.confirmed, c.sent})", ""}}},
+	{"a new holder is not told what is in doubt", singleMix + "holders", []edit{{"core/shard/consumers/consumers.go", "s.doubt(c, span{c.confirmed, c.sent})", ""}}},
 	{"a report that its shard refused is acknowledged", randomRun, []edit{{"server/intake/intake.go", "reason, o.Some = o.Some[0].Reason, o.Some[1:]", "o.Some = o.Some[1:]"}}},
 	{"a packed reading loses a bit of its address", randomRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
 	{"history ages by the time of day", singleMix + "clocks", []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},

@@ -89,6 +89,8 @@ type Consumer struct {
 	InDoubt uint64 `json:"in_doubt_readings"`
 	// Kept is the readings that cannot be deleted, which are all from the first of those on.
 	Kept uint64 `json:"kept_readings"`
+	// AwaitsSettling says that some shard sends it nothing more, since too many spans are in doubt.
+	AwaitsSettling bool `json:"awaits_settling,omitempty"`
 	// Missed says which readings a restore or an accepted loss may have taken before it had read them.
 	Missed []string `json:"missed,omitempty"`
 	// Forwarders are those that run under its name.
@@ -136,7 +138,7 @@ func consumersOf(groups []Group) []Consumer {
 		for _, c := range g.Furthest.GetConsumers() {
 			sum := byName[c.Name]
 			owed, kept := c.Owed(g.Furthest.Totals)
-			byName[c.Name] = Consumer{Name: c.Name, Lag: sum.Lag + owed, InDoubt: sum.InDoubt + c.InDoubt, Kept: sum.Kept + kept}
+			byName[c.Name] = Consumer{Name: c.Name, Lag: sum.Lag + owed, InDoubt: sum.InDoubt + c.InDoubt, Kept: sum.Kept + kept, AwaitsSettling: sum.AwaitsSettling || c.AwaitsSettling}
 		}
 	}
 	all := slices.AppendSeq([]Consumer{}, maps.Values(byName))

@@ -97,6 +97,9 @@ func (r Report) String() string {
 			fmt.Fprintf(w, ", of which %s in doubt. Until those are settled, no later reading is deleted", count(c.InDoubt))
 		}
 		fmt.Fprintln(w)
+		if c.AwaitsSettling {
+			fmt.Fprintln(w, "\tIt has too many spans in doubt, and a shard sends it nothing more until you replay or settle some")
+		}
 		for _, f := range c.Forwarders {
 			fmt.Fprintf(w, "\t%s\n", f)
 		}

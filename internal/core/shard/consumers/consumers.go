@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 )
 
@@ -22,7 +23,9 @@ const (
 	crowdedAt        = 1024
 	maxConsumers     = 4096
 
-	maxInDoubt = 1024 // spans, for each consumer
+	maxInDoubt = 1024 // spans, for each consumer, after which they are joined below the sixth level
+	// From the sixth level on, a subscription with so many is sent nothing more. Only what it was sent before can then add to them.
+	waitsAtSpans = 4096
 )
 
 type span struct{ from, to uint64 }
@@ -58,6 +61,7 @@ type Registry struct {
 	restoredAt uint64 // the feed's end at the last restore
 	hold       Hold
 
+	Level    levels.Level
 	Removed  Removed
 	Withheld Withheld
 }
@@ -198,7 +202,7 @@ func (s *Registry) Confirm(p *control.Position) *control.Result {
 			return control.Failure(codes.InvalidArgument, fmt.Sprintf("offset %d is past the feed's end, %d", p.Offset, s.end()))
 		}
 		if began := min(p.GetBegan(), p.GetOffset()); c.confirmed < began {
-			c.doubt(span{c.confirmed, began})
+			s.doubt(c, span{c.confirmed, began})
 		}
 		c.confirmed = max(c.confirmed, p.GetOffset())
 		c.sent = max(c.sent, c.confirmed)
@@ -224,21 +228,24 @@ func (s *Registry) Claim(claim *control.Claim) *control.Result {
 		}
 		c.holder, c.stream, c.began = claim.Holder, claim.Stream, c.sent
 		if c.confirmed < c.sent && (!resumes || !claim.Keeps) {
-			c.doubt(span{c.confirmed, c.sent})
+			s.doubt(c, span{c.confirmed, c.sent})
 			c.confirmed = c.sent
 		}
 		return nil
 	})
 }
 
-// doubt lists a span. At the limit it joins the last one, which puts more in
-// doubt than need be, and never less.
-func (c *consumer) doubt(sp span) {
-	if n := len(c.inDoubt); n >= maxInDoubt || n > 0 && c.inDoubt[n-1].to == sp.from {
+// doubt lists a span. Below the sixth level it joins the last one at the limit, and so lists the confirmed readings between them too.
+func (s *Registry) doubt(c *consumer, sp span) {
+	if n := len(c.inDoubt); n >= maxInDoubt && !s.Level.Has(levels.SeparateDoubts) || n > 0 && c.inDoubt[n-1].to == sp.from {
 		c.inDoubt[n-1].to = sp.to
 		return
 	}
 	c.inDoubt = append(c.inDoubt, sp)
+}
+
+func (s *Registry) awaitsSettling(c *consumer) bool {
+	return s.Level.Has(levels.SeparateDoubts) && len(c.inDoubt) >= waitsAtSpans
 }
 
 // Advance lets a stream send more.
@@ -249,6 +256,8 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 			return errFenced
 		case c.stream != a.Stream, c.began != a.Began:
 			return control.Failure(codes.Unavailable, "the same holder has opened another stream")
+		case s.awaitsSettling(c):
+			return nil
 		}
 		c.sent = max(c.sent, min(a.To, c.confirmed+api.SubscriptionAhead, s.end()))
 		return nil
@@ -258,14 +267,17 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 // Settle takes spans off the list of those in doubt.
 func (s *Registry) Settle(settle *control.Settle) *control.Result {
 	return s.withConsumer(settle.Name, func(c *consumer) *control.Result {
-		plain, sparse := c.inDoubt, c.withheld
+		plain, sparse, most := c.inDoubt, c.withheld, 2*maxInDoubt
+		if s.Level.Has(levels.SeparateDoubts) { // a longer list must be able to shrink
+			most = max(most, len(plain))
+		}
 		for _, done := range settle.Spans {
 			if done.Sparse {
 				sparse = without(sparse, done)
 			} else {
 				plain = without(plain, done)
 			}
-			if max(len(plain), len(sparse)) > 2*maxInDoubt {
+			if len(plain) > most || len(sparse) > 2*maxInDoubt {
 				return control.Failure(codes.ResourceExhausted, "too many separate spans would be in doubt: settle whole ones")
 			}
 		}
@@ -296,7 +308,7 @@ func (s *Registry) Len() int { return len(s.consumers) }
 func (s *Registry) Lags() []*api.ConsumerLag {
 	lags := make([]*api.ConsumerLag, len(s.consumers))
 	for i, c := range s.consumers {
-		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed}
+		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed, AwaitsSettling: s.awaitsSettling(c)}
 		for _, doubt := range c.inDoubt {
 			lags[i].InDoubt += doubt.to - doubt.from
 		}

@@ -107,7 +107,7 @@ func TestConsumersAndDoubtsAreBounded(t *testing.T) {
 	}
 	c := s.consumer("0")
 	for i := range uint64(2 * maxInDoubt) {
-		c.doubt(span{2 * i, 2*i + 1})
+		s.doubt(c, span{2 * i, 2*i + 1})
 	}
 	if last := c.inDoubt[len(c.inDoubt)-1]; len(c.inDoubt) != maxInDoubt || last != (span{2*maxInDoubt - 2, 4*maxInDoubt - 1}) {
 		t.Errorf("%d spans, ending with %v", len(c.inDoubt), last)

@@ -29,7 +29,7 @@ func (s *Registry) Reinstate(claim *control.Claim, fork uint64) {
 	}
 	defer s.Withheld.list(c, c.confirmed)
 	if handled := *claim.Handled; c.confirmed < handled {
-		c.doubt(span{c.confirmed, handled})
+		s.doubt(c, span{c.confirmed, handled})
 		c.confirmed, c.sent = handled, max(c.sent, handled)
 	}
 	c.holder, c.unused = claim.Holder, c.unused && len(c.inDoubt) == 0

@@ -1,0 +1,33 @@
+package consumers
+
+import (
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+)
+
+func TestAFullListOfDoubtsHasNoConfirmedReadingAndItsHolderWaits(t *testing.T) {
+	s := newShard()
+	s.Level, s.readings = levels.Sixth, 1<<20
+	holder := s.Register("c").Holder
+	// stumble has a new stream confirm one reading and fail on the next. It returns how many it was sent.
+	stumble := func(stream uint64) uint64 {
+		began := s.Claim(&control.Claim{Name: "c", Holder: holder, Stream: stream}).Sent
+		sent := s.Advance(&control.Advance{Name: "c", Holder: holder, Stream: stream, Began: began, To: began + 2}).Sent
+		s.Confirm(&control.Position{Name: "c", Offset: min(sent, began+1)})
+		return sent - began
+	}
+	for stream := range uint64(waitsAtSpans + 9) {
+		if sent := stumble(stream + 1); (sent == 0) != (stream >= waitsAtSpans) {
+			t.Fatalf("stream %d was sent %d readings", stream, sent)
+		}
+	}
+	if lag := s.Lags()[0]; lag.InDoubt != waitsAtSpans || !lag.AwaitsSettling {
+		t.Fatalf("it stands at %v", lag)
+	}
+	if r := s.Settle(&control.Settle{Name: "c", Spans: []*api.Span{{From: 1, To: 2}}}); r.Code != 0 || s.Lags()[0].AwaitsSettling || stumble(1) != 2 {
+		t.Errorf("a settlement did not let it go on: code %d", r.Code)
+	}
+}
