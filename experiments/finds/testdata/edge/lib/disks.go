@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 func init() {
 	scenarios["failed-disk-floods-the-log"] = floodedLog
 	scenarios["deleted-spool-folder-stays-gone"] = deletedFolder
+	scenarios["remembered-reports-crowd-out-the-spool"] = crowdedSpool
 }
 
 // The spool's disk is read-only, and the uplink is down for 30 s. In the control the disk is sound.
@@ -73,4 +75,39 @@ func deletedFolder(r *rig) (bool, string) {
 		lost += 1 - min(len(ns.copiesOf(h)), 1)
 	}
 	return lost > 0, fmt.Sprintf("before the outage /readyz gave %d, and the log had %d warnings; the server never got %d of %d frames", code, warnings, lost, len(all))
+}
+
+// The disk has 4 MiB free, which is less than --spool-mb, and twice what an outage needs. The control leaves that flag out.
+func crowdedSpool(r *rig) (bool, string) {
+	r.cluster(3, 3)
+	meters := r.addMeters(5000, frame.Full, 40)
+	a := r.agent(1, "none", "--remember-mb=16")
+	if !control {
+		a.args = append(a.args, "--spool-mb=8")
+	}
+	spool := r.path(a.name + "-spool")
+	check(os.Mkdir(spool, 0o700))
+	system("mount", "-t", "tmpfs", "-o", "size=4m", "spool", spool)
+	a.start().connected()
+	var all []*heard
+	stop := paced(700, func(i int) {
+		all = append(all, meters[i%len(meters)].clean())
+		a.gateways[0].push(all[i])
+	})
+	time.Sleep(70 * time.Second)
+	r.firewall(r.cut(a.group, 1, 2, 3)...)
+	time.Sleep(40 * time.Second)
+	stop()
+	time.Sleep(11 * time.Second)
+	var remembered int64
+	for _, path := range must(filepath.Glob(spool + "/acknowledged/*")) {
+		remembered += must(os.Stat(path)).Size()
+	}
+	spooled := metric(a.probe, "reweave_agent_spool_bytes")
+	r.firewall()
+	need(until(90*time.Second, func() bool { return metric(a.probe, "reweave_agent_spool_bytes") < 200e3 }), "the backlog does not clear")
+	time.Sleep(5 * time.Second)
+	all = slices.DeleteFunc(all, func(h *heard) bool { return !h.acked.Load() })
+	lost := len(all) - r.delivered(keysOf(all))
+	return lost > 0, fmt.Sprintf("%d readings were lost, while the disk held %.1f MB of unacknowledged reports and %.1f MB of acknowledged ones", lost, spooled/1e6, float64(remembered)/1e6)
 }
