@@ -124,7 +124,7 @@ func TestStalledDiskLosesNoReportThatTheClusterTakes(t *testing.T) {
 
 func TestFailedDiskDoesNotStopLiveReports(t *testing.T) {
 	b := newBench(t, 1<<20)
-	if err := os.RemoveAll(b.dir); err != nil {
+	if err := errors.Join(os.RemoveAll(b.dir), os.WriteFile(b.dir, nil, 0o600)); err != nil { // or else it would make the directory again
 		t.Fatal(err)
 	}
 	b.pass(t, time.Minute, time.Second)
@@ -408,5 +408,19 @@ func TestASharedAgentReadsLittleBacklogInAnOutageAndNoneWhileItIsBehind(t *testi
 	}
 	if b.pass(t, time.Minute, time.Hour); len(b.acked) != len(b.heard) {
 		t.Errorf("%d of %d are acknowledged in the end", len(b.acked), len(b.heard))
+	}
+}
+
+func TestASpoolsDirectoryIsMadeAgain(t *testing.T) {
+	b := newBench(t, 1<<20)
+	b.pass(t, time.Minute, time.Hour)
+	if err := os.RemoveAll(b.dir); err != nil {
+		t.Fatal(err)
+	}
+	b.pass(t, time.Minute, time.Hour)
+	b.pass(t, time.Minute, 0)
+	b.pass(t, time.Minute, time.Hour)
+	if _, err := spool.Open(b.dir, 1<<20, b.now); len(b.acked) != len(b.heard) || !errors.Is(err, spool.ErrNotOurs) {
+		t.Errorf("%d heard, %d acknowledged, and a second agent gets %v", len(b.heard), len(b.acked), err)
 	}
 }

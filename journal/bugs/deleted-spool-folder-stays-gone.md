@@ -9,6 +9,6 @@ If the directory itself is deleted, reports for the cluster are lost too, until 
 
 **Cause.** Only `spool.Open` makes the folder. `Spool.write` then fails for each new segment.
 
-**Right behaviour.** A spool whose folder has gone is opened again.
+**Fix.** Before it begins a segment, a spool looks for its lock file. If that has gone, it makes the folder, locks it again, and saves its clock anew.
 
-**Script.** `experiments/finds/testdata/edge/deleted-spool-folder-stays-gone`.
+**Test.** `TestASpoolsDirectoryIsMadeAgain`, and the script of this name.

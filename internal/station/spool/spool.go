@@ -80,21 +80,44 @@ type Spool struct {
 
 // Open takes over dir, which is to hold at most limit bytes.
 func Open(dir string, limit int64, now time.Time) (*Spool, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	lock, err := takeDir(dir)
+	if err != nil {
 		return nil, err
 	}
-	s := &Spool{dir: dir, limit: limit, opened: now, recordBytes: UsualReportBytes, lock: flock.New(filepath.Join(dir, "lock"))}
-	if locked, err := s.lock.TryLock(); err != nil {
-		return nil, err
-	} else if !locked {
-		return nil, fmt.Errorf("%w: another agent is using the spool in %s", ErrNotOurs, dir)
-	}
+	s := &Spool{dir: dir, limit: limit, opened: now, recordBytes: UsualReportBytes, lock: lock}
 	if err := s.inherit(); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.firstOfBoot = s.nextSegment
 	s.SetLimit(limit)
 	return s, nil
+}
+
+// takeDir makes a spool's directory if need be, and locks it.
+func takeDir(dir string) (*flock.Flock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dir, "lock"))
+	locked, err := lock.TryLock()
+	if err == nil && !locked {
+		err = fmt.Errorf("%w: another agent is using the spool in %s", ErrNotOurs, dir)
+	}
+	return lock, err
+}
+
+// retakeDir is for a directory that someone has emptied or deleted, with its lock and its clock's file.
+func (s *Spool) retakeDir() error {
+	if _, err := os.Stat(s.lock.Path()); !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	lock, err := takeDir(s.dir)
+	if err != nil {
+		return err
+	}
+	lock, s.lock, s.clock.unsaved = s.lock, lock, true
+	_ = lock.Close() // its file has gone
+	return nil
 }
 
 func (s *Spool) inherit() error {
@@ -200,6 +223,9 @@ func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
 		return nil, ErrFull
 	}
 	if s.active == nil {
+		if err := s.retakeDir(); err != nil {
+			return nil, err
+		}
 		s.nextSegment++
 		s.tag(g)
 		file, err := os.OpenFile(g.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
