@@ -96,6 +96,8 @@ type outbox struct {
 	loaded    []spool.Entry       // backlog yet to be offered
 	unwritten []*pending
 	finished  []*pending // to be settled if answered, or else parked
+	// unanswered is set from when a report waits too long until any is answered. A spool that has failed is empty too, and that clears no backlog.
+	unanswered bool
 
 	tidying, stepping beat
 	loadedAt          time.Time // when the spool was last asked for backlog
@@ -292,7 +294,7 @@ func (o *outbox) answered(ids []uint64, answer Answer) {
 			o.countRejected()
 		}
 		delete(from, id)
-		p.answered, o.sinceLoad.settled = true, true
+		p.answered, o.sinceLoad.settled, o.unanswered = true, true, false
 		o.finish(p)
 	}
 }
@@ -407,7 +409,7 @@ func (o *outbox) tidy(now time.Time) []string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.loaded = append(o.loaded, entries...)
-	if o.counts.stalled.Load() && len(o.backlog)+len(o.loaded)+len(o.finished) == 0 && !o.spool.HasBacklog() {
+	if o.counts.stalled.Load() && !o.unanswered && len(o.backlog)+len(o.loaded)+len(o.finished) == 0 && !o.spool.HasBacklog() {
 		o.counts.stalled.Store(false)
 		o.log.Info("the backlog is cleared")
 	}
@@ -500,6 +502,7 @@ func (o *outbox) expire(now time.Time) {
 			o.log.Warn("the cluster has not acknowledged in 10 s; spooling")
 		}
 		o.counts.stalled.Store(true)
+		o.unanswered = true
 		o.uplink.Withdraw(id)
 		delete(o.live, id)
 		o.finish(p)

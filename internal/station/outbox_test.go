@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -423,4 +424,14 @@ func TestASpoolsDirectoryIsMadeAgain(t *testing.T) {
 	if _, err := spool.Open(b.dir, 1<<20, b.now); len(b.acked) != len(b.heard) || !errors.Is(err, spool.ErrNotOurs) {
 		t.Errorf("%d heard, %d acknowledged, and a second agent gets %v", len(b.heard), len(b.acked), err)
 	}
+}
+
+func TestReportsThatAreLostClearNoBacklog(t *testing.T) {
+	b := newBench(t, 1)
+	b.pass(t, time.Minute, 0)
+	if log := b.log.String(); strings.Contains(log, "cleared") || strings.Count(log, "spooling") != 1 || !b.counts.stalled.Load() {
+		t.Errorf("the log has %d bytes:\n%.1000s", len(log), log)
+	}
+	b.pass(t, time.Minute, time.Hour)
+	requireLogged(t, b.log.String(), "the backlog is cleared")
 }

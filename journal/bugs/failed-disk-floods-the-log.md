@@ -8,6 +8,6 @@
 
 **Cause.** `outbox.expire` sets `stalled`, and `tidy` clears it at the next tick, since no report has reached the spool. Neither line has a limit.
 
-**Right behaviour.** An outbox stays stalled until some report has been acknowledged.
+**Fix.** An outbox stays stalled until some report has been answered.
 
-**Script.** `experiments/finds/testdata/edge/failed-disk-floods-the-log`.
+**Test.** `TestReportsThatAreLostClearNoBacklog`, and the script of this name.
