@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """draw.py KIND SEED [EARLIER] prints the checker's flags, one a line, for a seeded script.
 
-KIND is loss (accepted losses among three or five), files (damage to single files), mixed (two releases side by side), amid (one amid a split or a change of members), grow (from three replicas to five and back, with bad disks),
+KIND is loss (accepted losses among three or five), cuts (of links at two nodes of five), files (damage to single files), mixed (two releases side by side), amid (one amid a split or a change of members), grow (from three replicas to five and back, with bad disks),
 or upgrade (the same on a cluster of the release EARLIER, which is upgraded, and made final only in some runs)."""
 import random, sys
 
@@ -81,6 +81,20 @@ elif kind == "files":
             do(r.choice(["stop #; @; start #", "stop #; @; start #", "kill #; @; start #", "blackout #; @; start #"]).replace("#", str(n)).replace("@", spoil))
         do("ready")
         do(*[f"stop {n}; start {n}; ready" for n in r.sample(nodes[size // 2:], 2)])
+elif kind == "cuts":
+    nodes = list(range(1, r.choice([5, 5, 6]) + 1))
+    flags += ["-nodes", len(nodes), "-replicas", 5, "-for", "70s"]
+    for _ in range(4):
+        do("lap")
+        undo = []
+        for a in r.sample(nodes, 2):
+            if r.random() < .3:
+                f = fault(a, set())
+                do(f[0]); undo.append(f[1])
+            else:
+                do(*[f"cut {a} {b}; cut {b} {a}" for b in r.sample([n for n in nodes if n != a], r.choice([1, 2, 3]))])
+            do(soon(3000))
+        do("16s", "heal", *undo, "ready")
 elif kind == "mixed":
     size = r.choice([3, 5])
     nodes, saved = list(range(1, size + 1)), set()

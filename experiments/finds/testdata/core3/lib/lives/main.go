@@ -11,7 +11,8 @@
 //	g  it skips 20 counters      G  it sends 150 frames         j  it joins                          p  it joins, and that is stored as pending
 //	L  a list has its session    Z  the same, with counter 0    N  the same, with no counter         S  sync stores its session
 //	H  a list has too high a counter   W  a wrong port          K  a wrong AppSKey                   O  leaves the AppSKey out
-//	X  a list has its previous session   D  sync finds it disabled   A  the same, and its AppSKey then changes   R  it is removed
+//	X  a list has its previous session   D  sync finds it disabled   A  the same, and its AppSKey then changes   R  it is removed   E  erased
+//	U  as u, from a station that has rebooted with no clock, and guesses that it has just heard them
 //	.  nothing, also at the end: without that, the right list comes last
 package main
 
@@ -57,13 +58,15 @@ func (s *session) sound() bool {
 
 type sent struct {
 	*session
-	fcnt, step          uint32
-	air, payload, first []byte
-	heard               time.Time
-	held, owed, barred  bool
-	mayBeGarbage        bool
-	readings            int
-	verdict             string
+	fcnt, step             uint32
+	air, payload, first    []byte
+	heard                  time.Time
+	held, owed, barred     bool
+	mayBeGarbage, given    bool // given up with a loss
+	guessed                bool
+	erased, atKnownAddress bool
+	readings               int
+	verdict                string
 }
 
 type meter struct {
@@ -122,11 +125,11 @@ func (m *meter) entry(s *session) *api.Meter {
 
 // round is what all meters do at one step.
 type round struct {
-	puts            []*api.Meter
-	disable, remove []uint64
-	atServer        map[uint64][]*api.Meter
-	after           []func()
-	offers          []*sent
+	puts                   []*api.Meter
+	disable, remove, erase []uint64
+	atServer               map[uint64][]*api.Meter
+	after                  []func()
+	offers                 []*sent
 }
 
 func (m *meter) send(r *round, held bool) {
@@ -168,11 +171,11 @@ func (m *meter) step(r *round, letter byte) bool {
 		for range 150 {
 			m.send(r, false)
 		}
-	case 'u', 'r':
+	case 'u', 'U', 'r':
 		before := len(r.offers)
 		for _, f := range m.frames {
-			if f.held == (letter == 'u') {
-				f.held, r.offers = false, append(r.offers, f)
+			if f.held == (letter != 'r') {
+				f.held, f.guessed, r.offers = false, f.guessed || letter == 'U', append(r.offers, f)
 			}
 		}
 		return len(r.offers) > before
@@ -237,11 +240,18 @@ func (m *meter) step(r *round, letter byte) bool {
 			random(s.AppSKey[:])
 			s.keyChanged, s.everChanged = true, true
 		}
-	case 'R':
+	case 'R', 'E':
 		if m.state == 0 {
 			return false
 		}
-		r.remove, m.state = append(r.remove, m.eui), 'R'
+		if m.state = 'R'; letter == 'R' {
+			r.remove = append(r.remove, m.eui)
+		} else {
+			r.erase = append(r.erase, m.eui)
+			for _, f := range m.frames {
+				f.erased, f.atKnownAddress = true, f.atKnownAddress || f.told
+			}
+		}
 		for _, s := range m.sessions {
 			s.removed, s.told = s.told || s.removed, false
 		}
@@ -279,7 +289,12 @@ func main() {
 	patience, show := flag.Duration("patience", 40*time.Second, "for the readings at the end"), flag.Int("show", 25, "lives to print")
 	gap := flag.Duration("gap", 500*time.Millisecond, "between calls and frames")
 	pace := flag.Duration("pace", 0, "between frames")
+	cutAt := flag.Int("loss", 0, "from this step on, some shards' changes will be lost. The hook then gets only the words cut, lose and open")
 	flag.Parse()
+	tell := func(word string) {
+		cmd := exec.Command("bash", "-c", *hook, "hook", word)
+		must(0, cmd.Run())
+	}
 	rng = rand.New(rand.NewPCG(*seed, 0))
 	admin := must(client.New(must(client.LoadCredential(flag.Arg(0))), client.Options{}))
 	station := must(client.NewStation(must(client.LoadCredential(flag.Arg(1))), client.StationOptions{}))
@@ -308,7 +323,7 @@ func main() {
 		for _, m := range meters {
 			step(m, r)
 		}
-		if number++; *hook != "" {
+		if number++; *hook != "" && *cutAt == 0 {
 			cmd := exec.Command("bash", "-c", *hook, "hook", fmt.Sprint(number))
 			cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
 			must(0, cmd.Start())
@@ -323,6 +338,9 @@ func main() {
 		if len(r.remove) > 0 {
 			insist(func() error { _, err := admin.RemoveMeters(ctx, r.remove...); return err })
 		}
+		if len(r.erase) > 0 {
+			insist(func() error { _, err := admin.EraseMeters(ctx, r.erase...); return err })
+		}
 		time.Sleep(*gap)
 		for _, f := range r.offers {
 			heard := f.heard
@@ -336,6 +354,10 @@ func main() {
 					report.Crc = api.RadioCRC_RADIO_CRC_GOOD
 				} else {
 					report.Marks = uint32(frame.Lengths{40}.Guess(air).Marks(air))
+				}
+				if f.guessed {
+					must(0, station.OfferUncertain(report, time.Now()))
+					return
 				}
 				for station.Offer(report, heard) != nil {
 					time.Sleep(10 * time.Millisecond)
@@ -354,11 +376,42 @@ func main() {
 		time.Sleep(*gap)
 	}
 	for i := range steps {
+		if i > 0 && i == *cutAt {
+			tell("cut")
+			for _, m := range meters {
+				m.life += "|"
+			}
+		}
 		play(func(m *meter, r *round) {
 			if i < len(m.plan) && m.step(r, m.plan[i]) {
 				m.life += m.plan[i : i+1]
 			}
 		})
+	}
+	if *cutAt > 0 { // the manual's steps: repeat the recent removals, and give the whole list
+		tell("lose")
+		for _, f := range byID {
+			f.given = true
+		}
+		states := map[*meter]byte{}
+		play(func(m *meter, r *round) {
+			_, recent, _ := strings.Cut(m.life, "|")
+			if states[m] = m.state; strings.Contains(recent, "R") {
+				m.step(r, 'R')
+			}
+			m.life += "|"
+		})
+		play(func(m *meter, r *round) {
+			letter := states[m]
+			if letter == 'L' && m.eui%2 == 0 && !m.current().everChanged && !strings.Contains(m.life, "K") {
+				letter = 'S'
+			}
+			if letter != 0 && letter != 'R' && m.step(r, letter) {
+				m.life += string(letter)
+			}
+		})
+		tell("open")
+		play(func(m *meter, r *round) { m.step(r, 'f'); m.life += "f" })
 	}
 	ends := func(m *meter) bool { return strings.HasSuffix(m.plan, ".") }
 	for _, letter := range []byte("Luff") {
@@ -370,7 +423,7 @@ func main() {
 	}
 	for _, m := range meters {
 		for _, f := range m.frames {
-			f.owed = f.owed || f.sound() && !f.barred && !f.mayBeGarbage
+			f.owed = (f.owed || f.sound() && !f.barred && !f.mayBeGarbage) && !f.given && !f.erased
 		}
 	}
 
@@ -389,8 +442,12 @@ func main() {
 					continue
 				}
 				f := m.frames[at]
-				if f.readings++; f.readings > 1 {
+				if f.readings++; f.given {
+					continue
+				} else if f.readings > 1 {
 					m.problems = append(m.problems, fmt.Sprint("twice@", f.step))
+				} else if f.erased {
+					m.problems = append(m.problems, fmt.Sprint("unerased@", f.step))
 				} else if f.barred {
 					m.problems = append(m.problems, fmt.Sprint("barred@", f.step))
 				} else if !bytes.Equal(x.Payload, f.payload) && !f.mayBeGarbage {
@@ -415,6 +472,9 @@ func main() {
 	lived, failed := map[string]int{}, map[string]int{}
 	for _, m := range meters {
 		for _, f := range m.frames {
+			if f.atKnownAddress && f.verdict != "" {
+				m.problems = append(m.problems, fmt.Sprintf("unerased-report@%d(%s)", f.step, f.verdict))
+			}
 			if f.owed && f.readings == 0 {
 				m.problems = append(m.problems, fmt.Sprintf("lost@%d(%s)", f.step, f.verdict))
 			}
@@ -429,6 +489,10 @@ func main() {
 	slices.SortStableFunc(broken, func(a, b *meter) int { return len(a.life) - len(b.life) })
 	for _, m := range broken[:min(len(broken), *show)] {
 		fmt.Printf("%-16s %d of %d  %x from %d: %s\n", m.life, failed[m.life], lived[m.life], m.eui, m.frames[0].fcnt, strings.Join(slices.Compact(m.problems), " "))
+	}
+	if *cutAt > 0 {
+		taken := slices.DeleteFunc(slices.Clone(byID), func(f *sent) bool { return !f.given || f.verdict != "" })
+		fmt.Println("the loss took", len(taken), "reports")
 	}
 	fmt.Printf("%d of %d lives broke a promise, with %d frames in all\n", len(broken), len(lived), len(byID))
 	if len(broken) > 0 {
