@@ -2218,8 +2218,10 @@ type ListMetersRequest struct {
 	MostCrowded bool `protobuf:"varint,71,opt,name=most_crowded,json=mostCrowded,proto3" json:"most_crowded,omitempty"`
 	// Leave out the sessions that have been replaced. Release 0.5 ignores this.
 	UnlessSuperseded bool `protobuf:"varint,210,opt,name=unless_superseded,json=unlessSuperseded,proto3" json:"unless_superseded,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format level 6 on: leave out those that have been put while the cluster was shut after its restore or accepted loss of this number, from 1.
+	UnlessPutSince uint32 `protobuf:"varint,250,opt,name=unless_put_since,json=unlessPutSince,proto3" json:"unless_put_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListMetersRequest) Reset() {
@@ -2306,6 +2308,13 @@ func (x *ListMetersRequest) GetUnlessSuperseded() bool {
 		return x.UnlessSuperseded
 	}
 	return false
+}
+
+func (x *ListMetersRequest) GetUnlessPutSince() uint32 {
+	if x != nil {
+		return x.UnlessPutSince
+	}
+	return 0
 }
 
 type MeterPage struct {
@@ -5205,7 +5214,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ras_of_unix_ms\x18\b \x01(\x03R\n" +
 	"asOfUnixMs\x12\x16\n" +
 	"\x06erased\x18\t \x01(\bR\x06erased\x123\n" +
-	"\tforgotten\x18P \x03(\v2\x15.reweave.v1.ForgottenR\tforgotten\"\xb0\x02\n" +
+	"\tforgotten\x18P \x03(\v2\x15.reweave.v1.ForgottenR\tforgotten\"\xdb\x02\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
@@ -5216,7 +5225,8 @@ const file_admin_proto_rawDesc = "" +
 	"count_only\x18\x05 \x01(\bR\tcountOnly\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\x12!\n" +
 	"\fmost_crowded\x18G \x01(\bR\vmostCrowded\x12,\n" +
-	"\x11unless_superseded\x18\xd2\x01 \x01(\bR\x10unlessSuperseded\"\xb2\x01\n" +
+	"\x11unless_superseded\x18\xd2\x01 \x01(\bR\x10unlessSuperseded\x12)\n" +
+	"\x10unless_put_since\x18\xfa\x01 \x01(\rR\x0eunlessPutSince\"\xb2\x01\n" +
 	"\tMeterPage\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x14\n" +

@@ -2048,6 +2048,13 @@ func (m *ListMetersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlessPutSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlessPutSince))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.UnlessSuperseded {
 		i--
 		if m.UnlessSuperseded {
@@ -5519,6 +5526,9 @@ func (m *ListMetersRequest) SizeVT() (n int) {
 	}
 	if m.UnlessSuperseded {
 		n += 3
+	}
+	if m.UnlessPutSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnlessPutSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11382,6 +11392,25 @@ func (m *ListMetersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnlessSuperseded = bool(v != 0)
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessPutSince", wireType)
+			}
+			m.UnlessPutSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlessPutSince |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -86,19 +88,38 @@ func checkStations(found health.Report) error {
 	return nil
 }
 
-// checkImports fails unless the lists that a recovering cluster has been given are large enough to have all of its meters.
+const importAll = "import your whole list of meters, or restart sync and let it finish a round"
+
+// checkImports fails until each of a recovering cluster's sessions has been put again. Below the sixth level, it knows only whether the lists were large enough.
 func checkImports(ctx context.Context, admin *client.Client, top *api.Topology, recovery *api.Recovery) error {
 	var imported uint64
 	for _, one := range recovery.Imports {
 		fmt.Printf("It has been given %s by %s.\n", english.Plural(int(one.Count), "session", ""), report.Printable(one.Name))
 		imported += one.Count
 	}
+	if topology.Reimporting(top) != 0 {
+		return checkReimports(ctx, admin, top, recovery)
+	}
 	current, err := report.CountCurrent(ctx, admin, top)
 	if err == nil && imported < current {
-		return fmt.Errorf("it has %s, and has been given %d since %s. The others' keys may have changed, so import your whole list of meters, or restart sync and let it finish a round",
-			english.Plural(int(current), "current session", ""), imported, topology.Cause(recovery))
+		return fmt.Errorf("it has %s, and has been given %d since %s. The others' keys may have changed, so %s",
+			english.Plural(int(current), "current session", ""), imported, topology.Cause(recovery), importAll)
 	}
 	return err
+}
+
+func checkReimports(ctx context.Context, admin *client.Client, top *api.Topology, recovery *api.Recovery) error {
+	const mostNamed = 5
+	stale, euis, err := report.NotPutSince(ctx, admin, top, topology.Reimporting(top), mostNamed)
+	if err != nil || stale == 0 {
+		return err
+	}
+	var names []string
+	for _, eui := range slices.Compact(slices.Sorted(slices.Values(euis))) {
+		names = append(names, frame.EUI64(eui).String())
+	}
+	return fmt.Errorf("it has %s that it has not been given since %s, such as those of %s. Their keys may have changed, so %s",
+		english.Plural(int(stale), "current session", ""), topology.Cause(recovery), strings.Join(names, ", "), importAll)
 }
 
 // completeNames registers consumers again in the shards that have lost them.

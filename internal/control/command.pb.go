@@ -126,7 +126,7 @@ func (x Put_As) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Put_As.Descriptor instead.
 func (Put_As) EnumDescriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9, 0}
+	return file_command_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Command goes through a group's log. Applying one twice is harmless.
@@ -149,6 +149,7 @@ type Command struct {
 	//	*Command_Configure
 	//	*Command_Wake
 	//	*Command_End
+	//	*Command_NoteReimports
 	//	*Command_Describe
 	//	*Command_Bury
 	//	*Command_Recall
@@ -365,6 +366,15 @@ func (x *Command) GetEnd() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_End); ok {
 			return x.End
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNoteReimports() *Reimports {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteReimports); ok {
+			return x.NoteReimports
 		}
 	}
 	return nil
@@ -776,6 +786,11 @@ type Command_End struct {
 	End *SessionRefs `protobuf:"bytes,6,opt,name=end,proto3,oneof"`
 }
 
+type Command_NoteReimports struct {
+	// From the sixth level on.
+	NoteReimports *Reimports `protobuf:"bytes,250,opt,name=note_reimports,json=noteReimports,proto3,oneof"`
+}
+
 type Command_Describe struct {
 	Describe *SessionRefs `protobuf:"bytes,7,opt,name=describe,proto3,oneof"`
 }
@@ -957,6 +972,8 @@ func (*Command_Wake) isCommand_Op() {}
 
 func (*Command_End) isCommand_Op() {}
 
+func (*Command_NoteReimports) isCommand_Op() {}
+
 func (*Command_Describe) isCommand_Op() {}
 
 func (*Command_Bury) isCommand_Op() {}
@@ -1021,6 +1038,60 @@ func (*Command_AddLengths) isCommand_Op() {}
 
 func (*Command_Sealed) isCommand_Op() {}
 
+// Reimports are sessions that have been put while their cluster waited for its operator.
+type Reimports struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of that restore or accepted loss, from 1.
+	Recovery      uint32        `protobuf:"varint,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Refs          []*SessionRef `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reimports) Reset() {
+	*x = Reimports{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reimports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reimports) ProtoMessage() {}
+
+func (x *Reimports) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reimports.ProtoReflect.Descriptor instead.
+func (*Reimports) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reimports) GetRecovery() uint32 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
+}
+
+func (x *Reimports) GetRefs() []*SessionRef {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
 type Sealed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
@@ -1031,7 +1102,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1114,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1127,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Sealed) GetParent() uint32 {
@@ -1090,7 +1161,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1173,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1186,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Split) GetRange() *api.HashRange {
@@ -1162,7 +1233,7 @@ type Lengths struct {
 
 func (x *Lengths) Reset() {
 	*x = Lengths{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1245,7 @@ func (x *Lengths) String() string {
 func (*Lengths) ProtoMessage() {}
 
 func (x *Lengths) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1258,7 @@ func (x *Lengths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lengths.ProtoReflect.Descriptor instead.
 func (*Lengths) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lengths) GetReadingBytes() []uint32 {
@@ -1208,7 +1279,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1291,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1304,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ticket) GetClocks() map[uint32]uint64 {
@@ -1271,7 +1342,7 @@ type SessionRef struct {
 
 func (x *SessionRef) Reset() {
 	*x = SessionRef{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1354,7 @@ func (x *SessionRef) String() string {
 func (*SessionRef) ProtoMessage() {}
 
 func (x *SessionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1367,7 @@ func (x *SessionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRef.ProtoReflect.Descriptor instead.
 func (*SessionRef) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionRef) GetDevEui() uint64 {
@@ -1382,7 +1453,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1465,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1478,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -1442,7 +1513,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1525,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1538,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Census) GetHome() *api.HashRange {
@@ -1496,7 +1567,7 @@ type Regain struct {
 
 func (x *Regain) Reset() {
 	*x = Regain{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1579,7 @@ func (x *Regain) String() string {
 func (*Regain) ProtoMessage() {}
 
 func (x *Regain) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1592,7 @@ func (x *Regain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Regain.ProtoReflect.Descriptor instead.
 func (*Regain) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Regain) GetRefs() []*SessionRef {
@@ -1570,7 +1641,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1653,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1666,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -1699,7 +1770,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1782,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1795,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Configure) GetChanges() []*SettingsChange {
@@ -1752,7 +1823,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1835,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1848,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingsChange) GetRef() *SessionRef {
@@ -1843,7 +1914,7 @@ type ExternalID struct {
 
 func (x *ExternalID) Reset() {
 	*x = ExternalID{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1926,7 @@ func (x *ExternalID) String() string {
 func (*ExternalID) ProtoMessage() {}
 
 func (x *ExternalID) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1939,7 @@ func (x *ExternalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalID.ProtoReflect.Descriptor instead.
 func (*ExternalID) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExternalID) GetDevEui() uint64 {
@@ -1912,7 +1983,7 @@ type ReadIDs struct {
 
 func (x *ReadIDs) Reset() {
 	*x = ReadIDs{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1995,7 @@ func (x *ReadIDs) String() string {
 func (*ReadIDs) ProtoMessage() {}
 
 func (x *ReadIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2008,7 @@ func (x *ReadIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIDs.ProtoReflect.Descriptor instead.
 func (*ReadIDs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadIDs) GetDevEuis() []uint64 {
@@ -1972,7 +2043,7 @@ type WriteIDs struct {
 
 func (x *WriteIDs) Reset() {
 	*x = WriteIDs{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2055,7 @@ func (x *WriteIDs) String() string {
 func (*WriteIDs) ProtoMessage() {}
 
 func (x *WriteIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2068,7 @@ func (x *WriteIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteIDs.ProtoReflect.Descriptor instead.
 func (*WriteIDs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteIDs) GetIds() []*ExternalID {
@@ -2034,7 +2105,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2117,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2130,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -2109,7 +2180,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2192,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2205,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -2190,7 +2261,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2273,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2286,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -2251,7 +2322,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2334,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2347,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -2335,7 +2406,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2418,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2431,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -2396,7 +2467,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2479,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2492,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetBatches() uint64 {
@@ -2461,7 +2532,7 @@ type ColdKeys struct {
 
 func (x *ColdKeys) Reset() {
 	*x = ColdKeys{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2544,7 @@ func (x *ColdKeys) String() string {
 func (*ColdKeys) ProtoMessage() {}
 
 func (x *ColdKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2557,7 @@ func (x *ColdKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
 func (*ColdKeys) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ColdKeys) GetMeter() *api.Meter {
@@ -2577,7 +2648,7 @@ type FormerKey struct {
 
 func (x *FormerKey) Reset() {
 	*x = FormerKey{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2660,7 @@ func (x *FormerKey) String() string {
 func (*FormerKey) ProtoMessage() {}
 
 func (x *FormerKey) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2673,7 @@ func (x *FormerKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerKey.ProtoReflect.Descriptor instead.
 func (*FormerKey) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FormerKey) GetAppSKey() []byte {
@@ -2638,7 +2709,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2721,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2734,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2719,7 +2790,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2802,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2815,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2773,7 +2844,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2856,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2869,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Position) GetName() string {
@@ -2838,7 +2909,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2921,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2934,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Claim) GetName() string {
@@ -2912,7 +2983,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +2995,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3008,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetName() string {
@@ -2975,7 +3046,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3058,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3071,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Advance) GetName() string {
@@ -3048,7 +3119,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3131,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3144,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settle) GetName() string {
@@ -3152,7 +3223,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3235,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3248,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -3400,7 +3471,7 @@ type LateAnswers struct {
 
 func (x *LateAnswers) Reset() {
 	*x = LateAnswers{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3483,7 @@ func (x *LateAnswers) String() string {
 func (*LateAnswers) ProtoMessage() {}
 
 func (x *LateAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3496,7 @@ func (x *LateAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
 func (*LateAnswers) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LateAnswers) GetAnswers() []*LateAnswer {
@@ -3445,7 +3516,7 @@ type LateAnswer struct {
 
 func (x *LateAnswer) Reset() {
 	*x = LateAnswer{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3528,7 @@ func (x *LateAnswer) String() string {
 func (*LateAnswer) ProtoMessage() {}
 
 func (x *LateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3541,7 @@ func (x *LateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
 func (*LateAnswer) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LateAnswer) GetStation() uint64 {
@@ -3492,7 +3563,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\x9c\x16\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xe5\x16\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -3508,7 +3579,8 @@ const file_command_proto_rawDesc = "" +
 	"\x13supersede_suspended\x18Q \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x12supersedeSuspended\x12=\n" +
 	"\tconfigure\x18R \x01(\v2\x1d.reweave.control.v1.ConfigureH\x00R\tconfigure\x125\n" +
 	"\x04wake\x18S \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x04wake\x123\n" +
-	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
+	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12G\n" +
+	"\x0enote_reimports\x18\xfa\x01 \x01(\v2\x1d.reweave.control.v1.ReimportsH\x00R\rnoteReimports\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
 	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x125\n" +
 	"\x06recall\x18\xa0\x01 \x01(\v2\x1a.reweave.control.v1.RecallH\x00R\x06recall\x126\n" +
@@ -3554,7 +3626,10 @@ const file_command_proto_rawDesc = "" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
 	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x125\n" +
 	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
-	"\x02op\"<\n" +
+	"\x02op\"[\n" +
+	"\tReimports\x12\x1a\n" +
+	"\brecovery\x18\x01 \x01(\rR\brecovery\x122\n" +
+	"\x04refs\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"<\n" +
 	"\x06Sealed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x1a\n" +
 	"\bchildren\x18\x02 \x03(\rR\bchildren\"\x8c\x01\n" +
@@ -3783,142 +3858,145 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(Put_As)(0),                // 1: reweave.control.v1.Put.As
 	(*Command)(nil),            // 2: reweave.control.v1.Command
-	(*Sealed)(nil),             // 3: reweave.control.v1.Sealed
-	(*Split)(nil),              // 4: reweave.control.v1.Split
-	(*Lengths)(nil),            // 5: reweave.control.v1.Lengths
-	(*Ticket)(nil),             // 6: reweave.control.v1.Ticket
-	(*SessionRef)(nil),         // 7: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 8: reweave.control.v1.SessionRefs
-	(*Census)(nil),             // 9: reweave.control.v1.Census
-	(*Regain)(nil),             // 10: reweave.control.v1.Regain
-	(*Put)(nil),                // 11: reweave.control.v1.Put
-	(*Configure)(nil),          // 12: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 13: reweave.control.v1.SettingsChange
-	(*ExternalID)(nil),         // 14: reweave.control.v1.ExternalID
-	(*ReadIDs)(nil),            // 15: reweave.control.v1.ReadIDs
-	(*WriteIDs)(nil),           // 16: reweave.control.v1.WriteIDs
-	(*AppKeyChange)(nil),       // 17: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 18: reweave.control.v1.Erase
-	(*Aged)(nil),               // 19: reweave.control.v1.Aged
-	(*Rows)(nil),               // 20: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 21: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 22: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 23: reweave.control.v1.ColdKeys
-	(*FormerKey)(nil),          // 24: reweave.control.v1.FormerKey
-	(*Former)(nil),             // 25: reweave.control.v1.Former
-	(*Meters)(nil),             // 26: reweave.control.v1.Meters
-	(*Position)(nil),           // 27: reweave.control.v1.Position
-	(*Claim)(nil),              // 28: reweave.control.v1.Claim
-	(*Release)(nil),            // 29: reweave.control.v1.Release
-	(*Advance)(nil),            // 30: reweave.control.v1.Advance
-	(*Settle)(nil),             // 31: reweave.control.v1.Settle
-	(*Result)(nil),             // 32: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 33: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 34: reweave.control.v1.LateAnswer
-	nil,                        // 35: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 36: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 37: reweave.v1.Node
-	(*api.HashRange)(nil),      // 38: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 39: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 40: reweave.v1.MeterTrouble
-	(*api.Meter)(nil),          // 41: reweave.v1.Meter
-	(*api.Silence)(nil),        // 42: reweave.v1.Silence
-	(api.Profile)(0),           // 43: reweave.v1.Profile
-	(*api.Span)(nil),           // 44: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 45: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 46: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 47: reweave.v1.KeyConflict
+	(*Reimports)(nil),          // 3: reweave.control.v1.Reimports
+	(*Sealed)(nil),             // 4: reweave.control.v1.Sealed
+	(*Split)(nil),              // 5: reweave.control.v1.Split
+	(*Lengths)(nil),            // 6: reweave.control.v1.Lengths
+	(*Ticket)(nil),             // 7: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 8: reweave.control.v1.SessionRef
+	(*SessionRefs)(nil),        // 9: reweave.control.v1.SessionRefs
+	(*Census)(nil),             // 10: reweave.control.v1.Census
+	(*Regain)(nil),             // 11: reweave.control.v1.Regain
+	(*Put)(nil),                // 12: reweave.control.v1.Put
+	(*Configure)(nil),          // 13: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 14: reweave.control.v1.SettingsChange
+	(*ExternalID)(nil),         // 15: reweave.control.v1.ExternalID
+	(*ReadIDs)(nil),            // 16: reweave.control.v1.ReadIDs
+	(*WriteIDs)(nil),           // 17: reweave.control.v1.WriteIDs
+	(*AppKeyChange)(nil),       // 18: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 19: reweave.control.v1.Erase
+	(*Aged)(nil),               // 20: reweave.control.v1.Aged
+	(*Rows)(nil),               // 21: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 22: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 23: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 24: reweave.control.v1.ColdKeys
+	(*FormerKey)(nil),          // 25: reweave.control.v1.FormerKey
+	(*Former)(nil),             // 26: reweave.control.v1.Former
+	(*Meters)(nil),             // 27: reweave.control.v1.Meters
+	(*Position)(nil),           // 28: reweave.control.v1.Position
+	(*Claim)(nil),              // 29: reweave.control.v1.Claim
+	(*Release)(nil),            // 30: reweave.control.v1.Release
+	(*Advance)(nil),            // 31: reweave.control.v1.Advance
+	(*Settle)(nil),             // 32: reweave.control.v1.Settle
+	(*Result)(nil),             // 33: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 34: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 35: reweave.control.v1.LateAnswer
+	nil,                        // 36: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 37: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 38: reweave.v1.Node
+	(*api.HashRange)(nil),      // 39: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 40: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 41: reweave.v1.MeterTrouble
+	(*api.Meter)(nil),          // 42: reweave.v1.Meter
+	(*api.Silence)(nil),        // 43: reweave.v1.Silence
+	(api.Profile)(0),           // 44: reweave.v1.Profile
+	(*api.Span)(nil),           // 45: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 46: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 47: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 48: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	8,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	26, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	26, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	8,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	8,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	8,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	10, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
-	9,  // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
-	11, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	8,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	8,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	8,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	12, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	8,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	8,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	8,  // 15: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	20, // 16: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	22, // 17: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	8,  // 18: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
-	8,  // 19: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
-	8,  // 20: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
-	8,  // 21: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	26, // 22: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	8,  // 23: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
-	8,  // 24: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
-	15, // 25: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
-	16, // 26: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	33, // 27: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	27, // 28: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	28, // 29: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	30, // 30: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	31, // 31: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	29, // 32: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	18, // 33: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	4,  // 34: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	19, // 35: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	36, // 36: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	37, // 37: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	5,  // 38: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 39: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	6,  // 40: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	21, // 41: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	38, // 42: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	35, // 43: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	39, // 44: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	40, // 45: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	7,  // 46: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	38, // 47: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	7,  // 48: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	41, // 49: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	42, // 50: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	39, // 51: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	40, // 52: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	1,  // 53: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
-	13, // 54: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	7,  // 55: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	41, // 56: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	14, // 57: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	14, // 58: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	14, // 59: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	7,  // 60: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	7,  // 61: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	41, // 62: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	43, // 63: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	24, // 64: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	7,  // 65: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	44, // 66: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 67: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	7,  // 68: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	45, // 69: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	44, // 70: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	46, // 71: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	47, // 72: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	7,  // 73: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	7,  // 74: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	17, // 75: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	25, // 76: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	14, // 77: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	34, // 78: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	9,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	27, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	27, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	9,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	9,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	9,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	11, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	10, // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	12, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	9,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	9,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	9,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	13, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	9,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	9,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	3,  // 15: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
+	9,  // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	21, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	23, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	9,  // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
+	9,  // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	9,  // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	9,  // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	27, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	9,  // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	9,  // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	16, // 26: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	17, // 27: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	34, // 28: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	28, // 29: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	29, // 30: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	31, // 31: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	32, // 32: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	30, // 33: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	19, // 34: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	5,  // 35: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	20, // 36: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	37, // 37: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	38, // 38: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	6,  // 39: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	4,  // 40: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	7,  // 41: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	22, // 42: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	8,  // 43: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
+	39, // 44: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	36, // 45: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	40, // 46: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	41, // 47: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	8,  // 48: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	39, // 49: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	8,  // 50: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	42, // 51: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	43, // 52: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	40, // 53: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	41, // 54: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	1,  // 55: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	14, // 56: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	8,  // 57: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	42, // 58: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	15, // 59: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	15, // 60: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	15, // 61: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	8,  // 62: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	8,  // 63: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	42, // 64: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	44, // 65: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	25, // 66: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	8,  // 67: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	45, // 68: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 69: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 70: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	46, // 71: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	45, // 72: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	47, // 73: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	48, // 74: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 75: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 76: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	18, // 77: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	26, // 78: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	15, // 79: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	35, // 80: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3942,6 +4020,7 @@ func file_command_proto_init() {
 		(*Command_Configure)(nil),
 		(*Command_Wake)(nil),
 		(*Command_End)(nil),
+		(*Command_NoteReimports)(nil),
 		(*Command_Describe)(nil),
 		(*Command_Bury)(nil),
 		(*Command_Recall)(nil),
@@ -3975,19 +4054,19 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[21].OneofWrappers = []any{
+	file_command_proto_msgTypes[22].OneofWrappers = []any{
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
-	file_command_proto_msgTypes[25].OneofWrappers = []any{}
 	file_command_proto_msgTypes[26].OneofWrappers = []any{}
+	file_command_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

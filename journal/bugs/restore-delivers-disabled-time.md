@@ -1,13 +1,15 @@
-# A restore delivers what devices sent while they were disabled, if that began after the backup
+# A restore delivered what devices had sent while they were disabled
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Who found it.** A tester, which was a model, showed it on real processes of db888d70.
 
-**What it takes.** Rarer. A device is disabled in ChirpStack between the backup and the loss, and goes on sending.
+**How it showed.** Five devices were disabled after the backup, and the lost cluster withheld their 50 readings. The restored one stored all of them in the table.
 
-**How it showed.** The lost cluster withheld all 50 readings. The restored one stores them in the table, although the devices are still disabled, and a round ended before the cluster was opened.
+**The cause.** The round after the restore disabled them as of its own time, and the stations then sent what they had heard before that.
 
-**Cause, mostly from reading.** The check in `internal/server/admin/repeated.go` lets a disabling through with no time, so the session lapses at the new round. The stations then send again what was heard before that.
+**The fix.** From level 6 on, a disabling in a restored cluster that is shut has the time of the backup, unless the session has been put since the restore. The session still delivers each reading that a table or topic has, since the lost cluster did.
 
-**What would be right.** A disabling in a shut cluster holds back what was heard since the backup, or the manual has it repeated with `--at`.
+**What else was considered.** Refusing a disabling with no time would stop `sync`, whose server does not know that time.
 
-**Test.** `experiments/finds`: `TestFinds/restore-delivers-disabled-time`, which is expected to fail.
+**The cost.** What such a device sent between the backup and its disabling waits as kept frames, if no table or topic has it. The cluster cannot tell those from the rest. They expire unless the device is enabled, or the operator gives the time with `meters remove --at`. The session stays in memory for a week before it goes cold.
+
+**The test.** `TestARestoreDeliversNothingThatADisabledDeviceMayHaveSent`, `TestADeviceThatARestoredClusterHasSeenEnabledKeepsItsReadings`, and the script of this name.

@@ -8,10 +8,8 @@
 
 **The fix.** `restore` begins the hold in a sealed shard that has unconfirmed readings. It is part of the first state, so no log's rule changes.
 
-**What remains.** An accepted loss still begins no hold in a sealed shard. A name that comes after the hold is not told of a sealed shard's readings that it has missed. Both need a new rule of the log.
+**What remains.** An accepted loss still begins no hold in a sealed shard. That needs a new rule of the log.
 
 **The cost.** Those readings are kept for up to an hour longer.
 
-**The test.** `TestARestoredShardThatWasSplitHoldsItsReadingsToo`. `TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed` is an expected failure.
-
-What is left of it is the known issue `split-shard-misses-late-name`.
+**The test.** `TestARestoredShardThatWasSplitHoldsItsReadingsToo`. A name that comes after the hold is in `split-shard-misses-late-name.md`.

@@ -108,10 +108,10 @@ func TestARestoredClusterDecryptsNothingWithAKeyThatHasChangedSinceItsBackup(t *
 		return strings.Contains(string(must(os.ReadFile(nodes[0].Log))), "the cluster waits for its operator")
 	})
 
-	s.refused("cluster recovered --yes", "has been given 0")
-	for range 2 {
-		s.importFleet("north.csv", 1, fleet[:20]...)
-		s.refused("cluster recovered --yes", "it has 30 current sessions, and has been given 20")
+	s.refused("cluster recovered --yes", "30 current sessions that it has not been given")
+	for _, list := range []string{"north.csv", "north.csv", "export.csv"} {
+		s.importFleet(list, 1, fleet[:20]...)
+		s.refused("cluster recovered --yes", "10 current sessions that it has not been given")
 	}
 	s.importFleet("south.csv", 1, fleet[20:]...)
 	s.refused("cluster recovered", "add --yes")

@@ -188,7 +188,10 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	if err != nil {
 		return err
 	}
-	return g.passArrears(ctx, rolls, stored.inArrears)
+	if err := g.passArrears(ctx, rolls, stored.inArrears); err != nil {
+		return err
+	}
+	return g.noteReimports(ctx, listed, rolls)
 }
 
 func (g Registry) unlist(ctx context.Context, refs []*control.SessionRef) error {

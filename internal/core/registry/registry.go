@@ -26,6 +26,9 @@ type Registry struct {
 	// NowMs is the time of a call that has no ticket. Without either, sessions are described without their silences.
 	NowMs int64
 
+	// Recovery, unless it is 0, is the number of the restore or accepted loss after which the cluster waits for its meters.
+	Recovery uint32
+
 	Shards control.Shards
 	// Reached, if set, says whether the cluster has taken up a level of formats. It is asked only about calls that need that.
 	Reached func(ctx context.Context, level uint32) (bool, error)

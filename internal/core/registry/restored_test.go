@@ -1,13 +1,20 @@
 package registry
 
 import (
+	"bytes"
+	"slices"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/repeats"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // restore makes the cluster one that was restored, and that has a consumer with no store. A table has these counters of m, under its AppSKey.
@@ -30,8 +37,8 @@ func (d *depot) restoreWith(stored []shard.Delivery) {
 			}
 		}
 		w.Finish()
-		d.leaders[number] = d.elect(state)
 	}
+	d.restart()
 }
 
 func TestASessionThatOnlyATableKnowsIsPutAsANewOne(t *testing.T) {
@@ -55,4 +62,134 @@ func TestASessionThatOnlyATableKnowsIsPutAsANewOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFrameThatIsSentAgainHasTheAppSKeyOfItsTime(t *testing.T) {
+	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+		d.enabled(withAppKey(1))
+		first, sendFirst := d.hearLater(withAppKey(1))
+		second, sendSecond := d.hearLater(withAppKey(2))
+		third, sendThird := d.hearLater(withAppKey(3))
+		d.restoreWith(slices.Concat(deliveries(withAppKey(1), first...), deliveries(withAppKey(2), second...), deliveries(withAppKey(3), third...)))
+		d.confirmed(withAppKey(3))
+		d.restart()
+		sendFirst()
+		sendSecond()
+		sendThird()
+		fresh := d.send(withAppKey(3))
+		d.expect("with the newest key", first, third, fresh)
+		d.confirmed(withAppKey(2))
+		d.expect("once it has been given the one in between", first, second, third, fresh)
+	})
+}
+
+func TestTheBackupsAppSKeyServesItsReadingsThoughNoStoreHasSeenTheNext(t *testing.T) {
+	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+		d.enabled(withAppKey(7))
+		old, sendOld := d.hearLater(withAppKey(7))
+		d.restore(withAppKey(7), old...)
+		d.confirmed(withAppKey(2))
+		sendOld()
+		d.expect("after the import", old, d.send(withAppKey(2)))
+		d.now += repeats.OpenFor
+		d.expect("two days later", old, []uint32{3, 4, 5}, d.send(withAppKey(2)))
+		for _, state := range d.states {
+			var stored bytes.Buffer
+			image := state.Capture()
+			if err := image.Write(&stored); err != nil || bytes.Contains(stored.Bytes(), withAppKey(7).AppSKey) {
+				t.Error("the old key has outlasted its use", err)
+			}
+			image.Release()
+		}
+	})
+}
+
+func TestAFrameThatNoStoreHasKeepsTheAppSKeyOfItsTime(t *testing.T) {
+	knownbug.Expect(t, "unstored-frame-takes-later-key", func() error {
+		d := newDepot(t, levels.Newest, 0)
+		d.enabled(lean(1, 1, 1))
+		old, sendOld := d.hearLater(lean(1, 1, 1))
+		d.restoreWith(nil)
+		d.confirmed(lean(1, 1, 2))
+		sendOld()
+		return d.shortOf(len(old))
+	})
+}
+
+// disabledSince is a round of a restored cluster that is still shut.
+func (d *depot) disabledSince(backup time.Duration, m *api.Meter) {
+	d.remove(&api.RemoveMetersRequest{DevEuis: []uint64{m.DevEui}, KeepSettings: true, Sessions: []*api.Meter{m}, AtUnixMs: backup.Milliseconds()})
+}
+
+func TestARestoreDeliversNothingThatADisabledDeviceMayHaveSent(t *testing.T) {
+	for _, rejoined := range []bool{false, true} {
+		withEachFailure(t, func(d *depot) {
+			m := lean(1, 1, 1)
+			d.enabled(m)
+			backlog, sendBacklog := d.hearLater(m)
+			backup := d.now
+			if rejoined {
+				m = lean(2, 2, 2)
+			}
+			stored, sendStored := d.hearLater(m)
+			barred, sendBarred := d.hearLater(m)
+			d.restore(m, stored...)
+			d.disabledSince(backup, m)
+			d.disabled(m)
+			d.restart()
+			sendBacklog()
+			sendStored()
+			sendBarred()
+			d.expect("while it is disabled", backlog, stored)
+			d.enabled(m)
+			d.expect("once it is enabled", backlog, stored, barred)
+		})
+	}
+}
+
+func TestADeviceThatARestoredClusterHasSeenEnabledKeepsItsReadings(t *testing.T) {
+	d, m := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
+	d.enabled(m)
+	backup := d.now
+	heard, send := d.hearLater(m)
+	d.restore(m)
+	d.g.Recovery = 1
+	d.enabled(m)
+	d.disabledSince(backup, m)
+	send()
+	d.expect("after its disabling", heard)
+}
+
+func TestAShutClusterKnowsWhichSessionsHaveBeenPutAgain(t *testing.T) {
+	withEachFailure(t, func(d *depot) {
+		store := func(meters ...*api.Meter) {
+			d.call(func(g Registry) error {
+				_, err := g.PutMeters(t.Context(), proto.CloneOf(&api.PutMetersRequest{Meters: meters}))
+				return err
+			})
+		}
+		expect := func(when string, want uint32) {
+			var awaited uint32
+			for _, state := range d.states {
+				awaited += state.ListSessions(&api.ListMetersRequest{CountOnly: true, UnlessSuperseded: true, UnlessPutSince: 1}).Count
+			}
+			if awaited != want {
+				t.Fatalf("%s, with tries of %d commands: %d sessions are awaited, want %d", when, d.failAfter, awaited, want)
+			}
+		}
+		offer := func(eui uint64, join uint32) *api.Meter { return with(joined(eui, join), &api.Meter{Pending: true}) }
+		store(joined(1, 1), joined(2, 1), offer(2, 2), joined(3, 1), joined(3, 2))
+		d.g.Recovery = 1
+		expect("at first", 4)
+		store(joined(1, 1))
+		store(joined(1, 1), joined(4, 1))
+		expect("after lists that overlap", 3)
+		store(joined(3, 1))
+		store(offer(3, 3))
+		expect("after a replaced session and a pending one", 3)
+		store(joined(2, 3))
+		expect("after a session that has passed over a pending one", 1)
+		store(joined(3, 2))
+		expect("in the end", 0)
+	})
 }

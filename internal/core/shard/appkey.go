@@ -24,7 +24,9 @@ func (d *delivery) keysFor(o *offer, m record.Session) frame.Session {
 		return keys
 	}
 	if !sessions.ProvesAppSKey(o.layout, &keys) {
-		if former, has := formers.At(o.Session, o.reports); has {
+		if witnessed, _ := d.sessions.WitnessedKey(o.Session, o.Frame.FCnt); witnessed != nil {
+			keys.AppSKey = *witnessed
+		} else if former, has := formers.At(o.Session, o.reports); has {
 			keys.AppSKey = former
 		}
 		return keys
@@ -49,10 +51,17 @@ func (c chill) keysBefore(r table.Row, m *api.Meter) *control.ColdKeys {
 	case !c.level.Has(levels.FormerAppSKeys):
 	case !c.sessions.At(r).Live() && c.cold.MayHave(frame.DevAddr(m.DevAddr)):
 		return c.cold.KeysOf(refTo(c.sessions.At(r)))
-	case c.sessions.At(r).Live() && (c.dormant.Has(r) || len(c.sessions.FormerKeys()[r]) > 0):
+	case c.sessions.At(r).Live() && (c.dormant.Has(r) || len(c.sessions.FormerKeys()[r]) > 0 || c.losesBackedUpKey(r, m)):
 		return sessions.ChillOf(c.sessions).Keys(r)
 	}
 	return nil
+}
+
+// losesBackedUpKey reports whether a put replaces an AppSKey that stations' remembered reports may still need.
+func (p *parts) losesBackedUpKey(r table.Row, put *api.Meter) bool {
+	const mostSessions = 1 << 16 // since every checkpoint has their keys
+	m := p.sessions.At(r)
+	return p.level.Has(levels.WitnessedFrames) && p.repeats.Awaits() && m.Live() && !bytes.Equal(new(m.AppSKey())[:], put.AppSKey) && len(p.sessions.FormerKeys()) < mostSessions
 }
 
 func staysEncrypted(keys *frame.Session, u *frame.Uplink) bool {

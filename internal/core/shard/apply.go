@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -48,7 +49,10 @@ func (s *State) apply(data []byte) error {
 	before := s.clock
 	s.clock = max(s.clock, header.Clock)
 	s.lifecycle.endExpired(before)
-	s.repeats.Sweep(s.clock, s.closeWitnessed)
+	sessions.RecoveryOf(s.sessions).Reimports().Expire(s.clock)
+	if s.repeats.Sweep(s.clock, s.closeWitnessed) {
+		sessions.RecoveryOf(s.sessions).DropBackedUpKeys()
+	}
 	s.accounts.CountRescues(s.clock)
 	s.accounts.Retries.Settle(s.clock)
 	if s.level.Has(levels.KeptTimes) {

@@ -66,6 +66,12 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.level.Has(levels.InheritedTrouble) {
 			return l.eachTrouble(op.TroublePassed, l.accounts.Bequests.Passed)
 		}
+	case *control.Command_NoteReimports:
+		if l.level.Has(levels.Reimports) {
+			sessions.RecoveryOf(l.sessions).NoteReimports(op.NoteReimports, l.clock)
+			return &control.Result{}
+		}
+		return errNotFinal
 	case *control.Command_Wake:
 		if l.level.Has(levels.DormantKeys) {
 			return l.wake(op.Wake.GetRefs())

@@ -146,12 +146,12 @@ func (d *delivery) whyUnusable(o *offer) api.Reason {
 		return api.Reason_REASON_SHARED_KEYS
 	case m.Suspended(), m.Rekeyed() && d.provesOtherAppSKey(o, m):
 		return api.Reason_REASON_KEY_IN_DOUBT
-	case m.Is(record.Superseded) && o.Kept:
-		return d.sessions.Lapses().WhyNot(o.Session, o.reports, o.Offset)
-	case m.Is(record.Superseded):
-		return d.sessions.Lapses().WhyNot(o.Session, o.reports, sessions.NotKept)
+	case !m.Is(record.Superseded) && !d.repeats.Awaits():
+		return api.Reason_REASON_UNSPECIFIED
+	case o.Kept:
+		return d.sessions.WhyNot(o.Session, o.Frame.FCnt, o.reports, o.Offset)
 	}
-	return api.Reason_REASON_UNSPECIFIED
+	return d.sessions.WhyNot(o.Session, o.Frame.FCnt, o.reports, sessions.NotKept)
 }
 
 // take asks for a frame's counter. If the frame does not get it, it gives the reason, which is none for a further copy.

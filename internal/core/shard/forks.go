@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
@@ -46,11 +47,33 @@ func (l *lifecycle) holdForLostConsumers() {
 func (l *lifecycle) missedByNewName() uint64 { return l.missedBefore(l.consumers.Needed()) }
 
 func (l *lifecycle) missedBefore(start uint64) uint64 {
-	if !l.level.Has(levels.ShutRecoveries) || len(l.readingForks) == 0 {
+	if !l.level.Has(levels.ShutRecoveries) {
 		return 0
 	}
-	return start - min(start, l.readingForks[0].At)
+	from := start
+	if len(l.readingForks) > 0 {
+		from = min(from, l.readingForks[0].At)
+	}
+	if l.firstHold.begun {
+		from = min(from, l.firstHold.from)
+	}
+	return start - from
 }
+
+// firstHold is where a restore first held the readings of a sealed shard, which has no fork to say what a lost name was owed.
+type firstHold struct {
+	begun bool
+	from  uint64
+}
+
+func (h *firstHold) appendHead(head []byte) []byte {
+	if !h.begun {
+		return head
+	}
+	return codec.AppendWords(head, h.from)
+}
+
+func (h *firstHold) readHead(c *codec.Cursor) { *h = firstHold{true, c.U64()} }
 
 // HoldOf returns what a shard keeps for the consumers that a loss may have taken.
 func HoldOf(s *State) consumers.Hold { return s.consumers.Hold() }

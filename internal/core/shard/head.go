@@ -26,6 +26,9 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 90, Append: p.consumers.Removed.AppendHead, Read: p.consumers.Removed.ReadHead},
 		{Tag: 91, Append: p.repeats.AppendHead, Read: p.repeats.ReadHead},
 		{Tag: 92, Append: p.consumers.Withheld.AppendHead, Read: p.consumers.Withheld.ReadHead},
+		{Tag: 93, Append: p.repeats.AppendAppKeys, Read: p.repeats.ReadAppKeys},
+		{Tag: 94, Append: sessions.RecoveryOf(p.sessions).Reimports().AppendHead, Read: sessions.RecoveryOf(p.sessions).Reimports().ReadHead},
+		{Tag: 95, Append: p.firstHold.appendHead, Read: p.firstHold.readHead},
 	}
 }
 

@@ -1,13 +1,11 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -85,10 +83,8 @@ func TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed(t *testing.T) {
 	r.state.Reopen()
 	r.state.consumers.Confirm(&control.Position{Name: "first", Offset: 3})
 	r.endHold()
-	knownbug.Expect(t, "split-shard-misses-late-name", func() error {
-		if got := r.ask(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: "late"}}); got.Missed != 3 {
-			return fmt.Errorf("it is told of %d of 3 readings", got.Missed)
-		}
-		return nil
-	})
+	r.elect()
+	if got := r.ask(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: "late"}}); got.Missed != 3 {
+		t.Errorf("it is told of %d of 3 readings", got.Missed)
+	}
 }

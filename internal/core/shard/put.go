@@ -157,6 +157,9 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 		}
 	}
 	before, seenMs := chill{l}.keysBefore(r, m), l.dormant.SeenMs(r)
+	if seenMs == 0 && l.losesBackedUpKey(r, m) {
+		seenMs = sessions.BackedUp
+	}
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {

@@ -132,7 +132,7 @@ func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, r
 		if !m.Live() || p.sessions.Lapses().IsThawed(r) || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(p.accounts.Trouble(r, one), request.WorseThan) >= 0 {
 			continue
 		}
-		if request.UnlessSuperseded && m.Is(record.Superseded) {
+		if request.UnlessSuperseded && m.Is(record.Superseded) || request.UnlessPutSince != 0 && sessions.RecoveryOf(p.sessions).Reimports().HasSince(request.UnlessPutSince, r) {
 			continue
 		}
 		page.Count++

@@ -47,11 +47,15 @@ func (d Delivery) WithAppSKey(fingerprint *string) Delivery {
 func (s *State) Reopen() (end uint64) {
 	end = Restoring{s}.Resume()
 	s.consumers.AssumeAllSent()
+	sessions.RecoveryOf(s.sessions).Reimports().Clear()
 	if s.level.Has(levels.LostHistories) {
 		s.consumers.NoteRestore()
 	}
 	// A live shard begins its hold as it forks, which a sealed one never does.
 	if s.sealed() && s.level.Has(levels.ShutRecoveries) && s.consumers.Needed() < s.totals.Readings() {
+		if !s.firstHold.begun && s.level.Has(levels.SealedHolds) {
+			s.firstHold = firstHold{true, s.consumers.Needed()}
+		}
 		s.consumers.BeginHold(s.consumers.Needed())
 	}
 	return end

@@ -79,6 +79,7 @@ type parts struct {
 	readingForks, verdictForks numbering.Forks
 	// regainedFor is the base of the last fork after which the directory got its listings back.
 	regainedFor uint64
+	firstHold   firstHold
 
 	descent
 
@@ -103,6 +104,7 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
 		cold: cold.New(), kept: kept.New(), erased: new(erased.List), marks: erased.NewMarks(), repeats: repeats.New(),
 	}}
+	sessions.RecoveryOf(s.sessions).Consult(s.repeats.Lists)
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)
 	s.accounts = stats.NewAccounts(stats.Sessions{

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -54,6 +55,10 @@ func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
 			return rekeyed
 		}
 	}
+	if !w.noteAppKey(d) { // no reading is better than a garbled one
+		w.s.closeWitnessed(reading)
+		return rekeyed
+	}
 	row, isNew := w.s.repeats.Add(reading)
 	if isNew {
 		w.open = append(w.open, row)
@@ -66,6 +71,20 @@ func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
 		w.open = w.open[1:]
 	}
 	return rekeyed
+}
+
+// noteAppKey reports false if a reading has another AppSKey than the backup's, and there is no room to say so.
+func (w *Witnessing) noteAppKey(d Delivery) bool {
+	if !w.s.level.Has(levels.WitnessedFrames) || !d.HasAppSKey || d.AppSKey == (frame.Fingerprint{}) {
+		return true
+	}
+	for r := range w.s.rowsOf(d.by(0)) {
+		if w.s.sessions.At(r).Live() {
+			return new(w.s.sessions.BackedUpKey(r)).Fingerprint() == d.AppSKey || w.s.repeats.NoteAppKey(d.by(0), d.AppSKey)
+		}
+	}
+	w.s.repeats.NoteAppKey(d.by(0), d.AppSKey) // a new session's key has hardly changed already
+	return true
 }
 
 func (w *Witnessing) close(row table.Row) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -49,6 +50,14 @@ func newestRecovery(t *api.Topology, wanted func(*api.Recovery) bool) (newest *a
 // Recovering returns the newest recovery if that is unfinished, and otherwise nil.
 func Recovering(t *api.Topology) *api.Recovery {
 	return newestRecovery(t, func(r *api.Recovery) bool { return !r.Finished })
+}
+
+// Reimporting returns the number, from 1, of the recovery for which shards note the sessions that are put. It is 0 if there is none.
+func Reimporting(t *api.Topology) uint32 {
+	if Recovering(t) == nil || !Has(t, levels.Reimports) {
+		return 0
+	}
+	return uint32(len(slices.Collect(Recoveries(t))))
 }
 
 // SetBack returns the newest recovery from the loss of the topology's own changes, or nil.

@@ -81,6 +81,19 @@ func CountCurrent(ctx context.Context, from Registry, top *api.Topology) (sessio
 	return sessions, err
 }
 
+// NotPutSince counts the current sessions that have not been put since the recovery with some number, and names the meters of up to most.
+func NotPutSince(ctx context.Context, from Registry, top *api.Topology, recovery uint32, most int) (sessions uint64, euis []uint64, err error) {
+	request := &api.ListMetersRequest{UnlessSuperseded: true, UnlessPutSince: recovery}
+	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
+		for _, listed := range page.Sessions[:min(len(page.Sessions), most-len(euis))] {
+			euis = append(euis, listed.Trouble.GetDevEui())
+		}
+		sessions, request.CountOnly = sessions+uint64(page.Count), len(euis) == most
+		return nil
+	})
+	return sessions, euis, err
+}
+
 // Silent asks for the meters that have missed their last two readings. Of those with
 // no interval, it asks for the ones that have had a reading, but none yesterday or today.
 func Silent(now time.Time) *api.ListMetersRequest {

@@ -29,7 +29,7 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 	}
 	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
 		g.AddLengths, g.Reached = s.addLengths, s.reached
-		g.OnAppKeyChange = s.logAppKeyChange
+		g.OnAppKeyChange, g.Recovery = s.logAppKeyChange, topology.Reimporting(s.Layout.Get())
 		if top := s.Layout.Get(); topology.Recovering(top) != nil && !topology.Has(top, levels.OpenFirstImports) {
 			return putLeavingOpen(ctx, g, r)
 		}
@@ -56,6 +56,7 @@ func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	if err := settleTime(r, s.Layout.Get(), s.Process.Wall()); err != nil {
 		return nil, err
 	}
+	dateDisabling(r, s.Layout.Get())
 	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
 		g.Reached = s.reached
 		return g.RemoveMeters(ctx, r)

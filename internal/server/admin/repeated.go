@@ -32,3 +32,11 @@ func settleTime(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) er
 	r.AtUnixMs = min(r.AtUnixMs, now.UnixMilli())
 	return nil
 }
+
+// dateDisabling gives the time of its backup to a restored cluster's disabling, until it is open. No network server says since when
+// a device has been disabled, and with today's time the stations would bring all that the lost cluster withheld.
+func dateDisabling(r *api.RemoveMetersRequest, top *api.Topology) {
+	if _, restore := topology.Recall(top); r.KeepSettings && restore != nil && !restore.Finished {
+		r.AtUnixMs = 1000 * restore.BackupUnix
+	}
+}

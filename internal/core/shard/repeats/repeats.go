@@ -38,6 +38,8 @@ type Witnessed struct {
 // Watch is a shard's. Its table has: | address (4) | counter (4) | session (8) | EUI (8) | stores (1) |.
 type Watch struct {
 	rows *table.Table
+	// appKeys has the fingerprints of the listed readings that the backup's AppSKeys may not decrypt.
+	appKeys map[listing]frame.Fingerprint
 	// untilMs is the last time of day at which a lost cluster may have heard anything, or 0 if there has been none.
 	untilMs uint64
 	// From closesAt on, the rows from swept on are closed. It is on the shard's clock, and 0 after the sweep.
@@ -47,7 +49,9 @@ type Watch struct {
 const euiAt, storesAt = 16, 24
 
 // New returns that of a shard which has never been restored.
-func New() *Watch { return &Watch{rows: table.New(storesAt+1, table.First8Bytes)} }
+func New() *Watch {
+	return &Watch{rows: table.New(storesAt+1, table.First8Bytes), appKeys: map[listing]frame.Fingerprint{}}
+}
 
 // Table is the part of an image that the head lacks.
 func (w *Watch) Table() *table.Table { return w.rows }
@@ -87,7 +91,10 @@ func (w *Watch) Add(reading Witnessed) (_ table.Row, isNew bool) {
 }
 
 // Remove is for a reading whose counter has been closed.
-func (w *Watch) Remove(r table.Row) { w.rows.Remove(r) }
+func (w *Watch) Remove(r table.Row) {
+	delete(w.appKeys, w.At(r).listing())
+	w.rows.Remove(r)
+}
 
 // IsOf reports whether a reading is of a session's keys. The meter's EUI may have been corrected, before or after.
 func (reading Witnessed) IsOf(m record.Session) bool {
@@ -104,7 +111,7 @@ func (w *Watch) Judge(m record.Session, fcnt uint32, reports []byte) (doubt reco
 		for _, r := range found {
 			if reading := w.At(r); reading.IsOf(m) {
 				doubt = record.Doubt{Is: true, StoredBy: doubt.StoredBy | reading.By}
-				w.rows.Remove(r)
+				w.Remove(r)
 			}
 		}
 	}
@@ -116,10 +123,10 @@ func (w *Watch) Judge(m record.Session, fcnt uint32, reports []byte) (doubt reco
 }
 
 // Sweep takes a step, if one is due. A reading whose counter shut cannot close, since its session has no row,
-// stays listed. It loses its EUI, which must not outlast an erased meter's row.
-func (w *Watch) Sweep(clock time.Duration, shut func(Witnessed) bool) {
+// stays listed. It loses its EUI, which must not outlast an erased meter's row. Sweep reports whether the step was the last.
+func (w *Watch) Sweep(clock time.Duration, shut func(Witnessed) bool) (ended bool) {
 	if w.closesAt == 0 || uint64(clock) < w.closesAt {
-		return
+		return false
 	}
 	for end := min(w.swept+sweptAtOnce, uint64(w.rows.Rows())); w.swept < end; w.swept++ {
 		switch r := table.Row(w.swept); {
@@ -132,8 +139,10 @@ func (w *Watch) Sweep(clock time.Duration, shut func(Witnessed) bool) {
 	}
 	if w.swept >= uint64(w.rows.Rows()) {
 		w.closesAt, w.swept = 0, 0
+		clear(w.appKeys)
 		w.Shrink()
 	}
+	return w.closesAt == 0
 }
 
 // Shrink drops the free rows at the end.
@@ -144,6 +153,10 @@ func (w *Watch) Split(whole codec.Range, lower, upper *Watch) {
 	w.rows.Sort(nil, func(row []byte) (codec.Side, bool) {
 		return whole.SideOf(uint64(frame.DevAddr(le.Uint32(row)).NwkAddr())), true
 	}).Split(w.rows, lower.rows, upper.rows)
+	for l, appKey := range w.appKeys {
+		[2]*Watch{lower, upper}[whole.SideOf(uint64(frame.DevAddr(l.key).NwkAddr()))].appKeys[l] = appKey
+	}
+	clear(w.appKeys)
 	lower.untilMs, lower.closesAt, upper.untilMs, upper.closesAt = w.untilMs, w.closesAt, w.untilMs, w.closesAt
 }
 

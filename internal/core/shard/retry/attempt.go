@@ -142,7 +142,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 
 // offer writes the step that delivers a proven frame, and reports whether that should end its wait.
 func (k *rounds) offer(f keptFrame, p entry.Proof) bool {
-	if !k.shard.Sessions.At(p.Session).Usable() || k.shard.Sessions.Lapses().WhyNot(p.Session, f.reports(), f.offset) != api.Reason_REASON_UNSPECIFIED {
+	if !k.shard.Sessions.At(p.Session).Usable() || k.shard.Sessions.WhyNot(p.Session, p.FCnt, f.reports(), f.offset) != api.Reason_REASON_UNSPECIFIED {
 		k.savings.noteProven(nameOf(f.report))
 		return false
 	}

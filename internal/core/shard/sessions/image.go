@@ -74,7 +74,7 @@ func (s *Store) Check() error {
 			return fmt.Errorf("session %016x, in row %d, %w", s.At(r).ID(), r, err)
 		}
 	}
-	return errors.Join(s.rows.Check(), s.lapses.check(&s.View), s.formerKeys.check(&s.View))
+	return errors.Join(s.rows.Check(), s.lapses.check(&s.View), s.formerKeys.check(&s.View), s.reimports.check(&s.View))
 }
 
 func (s *Store) checkRow(r table.Row, expiring bool) error {

@@ -33,7 +33,7 @@ const (
 	Returned Cause = 1 + iota
 	// Thawed means that it was cold, and frames wait at its address. Users still see it as ended.
 	Thawed
-	// Disabled is Thawed for a session whose meter is disabled.
+	// Disabled is Thawed for a session whose meter is disabled. One that a restored cluster disables stays so for a grace.
 	Disabled
 	// Removed means that its meter was removed after a backup, and stations have yet to send what they had heard by then.
 	// Its keys may have leaked, so nothing lifts this lapse or moves it later, and they never go cold.
@@ -67,8 +67,7 @@ func (v *View) Lapses() Lapses { return v.lapses }
 // NotKept is the offset of a frame that has none.
 const NotKept = ^uint64(0)
 
-// WhyNot returns the reason for which a session may not deliver a frame that it has verified, if there is one.
-func (ls Lapses) WhyNot(r table.Row, reports []byte, keptAt uint64) api.Reason {
+func (ls Lapses) whyNot(r table.Row, reports []byte, keptAt uint64) api.Reason {
 	switch l, has := ls[r]; {
 	case !has || keptAt < l.KeptBefore || l.Covers(reports):
 		return api.Reason_REASON_UNSPECIFIED

@@ -33,6 +33,7 @@ func (s *Store) Split(d table.Division, lower, upper *Store) {
 	table.SplitMap(s.doubts, d, lower.doubts, upper.doubts)
 	table.SplitMap(s.lapses, d, lower.lapses, upper.lapses)
 	table.SplitMap(s.formerKeys, d, lower.formerKeys, upper.formerKeys)
+	s.reimports.split(d, &lower.reimports, &upper.reimports)
 	for _, half := range halves {
 		half.kinds = kinds{slices.Clone(s.kinds.byNumber), maps.Clone(s.kinds.numbers)}
 	}

@@ -42,6 +42,8 @@ type Store struct {
 	View
 	expiries []expiry // of just the superseded sessions, by time
 	doubts   map[table.Row]doubt
+	// reimports has only live sessions.
+	reimports Reimports
 }
 
 // expiry is a superseded session's end, on the shard's clock.
@@ -197,6 +199,7 @@ func (s *Store) end(r table.Row) (conflicting []table.Row) {
 	s.Doubts().settle(r)
 	delete(s.lapses, r)
 	delete(s.formerKeys, r)
+	s.reimports.drop(r)
 	m.Set(^(record.LastUsed | record.HeardEarlier), false)
 	m.SetUnproved(0)
 	m.Set(record.Ended, true)
@@ -246,6 +249,7 @@ func (s *Store) MoveDown(from table.Row, clock time.Duration) (to table.Row, mov
 	table.MoveKey(s.conflicts, from, to)
 	table.MoveKey(s.doubts, from, to)
 	table.MoveKey(s.formerKeys, from, to)
+	s.reimports.move(from, to)
 	left := s.edit(from)
 	clear(left[record.NextAt:])
 	left.Set(record.Ended|record.Moved, true)

@@ -35,6 +35,7 @@ type View struct {
 	Level      levels.Level
 	lapses     Lapses
 	formerKeys FormerKeys
+	witness    Witness // may be nil
 
 	// These follow from the rows.
 	live      uint64

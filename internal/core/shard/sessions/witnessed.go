@@ -1,0 +1,79 @@
+package sessions
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// A reading that a restore has found in a store shows what the lost cluster made of its frame:
+// its meter was enabled, and had one AppSKey. When a station sends that frame again, both hold again.
+
+// Witness reports whether a store has a session's reading. appKey is nil if that had the backup's key.
+type Witness func(m record.Session, fcnt uint32) (appKey *frame.Fingerprint, listed bool)
+
+// BackedUp is the UntilMs of a key that a restored session had before it was put again. No time selects it.
+const BackedUp = -1
+
+// Recovery is what a Store does after a restore or an accepted loss.
+type Recovery struct{ *Store }
+
+// RecoveryOf returns a Store's.
+func RecoveryOf(s *Store) Recovery { return Recovery{s} }
+
+// Consult gives a Store its shard's Witness.
+func (s Recovery) Consult(w Witness) { s.witness = w }
+
+// WitnessedKey returns the AppSKey with which the lost cluster decrypted a frame. It is nil if the session does not have that key.
+func (v *View) WitnessedKey(r table.Row, fcnt uint32) (appKey *frame.Key, witnessed bool) {
+	if v.witness == nil || !v.Level.Has(levels.WitnessedFrames) {
+		return nil, false
+	}
+	m := v.At(r)
+	wanted, listed := v.witness(m, fcnt)
+	if !listed {
+		return nil, false
+	} else if wanted == nil {
+		return new(v.BackedUpKey(r)), true
+	}
+	for _, former := range append(slices.Clip(v.formerKeys[r]), FormerKey{AppSKey: m.AppSKey()}) {
+		if former.AppSKey.Fingerprint() == *wanted {
+			return &former.AppSKey, true
+		}
+	}
+	return nil, true
+}
+
+// BackedUpKey returns the AppSKey that a live session had when it was restored.
+func (v *View) BackedUpKey(r table.Row) frame.Key {
+	for _, former := range v.formerKeys[r] {
+		if former.UntilMs == BackedUp {
+			return former.AppSKey
+		}
+	}
+	return v.At(r).AppSKey()
+}
+
+// DropBackedUpKeys is for when no witnessed reading can come any more.
+func (s Recovery) DropBackedUpKeys() {
+	for r, all := range s.formerKeys {
+		if s.formerKeys[r] = slices.DeleteFunc(all, func(former FormerKey) bool { return former.UntilMs == BackedUp }); len(s.formerKeys[r]) == 0 {
+			delete(s.formerKeys, r)
+		}
+	}
+}
+
+// WhyNot returns the reason for which a usable session may not deliver a frame that it has verified, if there is one.
+func (v *View) WhyNot(r table.Row, fcnt uint32, reports []byte, keptAt uint64) api.Reason {
+	switch appKey, witnessed := v.WitnessedKey(r, fcnt); {
+	case witnessed && appKey == nil:
+		return api.Reason_REASON_KEY_IN_DOUBT
+	case witnessed && v.lapses[r].Cause == Disabled:
+		return api.Reason_REASON_UNSPECIFIED
+	}
+	return v.lapses.whyNot(r, reports, keptAt)
+}
