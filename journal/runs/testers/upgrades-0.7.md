@@ -10,6 +10,7 @@ Each showed in at least two runs, and its control passed.
 |---|---|
 | [`unused-offer-gives-old-settings`](../../bugs/unused-offer-gives-old-settings.md) | Clean frames give no reading. |
 | [`quoted-note-swallows-rules`](../../bugs/quoted-note-swallows-rules.md) | The same. |
+| [`rows-above-header-pass-for-title`](../../bugs/rows-above-header-pass-for-title.md) | The same. |
 | [`other-formats-keep-wrong-flags`](../../bugs/other-formats-keep-wrong-flags.md) | The same, for a meter's other formats. |
 | [`second-ip-column-hides-address`](../../bugs/second-ip-column-hides-address.md) | A gateway's frames are dropped. |
 | [`one-nodes-day-file-stops-backups`](../../bugs/one-nodes-day-file-stops-backups.md) | No backup is stored. |
@@ -22,6 +23,7 @@ Each showed in at least two runs, and its control passed.
 - **Cut links (f0bd69de).** All 400 late pairs had their readings once the link was back, whether an end, the node in between, or both ends were upgraded during the cut. In that last run one end also went back and forward again.
 - **Level 4.** Two runs began with a cluster that 0.5 had made, on nodes of 0.6, and went from level 4 to 6 in one step. The checker found only faults of the earlier releases: no time is marked as a guess below level 5, and in the run that used 0.5's `tail`, that repeats lines after a kill.
 - **Programs of both releases.** Agents, `tail --cursors` and the forwarders to PostgreSQL, Kafka and HTTP went forward and back twice under load, and 22 commands of each release ran against the other's nodes. The scheduler of 0.6 went on after the upgrade was final, and 0.7 restored its backup. The table and the topic then had every reading once.
+- **Standbys.** Forwarders to PostgreSQL, Kafka and HTTP each had a standby of the other release, on nodes of either. They took over both ways, after SIGTERM and SIGSTOP. The table and the topic had every reading once, and HTTP lacked just as many as were in doubt.
 - **Spools.** An agent and a shared agent changed their release five times with a backlog, by SIGKILL and SIGTERM. All 5,200 readings came once.
 - **The scheduler.** In `scheduler-lib`, backups went on while a node was killed, paused, wiped, added, drained or replaced, or its syncs hung. Each that was tried restored every session. With the newest backup damaged in 23 ways, `restore` took the one before in all but one: with no manifest, damage to its first lines looks like another key.
 - **Migrations.** In `migration-lib`, 79bbf05 was killed while a node lagged. With one disk's log rotten or cut short, or its feeds gone, all 400 readings kept their offsets. With a disk left out, the command refused.
@@ -29,7 +31,7 @@ Each showed in at least two runs, and its control passed.
 
 ## What the record does not check
 
-With `-earlier`, the checker's agents, commands and `tail` are the earlier release's, and no meter is `full`. No run had `sync`, MQTT, a network server's forwarder, standbys of two releases, Kubernetes, or hours in which backups could expire.
+With `-earlier`, the checker's agents, commands and `tail` are the earlier release's, and no meter is `full`. No run had `sync`, MQTT, a network server's forwarder, Kubernetes, or hours in which backups could expire.
 
 ## Leads
 
