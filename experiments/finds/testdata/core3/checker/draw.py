@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """draw.py KIND SEED [EARLIER] prints the checker's flags, one a line, for a seeded script.
 
-KIND is loss (accepted losses among three or five), cuts (of links at two nodes of five), files (damage to single files), mixed (two releases side by side), amid (one amid a split or a change of members), grow (from three replicas to five and back, with bad disks),
+KIND is loss (accepted losses among three or five), back (survivors' disks put back after one), mix (the checker's own, among five), cuts (of links at two nodes of five), files (damage to single files), mixed (two releases side by side), amid (one amid a split or a change of members), grow (from three replicas to five and back, with bad disks),
 or upgrade (the same on a cluster of the release EARLIER, which is upgraded, and made final only in some runs)."""
 import random, sys
 
@@ -32,7 +32,7 @@ def save(nodes, saved):
         do(f"pause {n}; backup {n}; resume {n}; ready")
         saved.add(n)
 
-def loss(nodes):
+def loss(nodes, put_back=False):
     kept = r.sample(nodes, 1 if len(nodes) == 3 else r.choice([1, 2, 2, 2]))
     gone = [n for n in nodes if n not in kept]
     r.shuffle(gone)
@@ -51,6 +51,7 @@ def loss(nodes):
     for n in gone: do(f"kill {n}", soon(300))
     do("1s", "lost", "heal", *undo)
     if len(kept) == 2 and r.random() < .3: do(f"kill {kept[0]}; rot {kept[0]} feeds; start {kept[0]}; reread")
+    if put_back: do(*[f"kill {n}; backup {n}; start {n}" for n in kept], "1s")
     do("2s", "insist cluster accept-loss --yes")
     if r.random() < .4:
         n = r.choice(kept)
@@ -59,8 +60,21 @@ def loss(nodes):
     for n in gone: do(f"wipe {n}; start {n}", soon())
     do("insist cluster recovered --yes --force")
     do(*[f"reweave cluster discard {n} --yes" for n in kept], "settled", "excused", "3s")
+    if put_back:  # the survivors' disks from just before the loss was accepted, while some other nodes restart
+        do("excuse", *[f"kill {n}; restore {n}; forget {n}" for n in kept], *[f"{r.choice(['kill', 'blackout'])} {n}" for n in gone[:r.randrange(len(gone) + 1)]])
+        down = [int(s.split()[1]) for s in steps[-len(gone):] if s.startswith(("kill", "blackout")) and ";" not in s] + kept
+        for n in r.sample(down, len(down)): do(f"start {n}", soon(3000))
+        do("8s", *[f"reweave cluster discard {n} --yes" for n in kept], "settled", "excused")
 
-if kind == "loss":
+if kind == "mix":  # the checker draws the script
+    more = r.choice([["-wild", "-erase", "-ext4"], ["-joiners", "-lag", "10s", "-serve", "--history 1m"], ["-zones", 3, "-erase", "-agents", 2, "-backlogs"], ["-wild", "-hoard", "-ballast", 10000]])
+    print(*flags, "-mix", "-nodes", 6, "-replicas", 5, "-disk", "900m", "-for", "80s", "-passes", "15s", *more, sep="\n")
+    sys.exit()
+elif kind == "back":
+    size = r.choice([3, 5, 5])
+    flags += ["-nodes", size, "-replicas", size, "-for", "60s"]
+    loss(list(range(1, size + 1)), True)
+elif kind == "loss":
     size = r.choice([3, 5, 5, 5])
     nodes = list(range(1, size + 1))
     flags += ["-nodes", size, "-replicas", size, "-for", "65s"]
