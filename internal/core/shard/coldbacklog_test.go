@@ -1,11 +1,15 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // newDisabledRig has a meter that was disabled an hour after the rig's start, an hour ago.
@@ -49,5 +53,45 @@ func TestARangeThatHasGoneColdKeepsItsRoomForBacklogsAlone(t *testing.T) {
 		}
 		r.offerHeard(time.Hour-time.Second, m, 0)
 		r.wantCounters(m, 0)
+	}
+}
+
+func TestAColdSessionGoesByATimeThatIsAGuess(t *testing.T) {
+	for _, profile := range allProfiles {
+		r, m := newDisabledRig(t, profile)
+		r.offerEdited(record.Report.DoubtTime, time.Hour-time.Minute, m, 0)
+		r.offerEdited(record.Report.DoubtTime, time.Hour+time.Minute, m, 1)
+		if r.wantCounters(m, 0); !r.delivered()[0].TimeUncertain {
+			t.Error("the reading does not say that its time is a guess")
+		}
+		r.checkFollower()
+
+		r, m = newColdRig(t, profile)
+		r.offerEdited(record.Report.DoubtTime, time.Hour, m, 4)
+		r.wantCounters(m, 1, 3, 4)
+	}
+	knownbug.Expect(t, "late-guess-strands-a-cold-backlog", func() error {
+		r, m := newDisabledRig(t, frame.Lean)
+		if r.offerEdited(record.Report.DoubtTime, r.now-time.Minute, m, 0); len(r.readings) == 0 { // as from a gateway whose clock is unset
+			return errors.New("a frame from before the disabling is not delivered")
+		}
+		return nil
+	})
+}
+
+func TestAGuessIsNotEnoughForARemovedMeterOrBelowTheSixthLevel(t *testing.T) {
+	for _, level := range []levels.Level{levels.Fifth, levels.Sixth} {
+		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.wait(time.Hour)
+		if refs := m.refs(); level == levels.Fifth {
+			r.disable(m)
+		} else {
+			refs.AtUnixMs = r.now.Milliseconds()
+			r.execute(&control.Command{Op: &control.Command_End{End: refs}})
+		}
+		r.offerEdited(record.Report.DoubtTime, time.Minute, m, 0)
+		r.offerHeard(time.Minute, m, 1)
+		r.wantCounters(m, 1)
 	}
 }

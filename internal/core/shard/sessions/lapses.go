@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -48,10 +49,12 @@ func LapseOf(keys *control.ColdKeys, beganMs int64) Lapse {
 	return Lapse{UnixMs: keys.GetUnixMs()}
 }
 
-// Covers reports whether one of a frame's reports was surely heard in time.
-func (l Lapse) Covers(reports []byte) bool {
+// Covers reports whether one of a frame's reports was heard in time. A guess counts, since it is right if its gateway's
+// clock was, and the reading says that it is one. But a removed meter's keys may have leaked, so for those it must be sure.
+func (l Lapse) Covers(reports []byte, level levels.Level) bool {
+	takesGuess := l.Cause != Removed && level.Has(levels.GuessedBacklogs)
 	for r := range record.Reports(reports) {
-		if !r.TimeUncertain() && r.UnixMs() < l.UnixMs {
+		if (takesGuess || !r.TimeUncertain()) && r.UnixMs() < l.UnixMs {
 			return true
 		}
 	}
@@ -67,9 +70,9 @@ func (v *View) Lapses() Lapses { return v.lapses }
 // NotKept is the offset of a frame that has none.
 const NotKept = ^uint64(0)
 
-func (ls Lapses) whyNot(r table.Row, reports []byte, keptAt uint64) api.Reason {
+func (ls Lapses) whyNot(r table.Row, reports []byte, keptAt uint64, level levels.Level) api.Reason {
 	switch l, has := ls[r]; {
-	case !has || keptAt < l.KeptBefore || l.Covers(reports):
+	case !has || keptAt < l.KeptBefore || l.Covers(reports, level):
 		return api.Reason_REASON_UNSPECIFIED
 	case l.Cause >= Disabled:
 		return api.Reason_REASON_UNKNOWN_METER
