@@ -80,4 +80,5 @@ const (
 	Reimports        Rule = Sixth // a shard knows which sessions have been put since a restore or an accepted loss
 	SealedHolds      Rule = Sixth // a sealed shard that was restored can say what a lost name has missed
 	GuessedBacklogs  Rule = Sixth // a session that has lapsed goes by a time that is a guess, unless its meter was removed
+	RoomForNewRanges Rule = Sixth // the kept frames are counted by their address ranges
 )

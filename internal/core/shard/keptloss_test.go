@@ -22,10 +22,9 @@ func inNewRange(m meter) meter {
 	return m
 }
 
-// fillOthersShare sends another network's frames until they are no longer kept.
+// fillOthersShare sends another network's frames, in the new range, until they are no longer kept.
 func (r *rig) fillOthersShare() {
-	stranger := newMeter(99, frame.Lean, 0)
-	stranger.session.Addr = 0x78000001
+	stranger := inNewRange(newMeter(99, frame.Lean, 0))
 	for fcnt := uint32(0); r.state.Kept().Dropped == 0; fcnt++ {
 		r.offer(r.heard(stranger, fcnt, 0))
 		r.wait(time.Second)

@@ -29,7 +29,8 @@ func (p *parts) migrate() {
 		counters.ByRow{Sets: p.counters}.StoreShortRings() // the level's new tables begin a new table file
 		p.accounts.Ledgers.StoreShort()
 		chill{&lifecycle{parts: p}}.migrate()
-	case levels.Sixth: // it changes rules, and no stored state
+	case levels.Sixth:
+		p.kept.CountRanges()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

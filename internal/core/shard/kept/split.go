@@ -124,6 +124,8 @@ func (s *Store) takeHalfOfBytes(parent *View) {
 	for station := range s.byStation {
 		s.byStation[station] /= 2
 	}
+	s.byRange = parent.byRange
+	s.byRange.scale(1, 2)
 }
 
 // with returns the union with another set, or with its complement, up to an end.

@@ -80,6 +80,15 @@ const (
 // Those of a new range cannot be told from other networks' until its first meter is registered.
 const othersPart = 4
 
+// isNewcomer reports whether a frame's range has so little of the room that it may go past othersPart. Busy
+// networks nearby would otherwise shut out a new range for good. Each such range may take a fifth of what is left of three eighths.
+func (k *keeper) isNewcomer(r record.Report) bool {
+	const timesItsOwn = 4
+	store := k.shard.Kept
+	return k.shard.Level().Has(levels.RoomForNewRanges) &&
+		store.Bytes()+timesItsOwn*(store.BytesInRange(k.addrOf(r))+k.unapplied+kept.SizeOf(r)) <= k.KeptRoom/8*3
+}
+
 // copyKey returns what tells a copy from others of its frame. Whether a plain frame is believed
 // depends on its station, so each station's copy is new if any meter could be its sender.
 func (t *term) copyKey(r record.Report) uint64 {
@@ -99,7 +108,11 @@ func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) ke
 		return keptBefore
 	}
 	limit, failure := k.KeptRoom, noRoom
-	if !k.inFleet(now, r) {
+	switch {
+	case k.inFleet(now, r):
+	case k.isNewcomer(r):
+		failure = notKept
+	default:
 		limit, failure = limit/othersPart, notKept
 	}
 	if !k.keepWithin(limit, r, nil, next, entry.Came{}) {
