@@ -51,5 +51,6 @@ var lackedBelow = [Newest + 1][]string{
 		"A consumer that a restore has lost is not told what it has missed in a shard that was split before the backup.",
 		"A disabled device's last readings, and those of a cold session, are not delivered if their gateway has rebooted while it held them.",
 		"Other networks' frames can leave no room for those of a range whose first meter has yet to be registered.",
+		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days.",
 	},
 }

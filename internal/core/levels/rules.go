@@ -72,13 +72,14 @@ const (
 
 // The sixth level's rules.
 const (
-	DisabledSessions Rule = Sixth // a disabled device's new session is stored
-	FormerAppSKeys   Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
-	SeparateDoubts   Rule = Sixth // spans in doubt are never joined across confirmed readings, and a subscription with too many waits
-	Corrections      Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out
-	WitnessedFrames  Rule = Sixth // a frame that a station sends again is treated as a store shows that the lost cluster did
-	Reimports        Rule = Sixth // a shard knows which sessions have been put since a restore or an accepted loss
-	SealedHolds      Rule = Sixth // a sealed shard that was restored can say what a lost name has missed
-	GuessedBacklogs  Rule = Sixth // a session that has lapsed goes by a time that is a guess, unless its meter was removed
-	RoomForNewRanges Rule = Sixth // the kept frames are counted by their address ranges
+	DisabledSessions  Rule = Sixth // a disabled device's new session is stored
+	FormerAppSKeys    Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
+	SeparateDoubts    Rule = Sixth // spans in doubt are never joined across confirmed readings, and a subscription with too many waits
+	Corrections       Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out
+	WitnessedFrames   Rule = Sixth // a frame that a station sends again is treated as a store shows that the lost cluster did
+	Reimports         Rule = Sixth // a shard knows which sessions have been put since a restore or an accepted loss
+	SealedHolds       Rule = Sixth // a sealed shard that was restored can say what a lost name has missed
+	GuessedBacklogs   Rule = Sixth // a session that has lapsed goes by a time that is a guess, unless its meter was removed
+	RoomForNewRanges  Rule = Sixth // the kept frames are counted by their address ranges
+	LeapsAwaitRenewal Rule = Sixth // no frame that waits for the operator expires in a leap of the clock
 )

@@ -48,6 +48,7 @@ func (s *State) apply(data []byte) error {
 	}
 	before := s.clock
 	s.clock = max(s.clock, header.Clock)
+	holdThroughLeap(&s.parts, before)
 	s.lifecycle.endExpired(before)
 	sessions.RecoveryOf(s.sessions).Reimports().Expire(s.clock)
 	if s.repeats.Sweep(s.clock, s.closeWitnessed) {

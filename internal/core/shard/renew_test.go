@@ -60,3 +60,26 @@ func TestTheFramesOfTwinsThatHaveBothGotNewKeysExpire(t *testing.T) {
 		t.Errorf("%+v", k)
 	}
 }
+
+func TestASuspendedSessionsFramesOutlastALeapOfTheClock(t *testing.T) {
+	for _, leap := range []time.Duration{72 * time.Hour, 4 * day, 40 * day} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.execute(m.suspension())
+		r.send(m, 0, 1)
+		r.send(newMeter(3, frame.Lean, 0), 0)
+		for range 3 {
+			r.now += leap
+			r.execute(&control.Command{Op: &control.Command_Ends{}})
+			r.elect()
+			r.run(5 * time.Second)
+		}
+		if k := r.state.Kept(); k.Expired != 1 || k.Behind > 0 {
+			t.Errorf("just the stranger's frame should have expired: %+v", k)
+		}
+		r.put(m)
+		r.run(time.Second)
+		r.wantCounters(m, 0, 1)
+		r.checkFollower()
+	}
+}

@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 )
 
-// A leader begins their wait afresh each day, so it must get to run before their three days are over.
+// A leader begins their wait afresh each day, and must get to do so after a longer leap too.
 func TestASuspendedSessionsFramesOutlastFourDays(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
@@ -45,8 +44,9 @@ func TestASuspendedSessionsFramesOutlastFourDays(t *testing.T) {
 		}
 		return lost
 	}
-	if err := waitInLeapsOf(12 * time.Hour); err != nil {
-		t.Fatal(err)
+	for _, step := range []time.Duration{12 * time.Hour, days} {
+		if err := waitInLeapsOf(step); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.Expect(t, "leap-expires-suspended-frames", func() error { return waitInLeapsOf(days) })
 }

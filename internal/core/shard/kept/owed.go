@@ -69,3 +69,9 @@ func handOn(tried, rest []Due) (stamped bool) {
 	}
 	return stamped
 }
+
+// AwaitsRenewal reports whether the address at a position is due because the clock has leapt. Only those have a stamp and no flag.
+func AwaitsRenewal(v *View, position uint64) bool {
+	first, end := v.DuePositions()
+	return position >= first && position < end && v.due[position-first].stamp() != 0 && v.DueAt(position) < InHand
+}

@@ -6,7 +6,6 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -33,7 +32,7 @@ func (n *renewals) seek(s *jobs) {
 	}
 	all := s.shard.Sessions
 	for end := min(int(n.next)+rowsPerCall, all.Rows()); int(n.next) < end; n.next++ {
-		if awaitsDecision(all, n.next) {
+		if sessions.AwaitsDecision(all, n.next) {
 			s.markDue(all.At(n.next).Addr(), 0)
 		}
 	}
@@ -42,17 +41,19 @@ func (n *renewals) seek(s *jobs) {
 	}
 }
 
-// awaitsDecision is false for twins that have both been replaced. Both may have been on the air, and then their frames must expire before one is removed.
-func awaitsDecision(all *sessions.View, r table.Row) bool {
-	m := all.At(r)
-	if m.Is(record.KeyConflict) {
-		return !m.Is(record.Superseded)
-	}
-	return m.Suspended() && !all.Lapses().IsThawed(r)
-}
-
 func (s *jobs) mayRenew() bool {
 	return s.leader.Level().Has(levels.RenewedFrames) && s.shard.Kept.Bytes() < s.leader.Room()/renewalsPart
+}
+
+// awaitsExpiry reports whether the next due address should wait, briefly, for the renewals after a leap of the clock. Those hold all
+// of the shard's frames, and what becomes of one whose time is up should not depend on which other meters share its shard.
+func (k *rounds) awaitsExpiry() bool {
+	const atMost = 3 * time.Second
+	if !kept.AwaitsRenewal(k.shard.Kept, k.taken) {
+		return k.now < k.expiryBy && kept.AwaitsRenewal(k.shard.Kept, k.taken-1)
+	}
+	k.expiryBy = k.now + atMost
+	return false
 }
 
 // renew must follow an attempt's deliveries. The shard passes over the frames that those have taken.
@@ -61,7 +62,7 @@ func (k *rounds) renew(a *attempt) {
 		return
 	}
 	for r := range k.shard.Sessions.Find(a.addr) {
-		if !awaitsDecision(k.shard.Sessions, r) {
+		if !sessions.AwaitsDecision(k.shard.Sessions, r) {
 			continue
 		}
 		for _, f := range a.frames {

@@ -90,7 +90,8 @@ type rounds struct {
 	dueFirst bool          // the last one was for the savings
 	unread   unread
 	shutOut  shutOut
-	noted    verify.Seen // the addresses at which it has found a plain frame that must wait
+	expiryBy time.Duration // see awaitsExpiry
+	noted    verify.Seen   // the addresses at which it has found a plain frame that must wait
 }
 
 // deliveryWork is what a kept frame costs beside its trials, counted in trials.
@@ -181,7 +182,7 @@ func (k *rounds) begin() {
 
 // takeDue gives each address that has become due its job, and returns those that were not yet in the Round.
 func (k *rounds) takeDue() (added []*job) {
-	for end := k.dueEnd(); k.taken < end; k.taken++ {
+	for end := k.dueEnd(); k.taken < end && !k.awaitsExpiry(); k.taken++ {
 		due := k.shard.Kept.DueAt(k.taken)
 		if k.taken < k.ownFrom { // how far the last leader came with it is not known
 			due = due&^kept.InHand | kept.Changed

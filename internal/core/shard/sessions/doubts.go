@@ -60,6 +60,16 @@ func (s Doubts) settle(r table.Row) {
 	delete(s.doubts, r)
 }
 
+// AwaitsDecision reports whether a session's frames wait for the operator, because it is suspended or has a twin. That is not
+// so for twins that have both been replaced. Both may have been on the air, and then their frames must expire before one is removed.
+func AwaitsDecision(all *View, r table.Row) bool {
+	m := all.At(r)
+	if m.Is(record.KeyConflict) {
+		return !m.Is(record.Superseded)
+	}
+	return m.Suspended() && !all.Lapses().IsThawed(r)
+}
+
 // A removal ends a suspension and settles nothing, and a key may also change while its meter is removed. So from
 // the fourth level on, a removed session's row has | fingerprint (3) | 1 (1) | in place of its AppSKey, for its meter's return.
 const rememberedAt = record.AppSKeyAt + len(frame.Fingerprint{})

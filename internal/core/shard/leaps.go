@@ -1,0 +1,24 @@
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// holdThroughLeap comes before kept frames expire, and takes the clock of the entry before. The frames that wait for the operator
+// last only because a leader renews them, and none has run while the machines were suspended. So their addresses are owed a try first.
+func holdThroughLeap(p *parts, before time.Duration) {
+	const leap, renewedWithin = 6 * time.Hour, 24 * time.Hour
+	if p.clock-before < leap || !p.level.Has(levels.LeapsAwaitRenewal) || !p.kept.ExpiresBy(p.clock+renewedWithin) {
+		return
+	}
+	for r := range table.Row(p.sessions.Rows()) {
+		if sessions.AwaitsDecision(&p.sessions.View, r) {
+			p.kept.TryAgain(kept.Due(p.sessions.At(r).Addr()).OwedFrom(before))
+		}
+	}
+}
