@@ -52,5 +52,6 @@ var lackedBelow = [Newest + 1][]string{
 		"A disabled device's last readings, and those of a cold session, are not delivered if their gateway has rebooted while it held them.",
 		"Other networks' frames can leave no room for those of a range whose first meter has yet to be registered.",
 		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days.",
+		"An election while a list with wrong keys is being put right can leave first plain frames waiting for their second.",
 	},
 }

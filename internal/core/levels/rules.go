@@ -82,4 +82,5 @@ const (
 	GuessedBacklogs   Rule = Sixth // a session that has lapsed goes by a time that is a guess, unless its meter was removed
 	RoomForNewRanges  Rule = Sixth // the kept frames are counted by their address ranges
 	LeapsAwaitRenewal Rule = Sixth // no frame that waits for the operator expires in a leap of the clock
+	StoredSecondLooks Rule = Sixth // a shard has the addresses to try again once a station is no longer shut out
 )

@@ -21,6 +21,7 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 31, Append: p.sessions.Lapses().AppendHead, Read: sessions.ChillOf(p.sessions).ReadHead},
 		{Tag: 32, Append: p.sessions.FormerKeys().AppendHead, Read: p.sessions.FormerKeys().ReadHead},
 		{Tag: 38, Append: p.kept.AppendRanges, Read: p.kept.ReadRanges},
+		{Tag: 39, Append: p.kept.ShutOut().AppendHead, Read: p.kept.ShutOut().ReadHead},
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},
 		{Tag: 41, Append: p.accounts.Bequests.AppendHead, Read: p.accounts.Bequests.ReadHead},
 		{Tag: 42, Append: p.accounts.Retries.AppendHead, Read: p.accounts.Retries.ReadHead},

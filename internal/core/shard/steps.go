@@ -62,6 +62,8 @@ func (d *delivery) step(data []byte) error {
 		d.kept.AddPlainRisk(s.Data)
 	case entry.NoteUnconfirmed:
 		d.kept.NoteUnconfirmed(d.sessions.Present(s.Proof.Session), s.Proof.FCnt, d.clock)
+	case entry.NoteShutOut, entry.NoteReadmitted:
+		return d.noteShutOut(&s)
 	case entry.Surveyed:
 		return d.surveyed(&s)
 	case entry.Sorted:
@@ -125,6 +127,18 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 		}
 	case d.kept.MovedSince(s.Number): // it may wait at another offset
 		d.kept.TryAgain(kept.Due(layout.Addr(o.data)) | kept.Changed)
+	}
+	return nil
+}
+
+func (d *delivery) noteShutOut(s *entry.Step) error {
+	switch {
+	case !d.level.Has(levels.StoredSecondLooks):
+		return codec.ErrMalformed
+	case s.Code == entry.NoteShutOut:
+		d.kept.ShutOut().Note(frame.DevAddr(s.Number))
+	default:
+		d.kept.ShutOut().Readmit()
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -213,21 +212,21 @@ func TestAForgerThatIsShutOutHoldsUpNoFrameOfACorrectedList(t *testing.T) {
 }
 
 func TestACorrectedListIsDeliveredThoughItsPutsSpanAnElection(t *testing.T) {
-	r := newRig(t)
-	fleet := r.sendUnderWrongKeys(400, 1)
-	r.putList(fleet[320:], 0) // whose frames came after the station was shut out
-	r.run(2 * time.Second)
-	r.elect()
-	r.putList(fleet[:320], 0)
-	if r.run(2 * time.Second); len(r.readings) < 320 {
-		t.Fatalf("only %d frames won their appeals", len(r.readings))
-	}
-	knownbug.Expect(t, "election-interrupts-a-correction", func() error {
-		if len(r.readings) < len(fleet) {
-			return fmt.Errorf("%d of %d readings came", len(r.readings), len(fleet))
+	for _, afterTheLast := range []bool{false, true} {
+		r := newRig(t)
+		fleet := r.sendUnderWrongKeys(400, 1)
+		r.putList(fleet[320:], 0) // whose frames came after the station was shut out
+		r.run(2 * time.Second)
+		r.elect()
+		if r.putList(fleet[:320], 0); afterTheLast {
+			r.run(time.Second / 2)
+			r.elect()
 		}
-		return nil
-	})
+		if r.run(2 * time.Second); len(r.readings) < len(fleet) || len(r.state.kept.ShutOut()) > 0 {
+			t.Errorf("%d of %d readings came, and %d addresses are left", len(r.readings), len(fleet), len(r.state.kept.ShutOut()))
+		}
+		r.checkFollower()
+	}
 }
 
 func TestAnErasedMetersAppealLeavesTheState(t *testing.T) {

@@ -43,6 +43,10 @@ const (
 	Sorted
 	// RenewFrame is MoveFrame, and begins the frame's wait afresh, from the fifth level on.
 	RenewFrame
+	// NoteShutOut adds to kept.ShutOut, from the sixth level on: Number, the address (4).
+	NoteShutOut
+	// NoteReadmitted says there that some station is no longer shut out.
+	NoteReadmitted
 )
 
 // The steps of second passes, from the fifth level on.
@@ -105,7 +109,7 @@ func (s *Step) append(dst []byte) []byte {
 		dst = s.Proof.appendPlain(le.AppendUint64(dst, s.Number))
 	case DeliverAgain:
 		dst = s.Proof.appendPlain(dst)
-	case PlainDelivered:
+	case PlainDelivered, NoteShutOut:
 		dst = le.AppendUint32(dst, uint32(s.Number))
 	case NoteUnconfirmed:
 		dst = le.AppendUint32(le.AppendUint32(dst, uint32(s.Proof.Session)), s.Proof.FCnt)
@@ -132,13 +136,13 @@ func ReadStep(data []byte) (Step, error) {
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)
 	case MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass:
 		s.Number = c.U64()
-	case PlainDelivered:
+	case PlainDelivered, NoteShutOut:
 		s.Number = uint64(c.U32())
 	case NoteUnconfirmed:
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
 	case LegacyProlong:
 		s.Proof.Session = table.Row(c.U32())
-	case DropFrame, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep, NoteSpoilt:
+	case DropFrame, NoteReadmitted, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep, NoteSpoilt:
 	default:
 		c.Fail()
 	}

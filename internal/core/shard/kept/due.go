@@ -45,7 +45,11 @@ func (v *View) changesAt(addr frame.DevAddr) *uint32 {
 }
 
 // MarkDue adds an address.
-func (s *Store) MarkDue(d Due) { s.due, s.owed = append(s.due, d), older(s.owed, d.stamp()) }
+func (s *Store) MarkDue(d Due) {
+	if s.due, s.owed = append(s.due, d), older(s.owed, d.stamp()); d&Put != 0 { // that look notes it again, if need be
+		delete(s.shutOut, d.Addr())
+	}
+}
 
 // TryAgain is MarkDue, if any frame waits.
 func (s *Store) TryAgain(d Due) {

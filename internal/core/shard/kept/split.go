@@ -105,6 +105,9 @@ func (s *Store) Split(sessions table.Division, clock time.Duration, halveRisk fu
 	for _, due := range s.due {
 		halves[SideOf(s.sorting.whole, due.Addr())].MarkDue(due)
 	}
+	for addr, readmitted := range s.shutOut {
+		halves[SideOf(s.sorting.whole, addr)].shutOut[addr] = readmitted
+	}
 	table.SplitMap(s.unconfirmed, sessions, lower.unconfirmed, upper.unconfirmed)
 	lower.expired = s.expired // a sealed shard's clock stops, so it would never forget them
 

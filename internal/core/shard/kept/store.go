@@ -66,6 +66,7 @@ type View struct {
 	// that a frame was tried with a session that changed before the frame was stored.
 	changes     [256]uint32
 	unconfirmed map[table.Row]unconfirmed
+	shutOut     ShutOut
 
 	// plainRisk is what verify.Budget.AppendPlain last gave, at plainRiskAt, and then AppendCharges.
 	plainRisk   []byte
@@ -85,7 +86,7 @@ type Store struct {
 
 // New returns an empty store.
 func New() *Store {
-	return &Store{View: View{byStation: map[uint64]uint64{}, unconfirmed: map[table.Row]unconfirmed{}}}
+	return &Store{View: View{byStation: map[uint64]uint64{}, unconfirmed: map[table.Row]unconfirmed{}, shutOut: ShutOut{}}}
 }
 
 // Counts returns the totals.
@@ -225,6 +226,9 @@ func (s *Store) remove(offset uint64) {
 	s.counts.Waiting--
 	if offset == s.first {
 		s.raiseFloor()
+	}
+	if s.counts.Waiting == 0 {
+		clear(s.shutOut)
 	}
 }
 

@@ -112,7 +112,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 		r.believed++
 	}
 	if a.resolver.Unprompted {
-		k.shutOut.note(k.now, addr, result)
+		k.noteShutOut(addr, result)
 	}
 	k.renew(a)
 	k.noteUnconfirmed(addr, result.Unconfirmed)

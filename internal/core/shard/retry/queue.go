@@ -104,7 +104,7 @@ func New(shard Shard, leader Leader, limits Limits, now time.Duration) *Queue {
 	q := &Queue{jobs: all, told: first, wroteAt: now, soughtAt: leader.Clock(now)}
 	q.savings = savings{jobs: all, lanes: newLanes(), review: review{wanted: shard.Kept.Counts().Waiting > 0, at: now + reviewAfter}}
 	q.far = farSearches{jobs: all, savings: &q.savings, byStation: map[uint64]*stationSearches{}}
-	q.rounds = rounds{jobs: all, far: &q.far, savings: &q.savings, taken: first, ownFrom: end, retried: first}
+	q.rounds = rounds{jobs: all, far: &q.far, savings: &q.savings, taken: first, ownFrom: end, retried: first, shutOut: resumeShutOut(shard.Kept.ShutOut(), now)}
 	return q
 }
 

@@ -1,9 +1,14 @@
 package retry
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -19,14 +24,26 @@ type shutOut struct {
 	readmittedAt, lookedAt time.Duration
 }
 
-// note takes the result of each look that a put has set off.
-func (s *shutOut) note(now time.Duration, addr frame.DevAddr, result *verify.Resolution) {
-	const most = 1 << 18 // a forger is never pardoned
-	if s.lookedAt = now; result.ShutOut {
-		s.addrs = append(s.addrs[max(0, len(s.addrs)+1-most):], addr)
+// resumeShutOut goes on from what earlier leaders have stored.
+func resumeShutOut(stored kept.ShutOut, now time.Duration) shutOut {
+	return shutOut{addrs: slices.Sorted(maps.Keys(stored)), readmitted: slices.Contains(slices.Collect(maps.Values(stored)), true), readmittedAt: now, lookedAt: now}
+}
+
+// noteShutOut takes the result of each look that a put has set off.
+func (k *rounds) noteShutOut(addr frame.DevAddr, result *verify.Resolution) {
+	s := &k.shutOut
+	store := func(step entry.Step) {
+		if k.leader.Level().Has(levels.StoredSecondLooks) {
+			k.leader.Write(step)
+		}
+	}
+	if s.lookedAt = k.now; result.ShutOut {
+		s.addrs = append(s.addrs[max(0, len(s.addrs)+1-kept.MostShutOut):], addr)
+		store(entry.Step{Code: entry.NoteShutOut, Number: uint64(addr)})
 	}
 	if result.Readmitted {
-		s.readmitted, s.readmittedAt = true, now
+		s.readmitted, s.readmittedAt = true, k.now
+		store(entry.Step{Code: entry.NoteReadmitted})
 	}
 }
 
