@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 )
@@ -20,7 +21,7 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 30, Append: p.cold.AppendHead, Read: p.cold.ReadHead},
 		{Tag: 31, Append: p.sessions.Lapses().AppendHead, Read: sessions.ChillOf(p.sessions).ReadHead},
 		{Tag: 32, Append: p.sessions.FormerKeys().AppendHead, Read: p.sessions.FormerKeys().ReadHead},
-		{Tag: 38, Append: p.kept.AppendRanges, Read: p.kept.ReadRanges},
+		{Tag: 38, Append: kept.RangesOf(p.kept).AppendHead, Read: kept.RangesOf(p.kept).ReadHead},
 		{Tag: 39, Append: p.kept.ShutOut().AppendHead, Read: p.kept.ShutOut().ReadHead},
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},
 		{Tag: 41, Append: p.accounts.Bequests.AppendHead, Read: p.accounts.Bequests.ReadHead},

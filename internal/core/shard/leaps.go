@@ -12,8 +12,8 @@ import (
 // holdThroughLeap comes before kept frames expire, and takes the clock of the entry before. The frames that wait for the operator
 // last only because a leader renews them, and none has run while the machines were suspended. So their addresses are owed a try first.
 func holdThroughLeap(p *parts, before time.Duration) {
-	const leap, renewedWithin = 6 * time.Hour, 24 * time.Hour
-	if p.clock-before < leap || !p.level.Has(levels.LeapsAwaitRenewal) || !p.kept.ExpiresBy(p.clock+renewedWithin) {
+	const leap = 6 * time.Hour
+	if p.clock-before < leap || !p.level.Has(levels.LeapsAwaitRenewal) || p.kept.Counts().Waiting == 0 {
 		return
 	}
 	for r := range table.Row(p.sessions.Rows()) {

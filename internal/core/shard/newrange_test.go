@@ -27,7 +27,9 @@ func TestBusyNetworksLeaveANewRangeRoom(t *testing.T) {
 		if k := r.state.Kept(); k.Dropped == 0 || k.Bytes > room/8*3 {
 			t.Fatalf("the strangers have left %+v", k)
 		}
-		r.send(m, count(0, frames)...)
+		for fcnt := range uint32(frames) {
+			r.offer(r.heard(m, fcnt, 0))
+		}
 		r.run(2 * timing.HoldAtMost)
 		r.put(m)
 		r.run(time.Second)

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 )
 
 // raiseTo takes the shard up to a level, for good, through each on the way. Load and newChild call it on an empty state.
@@ -30,7 +31,7 @@ func (p *parts) migrate() {
 		p.accounts.Ledgers.StoreShort()
 		chill{&lifecycle{parts: p}}.migrate()
 	case levels.Sixth:
-		p.kept.CountRanges()
+		kept.CountRanges(p.kept)
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

@@ -67,7 +67,8 @@ func TestASuspendedSessionsFramesOutlastALeapOfTheClock(t *testing.T) {
 		r.put(m)
 		r.execute(m.suspension())
 		r.send(m, 0, 1)
-		r.send(newMeter(3, frame.Lean, 0), 0)
+		r.offer(r.heard(newMeter(3, frame.Lean, 0), 0, 0))
+		r.run(time.Minute)
 		for range 3 {
 			r.now += leap
 			r.execute(&control.Command{Op: &control.Command_Ends{}})

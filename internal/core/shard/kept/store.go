@@ -53,7 +53,7 @@ type View struct {
 	oldest     time.Duration     // no stretch in which a frame waits is older; it is not stored, since 0 will do
 	appended   uint64            // bytes, ever
 	byStation  map[uint64]uint64 // about each one's part of the bytes that the stretches take
-	byRange    ranges            // and each address range's, if countsRanges
+	byRange    Ranges            // and each address range's, if countsRanges
 	expired    hourly
 	sorting    sorting
 

@@ -86,7 +86,7 @@ func (k *keeper) isNewcomer(r record.Report) bool {
 	const timesItsOwn = 4
 	store := k.shard.Kept
 	return k.shard.Level().Has(levels.RoomForNewRanges) &&
-		store.Bytes()+timesItsOwn*(store.BytesInRange(k.addrOf(r))+k.unapplied+kept.SizeOf(r)) <= k.KeptRoom/8*3
+		store.Bytes()+timesItsOwn*(kept.BytesInRange(store, k.addrOf(r))+k.unapplied+kept.SizeOf(r)) <= k.KeptRoom/8*3
 }
 
 // copyKey returns what tells a copy from others of its frame. Whether a plain frame is believed
