@@ -1,14 +1,12 @@
 package shard
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/verify"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 )
 
@@ -47,10 +45,7 @@ func TestALoneFarFrameIsSavedUpForBehindStrangers(t *testing.T) {
 	if !loneFarFrameComes(t, 256, 30_000, 18*time.Hour) {
 		t.Error("a likely jump waited for strangers' longer searches, or for repair")
 	}
-	knownbug.Expect(t, "strangers-spend-the-savings", func() error {
-		if !loneFarFrameComes(t, 32, 1_000_000, kept.AtMost+kept.Overtime) {
-			return errors.New("an intact frame of a registered meter expired")
-		}
-		return nil
-	})
+	if !loneFarFrameComes(t, 32, 1_000_000, 2*kept.For) {
+		t.Error("an intact frame of a registered meter expired while its search was owed")
+	}
 }

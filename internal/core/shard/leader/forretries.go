@@ -36,6 +36,13 @@ func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, search
 	return f.t.sourcesUnder(p, layout, rebuilt, searched)
 }
 
+func (f forRetries) HasHadErasure(addr frame.DevAddr) bool {
+	for range f.t.shard.Marks(addr.NwkAddr()) {
+		return true
+	}
+	return false
+}
+
 func (f forRetries) Execute(command []byte) { f.t.execute(Nobody, command) }
 
 func (f forRetries) Troubled(addr frame.DevAddr, finding *record.Finding, heardMs int64) {

@@ -52,6 +52,8 @@ type Leader interface {
 	Execute(command []byte)
 	// Troubled has the status name the meter of a frame that gives no reading.
 	Troubled(addr frame.DevAddr, f *record.Finding, heardMs int64)
+	// HasHadErasure reports whether an erased meter may have used an address.
+	HasHadErasure(frame.DevAddr) bool
 	// Room is the disk for the kept frames, in bytes.
 	Room() uint64
 	Budget() *verify.Budget
@@ -165,7 +167,7 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 		q.leader.Budget().ShareSurplus(now)
 		q.leader.SaveRisk(now)
 		q.seekSilent()
-		q.renewals.seek(q.jobs)
+		q.renewals.seek(&q.savings)
 		q.savings.saveUp()
 		q.sayHowFar()
 		q.far.forgetIdle()

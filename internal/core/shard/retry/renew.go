@@ -1,6 +1,8 @@
 package retry
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/levels"
@@ -18,13 +20,18 @@ const (
 	renewalsPart = 8
 )
 
+// So does that of a frame whose search the savings have yet to pay for, while they are short and a meter there is silent or unheard. Each gets its
+// turn in the end. It does not matter whether the frame would match, so those that fail pay too. But its shallower searches begin again
+// once it has moved, so this comes as late as it safely can. Strangers' frames are renewed too, so it leaves the others half of their room.
+const renewUnsearchedAfter, unsearchedPart = 60 * time.Hour, 2 * renewalsPart
+
 // renewals goes round the sessions, and makes due the addresses of those that wait for a decision.
 type renewals struct {
 	next  table.Row
 	lapAt time.Duration // when the next lap may begin
 }
 
-func (n *renewals) seek(s *jobs) {
+func (n *renewals) seek(s *savings) {
 	const rowsPerCall, lapEvery = 1 << 14, 6 * time.Hour
 	// The oldest frame is past renewAfter if it would expire in the rest of its time.
 	if s.now < n.lapAt || !s.mayRenew() || !s.shard.Kept.ExpiresBy(s.clock()+kept.AtMost-renewAfter) {
@@ -38,7 +45,24 @@ func (n *renewals) seek(s *jobs) {
 	}
 	if int(n.next) >= all.Rows() {
 		n.next, n.lapAt = 0, s.now+lapEvery
+		s.seekUnsearched()
 	}
+}
+
+func (s *savings) seekUnsearched() {
+	if !s.shard.Kept.ExpiresBy(s.clock() + kept.AtMost - renewUnsearchedAfter) {
+		return
+	}
+	for _, addr := range slices.Sorted(maps.Keys(s.byAddr)) {
+		if s.awaitsSearch(s.byAddr[addr]) {
+			s.markDue(addr, 0)
+		}
+	}
+}
+
+// awaitsSearch is false at an erased meter's address, since the bytes of its frames have a deadline.
+func (s *savings) awaitsSearch(j *job) bool {
+	return s.shortFor >= patience && j.paid != nil && j.paid.pressing && s.shard.Kept.Bytes() < s.leader.Room()/unsearchedPart && !s.leader.HasHadErasure(j.addr)
 }
 
 func (s *jobs) mayRenew() bool {
@@ -61,15 +85,16 @@ func (k *rounds) renew(a *attempt) {
 	if !k.mayRenew() {
 		return
 	}
+	undecided, unsearched := false, k.savings.awaitsSearch(a.job)
 	for r := range k.shard.Sessions.Find(a.addr) {
-		if !sessions.AwaitsDecision(k.shard.Sessions, r) {
-			continue
+		undecided = undecided || sessions.AwaitsDecision(k.shard.Sessions, r)
+	}
+	for i := 0; i < len(a.frames) && (undecided || unsearched); i++ {
+		f := a.frames[i]
+		switch age := k.clock() - k.shard.Kept.AddedAt(f.offset); {
+		case undecided && age >= renewAfter,
+			unsearched && age >= renewUnsearchedAfter && f.offset >= a.paid.finished() && len(f.sources) == 0 && !k.layoutOf(f.report).HasOnlyMIC():
+			k.leader.Write(entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources})
 		}
-		for _, f := range a.frames {
-			if k.clock()-k.shard.Kept.AddedAt(f.offset) >= renewAfter {
-				k.leader.Write(entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources})
-			}
-		}
-		return
 	}
 }

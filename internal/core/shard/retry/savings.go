@@ -33,6 +33,8 @@ type savings struct {
 	short bool
 	// clearAt is when the pressing lanes were last empty.
 	clearAt time.Duration
+	// shortFor is for how much of the time since then the leader has run, and lacked the savings for them.
+	shortFor time.Duration
 	// settled has, by address, an offset before which all frames have had their whole search.
 	settled map[frame.DevAddr]uint64
 	// proven names the frames that need none, and that may yet stay kept.
@@ -278,13 +280,18 @@ func (s *savings) search(t *turn) (trials int) {
 	return result.Failed
 }
 
+// patience outlasts a storm.
+const patience = time.Hour
+
 // saveUp is to be called once a second. It leaves repair all that it wants through a storm, but not for so long that frames could expire.
 func (s *savings) saveUp() {
-	const patience, longWait = time.Hour, 6 * time.Hour
+	const longWait = 6 * time.Hour
 	budget := s.leader.Budget()
 	pressing, likelySince := s.lanes.pressing(s.now)
 	if !pressing || s.clearAt == 0 {
-		s.clearAt = s.now
+		s.clearAt, s.shortFor = s.now, 0
+	} else if s.short {
+		s.shortFor += time.Second
 	}
 	switch {
 	case !pressing || !s.short:
