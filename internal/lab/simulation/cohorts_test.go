@@ -287,7 +287,7 @@ func (k *cohort) mixKeys(some []*resident) {
 		row := listing(r.eui, r.Session)
 		row.AppSKey, row.NextFcnt, row.KeysChangeTogether = k.randomBytes(16), r.row.NextFcnt, true
 		request.Meters, r.suspended = append(request.Meters, row), true
-		k.postpone(r.session)
+		k.beforeSuspension(r.session)
 	}
 	if len(some) > 0 {
 		k.putMeters(request)

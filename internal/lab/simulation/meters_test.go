@@ -204,6 +204,9 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 		for i, tx := range m.early {
 			if c.keptBytes == 0 || tx.profile != frame.Plain || i < sure && !slices.Contains(refused, tx) {
 				c.history.Settleable(c.wall(), tx.origin)
+				if c.startedAtFifth() && tx.profile != frame.Plain { // its keys have come, so it must not expire
+					c.keptOfFleet = slices.DeleteFunc(c.keptOfFleet, func(f perishable) bool { return f.transmission == tx })
+				}
 			}
 		}
 		m.unknown, m.early = false, nil

@@ -93,6 +93,8 @@ type session struct {
 	garbled []garbled
 	// disturbed says that its frames may have been kept even after its first import.
 	disturbed bool
+	// doubted says the same of a suspension whose frames must not expire.
+	doubted bool
 	// ended says that it will deliver nothing more for sure.
 	ended bool
 	// story is what has happened to it, for the account of a failure.
@@ -142,11 +144,10 @@ func (s *session) wide() bool { return s.top-s.first >= plainStep-2 || s.reflash
 
 // mayHaveKept reports whether a frame that has been heard can have had any reason to wait.
 func (s *session) mayHaveKept(tx *transmission) bool {
-	return s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.wide()
+	return s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.doubted || s.wide()
 }
 
 // mayExpire reports whether a frame that was heard three days ago can have waited in vain for so long.
-// That includes a suspended session's, for the known bug leap-expires-suspended-frames.
 func (c *cluster) mayExpire(s *session, tx *transmission) bool {
 	if !c.startedAtFifth() || s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.reflashed || tx.profile == frame.Plain {
 		return s.mayHaveKept(tx)
@@ -291,6 +292,14 @@ func (c *cluster) postpone(s *session) {
 	}
 }
 
+// beforeSuspension relies on the sixth level, and on room for the renewal of kept frames.
+func (c *cluster) beforeSuspension(s *session) {
+	was := s.disturbed
+	if c.postpone(s); (c.level == 0 || c.level >= levels.Sixth) && c.keptBytes == 0 {
+		s.disturbed, s.doubted = was, true
+	}
+}
+
 func (c *cluster) afterRemoval(s *session, wasFinal bool) {
 	s.removedEarly = s.removedEarly || !wasFinal
 	c.names[record.SessionID(s.row)].goneAt = c.calendar()
@@ -331,12 +340,12 @@ func (c *cluster) abandon(why string, s *session) {
 }
 
 // lapse is for a session whose grace may be over. A cold one must still deliver the spool's frames, which are then sent with their true wait.
-// Any other may reach the cluster as if heard after the lapse, and a far counter would wait for a second frame that never comes.
+// Any other may reach the cluster as if heard after the lapse, and a plain one with a far counter would wait for a second that never comes.
 func (c *cluster) lapse(s *session) {
 	s.disturbed, s.ended = true, true
 	c.forgoWhere("its session was replaced long ago", s, func(tx *transmission) bool {
 		const longestWait = 40 * 24 * time.Hour // that a batch can give
-		owed := c.startedAtFifth() && !s.wide() && !c.erasures.begun[s.eui] && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
+		owed := c.startedAtFifth() && (!s.wide() || tx.profile != frame.Plain && !s.reflashed) && !c.erasures.begun[s.eui] && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
 		tx.dated = tx.dated || owed
 		return !owed
 	})
@@ -396,7 +405,7 @@ func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.Re
 		switch {
 		case n.goneAt > 0 && !heardBy(n.goneAt):
 			but = "was removed before any station heard it"
-		case !n.disturbed && !n.wide() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt):
+		case !n.disturbed && !n.doubted && !n.wide() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt):
 			but = "was imported with a higher counter before any station heard it"
 		case n.suspendedAt > 0 && !heardBy(n.suspendedAt):
 			but = "was suspended before any station heard it"
