@@ -5,10 +5,10 @@
 | excuse | now | still wider than the promise |
 |---|---|---|
 | The deadline, in overlapping faults | It stops only while some shard has too many of its own nodes in trouble. One long link or one disk with syncs of up to 1 s is no trouble. | It then stops for all shards, and a restarted node is in trouble until it is ready. |
-| A replaced session | From level 5 on, the frames that an offline station holds are sent with their true wait, and are owed. | Sessions with far counters, erased meters, and runs with a clock that is over a day wrong. |
-| The fleet's rejoins | Kept frames are forgiven after 72 hours, and a replaced session's after its grace, only if they were not yet stored. Both are counted. | A kept frame is forgiven even if its keys came in time. |
+| A replaced session | From level 5 on, the frames that an offline station holds are sent with their true wait, and are owed. | Far counters in `plain` frames or another profile, erased meters, and runs with a clock that is over a day wrong. |
+| The fleet's rejoins | Kept frames are forgiven after 72 hours, and a replaced session's after its grace, only if they were not yet stored. Both are counted. | A kept `plain` frame is forgiven even if its keys came in time. |
 | A tombstone | It closes unused counters only after an erasure, or a removal below level 5. | The erased meter's. |
-| Three days of keeping | A tagged frame of a meter that was always registered rightly is forgiven only if its counter was not expected. | Suspended sessions, for [a bug](bugs/leap-expires-suspended-frames.md) that this found. |
+| Three days of keeping | A tagged frame of a meter that was always registered rightly is forgiven only if its counter was not expected. | Suspended sessions, below level 6 or with little room. This found [a bug](bugs/leap-expires-suspended-frames.md) in those. |
 | A counter that is used twice | One of its frames must give a reading, if the first was owed. | |
 
 The narrower checks passed 623 new random runs, and an earlier form of them 373 more. Only about one run in a hundred has a cold session's backlog, so `-mix backlogs` makes those common.

@@ -11,6 +11,9 @@ To alert in both is no way out. [Late keys](../late-keys.md#the-alert) had that 
 A lower margin only moves the number that goes unseen. Frames at registered addresses are no sign either, since strangers share those in a full prefix.
 Only the network server knows which devices are the fleet's, and `sync` follows it.
 
+**What was tried.** Letting frames expire only for want of room would give a forgotten meter weeks. A trial that expired nothing under an eighth of the room failed eight tests. Three were of erasure: an erased meter's frames stayed on the disk past their four days, and so did its EUI.
+Another was the manual's cure for two twins on the air, which waits for their frames to expire. Each would need its own removal by address, and no alert would come any sooner, so the trial was dropped.
+
 **The test.** `kept.TestAFewMetersAmongStrangersAreNews`, which is expected to fail.
 
 **What an operator can do.** `meters expiring` lists the addresses, so that someone who knows the fleet can tell. The state does not hold them, so each page reads the shard's feed once, and keeps only the lowest 50,000.

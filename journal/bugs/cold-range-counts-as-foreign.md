@@ -1,13 +1,15 @@
-# A backlog can be acknowledged and dropped if every meter of its address range has gone cold, and strangers have filled their room
+# A backlog was dropped once every meter of its address range had gone cold
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
-**What it takes.** Rarer. The last live meters of one 7-bit prefix are disabled, while a gateway has a backlog and other networks' frames fill their part of the room for kept frames. The script sets `--kept-bytes 4MiB` for that.
+**How it showed.** With strangers' frames in their part of the room, none of 100 frames from before a disabling was delivered.
 
-**How it showed.** Frames that were heard before the disabling get `unknown_meter` and count as dropped. No second pass delivers them, and no reading comes.
+**Cause.** Only live sessions made a prefix the fleet's, and a cold session delivers only frames that are kept.
 
-**Cause, mostly from reading.** `term.inFleet` in `internal/core/shard/leader/keep.go` goes by the prefixes of live sessions alone, though a cold session can deliver only frames that are kept. `keeper.leaveToSecondPass` leaves the frame to a pass that only a put would start.
+**Fix.** A frame is also the fleet's if its shard has had cold sessions under its prefix, and it was heard before the last of them went cold, or at a guessed time. That time is not stored, so a new leader takes its own start for it.
 
-**What would be right.** An address that has a cold session counts as the fleet's.
+**What else was considered.** Counting such a prefix for good is one line. But a fleet that has left a public network's prefix would then keep all of that network's frames, and have them refused once the room is full.
 
-**Test.** `experiments/finds`: `TestFinds/cold-range-counts-as-foreign`, which is expected to fail.
+**Cost.** Strangers' backlogs under such a prefix count as the fleet's if they are older than the leader's term.
+
+**Test.** `TestARangeThatHasGoneColdKeepsItsRoomForBacklogsAlone` in `internal/core/shard`, and the script.

@@ -1,13 +1,15 @@
-# A clean frame from before its meter was disabled is not delivered, if a copy with a later or guessed time came just before it
+# A later copy of a frame hid one that was heard before its meter was disabled
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
-**What it takes.** Rarer. A device is disabled while a gateway has a backlog, and another copy of the same frame comes up to two minutes before that gateway's. The other copy has a guessed time, since its gateway has rebooted, or it is a repeated transmission that was heard after the disabling.
+**How it showed.** A gateway's backlog was acknowledged as `unknown_meter`, and none of 120 readings came. Another copy of each frame had come just before, with a guessed time or from a repeated transmission.
 
-**How it showed.** The timely copy is acknowledged with the verdict `unknown_meter`, and no reading comes. Without the other copy, the same report is delivered at once.
+**Cause.** The leader kept only the first copy of the same bytes in a minute or two, and a cold session goes by that copy's time.
 
-**Cause, mostly from reading.** `keeper.keep` and `copyKey` in `internal/core/shard/leader/keep.go` keep only the first copy of the same bytes in a minute or two, whatever its time. Whether a cold session thaws for a frame depends on that one copy's time (`internal/core/shard/retry/thaw.go`).
+**Fix.** The leader remembers when each kept copy was heard. It keeps another that was heard a second or more earlier, or whose time is sure where the first's was a guess. Rebuilt frames follow the same rule.
 
-**What would be right.** A copy that was heard earlier than the kept one, or whose time is certain where that one's is not, is kept too.
+**What else was considered.** A key with the second of hearing needs no new table, but would keep every repeat of an unanswered frame.
 
-**Test.** `experiments/finds`: `TestFinds/first-copy-hides-timely-one`, which is expected to fail.
+**Cost.** A leader's table takes 768 KB. The copies of one frame are kept twice if the second's node has a clock that is a second slower.
+
+**Test.** `TestALaterCopyDoesNotHideOneThatWasHeardInTime` in `internal/core/shard`, and the script.

@@ -12,7 +12,9 @@
 
 **Cost.** Such a meter's next 128 readings are taken as late ones. They count as lost until they come, and a rescued one is not acknowledged to the meter. An export that is over 128 counters old lowers a silent meter's counter too, and its losses are counted again at its next reading.
 
-**Limits.** Counters that `--handover` closed stay closed. So do those below an archived tombstone, which shows only if the meter is removed for over a week with the wrong counter, and after its correction is removed and added once more. `TestTheRightCounterMendsOneThatHasClosedCounters` expects both to fail, as `handover-closes-too-much` and `tombstone-keeps-wrong-counter`.
-Neither is fixed, since a shard does not record why a counter was closed, and to open the wrong one would deliver a reading twice.
+**Handovers.** `handover-closes-too-much` was the same with `--handover`, whose counters are closed. A row now has a mark while nothing else has closed any, and a second handover then opens them again. A reading, a join with another row or a tombstone, and a restore's witness each take the mark away, so no counter can be delivered twice.
+An ordinary list opens nothing, since it may be older than what the other system has delivered. The mark lies in two bytes that have no use before a reading. A handover from below level 6 has none.
 
-**Tests.** `TestTheRightCounterMendsOneThatWasTooHigh` and `TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel` in `internal/core/shard`, and `TestTheRightCounterReachesAReplacedSession` in `internal/core/registry`. `TestASetIsAMapOfItsCounters` now mixes corrections in.
+**Tombstones.** `tombstone-keeps-wrong-counter` brought the wrong counter back for good after a second removal. A row's unproven counter is now lowered before it leaves a tombstone. One that was archived below level 6 stays as it is.
+
+**Tests.** `TestTheRightCounterMendsOneThatWasTooHigh`, `TestTheRightHandoverMendsOneThatWasTooHigh`, `TestATombstoneDoesNotKeepACounterThatWasTooHigh` and `TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel` in `internal/core/shard`, and `TestTheRightCounterReachesAReplacedSession` in `internal/core/registry`. `TestASetIsAMapOfItsCounters` now mixes corrections in.

@@ -1,13 +1,17 @@
-# Intact frames under a new prefix can be acknowledged and dropped, if strangers have filled their room and the keys come later than the history reaches
+# Other networks' frames left a new address range no room
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
-**What it takes.** Rarer. Other networks' frames have filled a station's share, and the first keys of a new prefix come later than the history reaches. The script has `--kept-bytes 1MB` and `--history 1m` to stand for that.
+**How it showed.** Strangers had filled a station's share, and 50 of 50 frames under a new prefix were dropped. Their keys came after the history had gone.
 
-**How it showed.** 50 of 50 readings never come, though their keys came after 70 s. They count as dropped, among the strangers' frames.
+**Cause.** All ranges with no meter shared one quarter of the room, in the order of their coming.
 
-**Cause, mostly from reading.** The rule of docs/meters.md, "Late keys". It keeps the strangers' older frames, and drops each new one.
+**Fix.** From level 6 a shard counts its kept bytes by prefix. Past that quarter, a range may still take a fifth of what is left of three eighths of the room, so each busy network stops at its own share.
 
-**What would be right.** The promise names this limit, or the operator can name a prefix in advance.
+**What else was considered.** Giving up the oldest stranger's frame would cut every new range's 72 hours short. Counts in the leader's memory would give the strangers more at each election.
 
-**Test.** `experiments/finds`: `TestFinds/new-prefix-is-dropped`, which is expected to fail.
+**Cost.** Ranges with no meter can take three eighths of the room, where they took a quarter. A head grows by 9 bytes for each prefix.
+
+**Limit.** A new range that outgrows its share, or whose prefix the strangers use too, still loses frames. A finite disk cannot keep all of another network's, and refusing them would fill every spool. That is `new-range-outgrows-its-room`.
+
+**Test.** `TestBusyNetworksLeaveANewRangeRoom` in `internal/core/shard`, which has that expected failure, and the script.

@@ -1,13 +1,15 @@
-# A lone `plain` frame that is over 32,768 counters behind its meter's newest is never delivered
+# A lone `plain` frame over 32,768 counters behind was never delivered
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
-**What it takes.** Rarer. A meter sends every 10 seconds, and the only gateway that heard one of its frames is cut off for four days.
+**How it showed.** A meter sent every 10 s, and the only gateway that heard one of its frames was cut off for four days. That frame stayed kept, between two delivered ones.
 
-**How it showed.** The frame is acknowledged, gets `unconfirmed` or `bad_tag`, and stays kept while the meter goes on delivering. Its neighbours on both sides were delivered, and the buckets are full. A tagged frame in the same backlog is delivered.
+**Cause.** Only the counter within 32,768 of the next was paid for. The far search found the right one for free, which proves nothing.
 
-**Cause, mostly from reading.** `plainBuckets.guessWindows` in `internal/core/verify/plain.go` tries only the counter within 32,768 of the next one. The far search then finds the right one, but `Resolver.isOnlyALead` in `resolve.go` takes away all its grounds, and no budget ever pays for a far `plain` guess.
+**Fix.** A frame that has waited is also tried at up to three open counters further below, if its meter can have passed them meanwhile at 5 s each, or if it arrives beside a closed one. The bucket for old counters pays for each failure, so the cap is the same.
 
-**What would be right.** A frame that has waited is also tried, and paid for, at the open counters below that end in its 16 bits.
+**What else was considered.** Trying every open counter would cost a stranger's frame 30 trials at a meter that was imported at two million. For the same reason a guessed wait explains no depth.
 
-**Test.** `experiments/finds`: `TestFinds/plain-backlog-past-half-a-wrap`, which is expected to fail.
+**Cost.** A backlog's `plain` frame takes a look at its meter's gaps once that has passed 32,768. This was not timed.
+
+**Test.** `TestALonePlainFrameIsDeliveredFromBehindItsWindow` in `internal/core/shard` also checks that a forgery is charged just where a match is believed. The script passes.

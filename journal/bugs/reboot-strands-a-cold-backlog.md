@@ -1,13 +1,17 @@
-# A disabled device's last readings are not delivered if their gateway has rebooted while it held them
+# A disabled device's last readings were lost if their gateway rebooted
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
-**What it takes.** One ordinary fault. A gateway is cut off and rebooted, and a device is disabled meanwhile.
+**How it showed.** A gateway was cut off and rebooted, and devices were disabled meanwhile. None of their 50 earlier readings came.
 
-**How it showed.** None of the 50 readings from before the disabling comes. `status` only counts their reports as `unknown_meter`.
+**Cause.** A report from before a reboot has a guessed time, and a lapse took every guess for a later time.
 
-**Cause, mostly from reading.** A report from before a reboot has an uncertain time, and a cold session takes that as after its lapse. This was not traced further.
+**Fix.** From level 6 a lapse goes by the guess, and the reading says that its time is one. A removed meter still needs a sure time, since its keys may have leaked.
 
-**What would be right.** The promise names this limit and `status` names the meter, or an agent passes on the cluster's last time before the report.
+**What else was considered.** An agent that has had no link knows no time but its own, and the reboot bounds nothing if it follows the disabling. Taking every guess for an earlier time would lose nothing, but would deliver a disabled device's frames even through a gateway whose clock is right.
 
-**Test.** `experiments/finds`: `TestFinds/reboot-strands-a-cold-backlog`, which is expected to fail.
+**Cost.** A gateway whose clock was slow before its reboot can have frames delivered that were heard after the disabling, by as much as it was slow.
+
+**Limit.** If its clock is unset on either side, the guess is about the time of arrival, and the frames stay kept. Nothing in the reports tells them from later ones. That is `late-guess-strands-a-cold-backlog`.
+
+**Tests.** `TestAColdSessionGoesByATimeThatIsAGuess`, which has that expected failure, and `TestAGuessIsNotEnoughForARemovedMeterOrBelowTheSixthLevel` in `internal/core/shard`, and the script.

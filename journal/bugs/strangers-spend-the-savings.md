@@ -53,4 +53,11 @@ No order ends it. The whole cap pays for about 33 searches a second of a million
 
 **A wrong reading.** From 256 strangers on, every wait first came out as 6.8 hours. The rig's keys repeat every 256 meters, so one stranger had a registered meter's key, and the test counted that reading. It now counts the meter's own.
 
-**Test.** `TestALoneFarFrameIsSavedUpForBehindStrangers` has the expected failure, for a jump of a million. Its jump of 30,000 is late without the half.
+## Waiting for its turn
+
+A leader now renews a frame at 60 hours if its search is still owed, the savings have been short for an hour, and a meter at its address is silent or unheard. The jump of a million behind 32 strangers then comes.
+Frames that will fail are renewed too, so the cap is the same. Renewing at every queued address made expiry depend on a leader's backlog, and failed two tests.
+
+It costs a rewrite of those frames, and their shallower searches again. It stops at a sixteenth of the room, and at an address where a meter has been erased. A flood can fill that, so the bug stays listed for it.
+
+**Test.** `TestALoneFarFrameIsSavedUpForBehindStrangers` has the expected failure, for a shard with no room to renew in. Its jump of 30,000 is late without the half.
