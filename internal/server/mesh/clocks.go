@@ -64,10 +64,11 @@ func (m *Mesh) TimesOfDay() (earliest, latest time.Time) {
 }
 
 // Behind returns how far this node's time of day lies behind the middle one of those, or the later of two.
+// It counts whole seconds, since a long link makes a peer's clock seem a little slow.
 func (m *Mesh) Behind() time.Duration {
 	all := slices.AppendSeq([]time.Duration{0}, m.peersAhead(m.cfg.Process.Wall().Round(0)))
 	slices.Sort(all)
-	return all[len(all)/2]
+	return all[len(all)/2].Truncate(time.Second)
 }
 
 func (m *Mesh) peersAhead(wall time.Time) iter.Seq[time.Duration] {
