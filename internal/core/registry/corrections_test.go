@@ -128,3 +128,17 @@ func TestAHeaderThatChangedWithinAReplacedSessionIsCorrected(t *testing.T) {
 		t.Fatalf("%v, and %d of 4 readings", err, readings())
 	}
 }
+
+func TestOnlyASecondHandoverOpensWhatTheFirstHasClosed(t *testing.T) {
+	c, g := newCluster(3)
+	at := func(next uint32, handover bool) *api.Meter {
+		return with(leanJoin(1, 1), &api.Meter{NextFcnt: next, Handover: handover})
+	}
+	mustPut(t, g, at(2_000_000, true))
+	if mustPut(t, g, at(20_000, false)); c.hear(t, g, joined(1, 1), 100, 20_000) != 0 {
+		t.Error("an ordinary list has opened a counter")
+	}
+	if mustPut(t, g, at(20_000, true)); c.hear(t, g, joined(1, 1), 100, 19_999, 20_001, 20_001) != 1 {
+		t.Errorf("it has %v", sessionsOf(t, g, 1))
+	}
+}
