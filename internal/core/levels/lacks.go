@@ -53,5 +53,6 @@ var lackedBelow = [Newest + 1][]string{
 		"Other networks' frames can leave no room for those of a range whose first meter has yet to be registered.",
 		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days.",
 		"An election while a list with wrong keys is being put right can leave first plain frames waiting for their second.",
+		"A session that goes cold or is removed forgets its unused counters past the last 2,000 runs.",
 	},
 }

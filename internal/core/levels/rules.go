@@ -83,4 +83,5 @@ const (
 	RoomForNewRanges  Rule = Sixth // the kept frames are counted by their address ranges
 	LeapsAwaitRenewal Rule = Sixth // no frame that waits for the operator expires in a leap of the clock
 	StoredSecondLooks Rule = Sixth // a shard has the addresses to try again once a station is no longer shut out
+	WholeColdCounters Rule = Sixth // a session that ends keeps all of its unused counters
 )

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -155,7 +156,11 @@ func (c chill) saveCounters(r table.Row) {
 	}
 	m := c.sessions.At(r)
 	accounts := binary.AppendUvarint(binary.AppendUvarint(nil, first), uint64(c.accounts.Horizon(r)))
-	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(accounts, c.counters, r, cold.MostCounterBytes), c.clock)
+	mostBytes := cold.PartBytes
+	if c.level.Has(levels.WholeColdCounters) {
+		mostBytes = math.MaxInt // a live session's are bounded
+	}
+	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(accounts, c.counters, r, mostBytes), c.clock)
 }
 
 // takeOver gives a session that is about to start all that is cold of its address and network key.

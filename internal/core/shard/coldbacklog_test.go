@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,23 @@ func TestABacklogIsDeliveredThroughANodeWhoseClockIsFast(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "fast-clock-strands-a-cold-backlog", func() error { return through(time.Hour) })
+}
+
+func TestAColdSessionForgetsNoneOfItsUnusedCounters(t *testing.T) {
+	const runs = 5000
+	r, m := (&rig{t: t, archiveAt: 1}).start(), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	for i := range uint32(runs) {
+		r.offer(r.heard(m, 2*i+1, 0))
+	}
+	r.execute(m.replacement())
+	for _, fcnt := range []uint32{0, runs, 2*runs - 2} {
+		r.age()
+		for _, each := range []uint32{fcnt, fcnt + 1, 0} {
+			r.offerHeard(0, m, each)
+		}
+	}
+	if got := r.countersOf(m)[runs:]; !slices.Equal(got, []uint32{0, runs, 2*runs - 2}) {
+		t.Errorf("its backlog gave %v", got)
+	}
 }

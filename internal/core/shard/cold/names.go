@@ -15,7 +15,7 @@ import (
 //
 //	kind      key          id                        value
 //	keys      address      session id                a control.ColdKeys
-//	counters  address      key print                 the open counters
+//	counters  address      key print (6), part (2)   the open counters
 //	offer     address      short session id          that of the session beside which it was pending (4)
 //	pointer   meter's (4)  meter's (4), address (4)  1 (1)
 //	erasure   meter's (4)  meter's (8)               when, in Unix ms (8) and on the shard's clock (8)
@@ -162,19 +162,29 @@ type Pair struct {
 	Print uint64
 }
 
-func (p Pair) name() name { return nameOf(uint32(p.Addr), countersKind, p.Print) }
+// name is that of one part of its counters. A print has 48 bits.
+func (p Pair) name(part int) name {
+	return nameOf(uint32(p.Addr), countersKind, uint64(part)<<48|p.Print)
+}
 
-// MostCounterBytes is the size of the longest value of SetCounters.
-const MostCounterBytes = archive.MostValueBytes
+// PartBytes is the size of each part of a pair's counters but the last, which is shorter and may be empty. Below the sixth level there is only that.
+const PartBytes = archive.MostValueBytes
 
 // Counters returns what SetCounters was last given.
-func (rs records) Counters(p Pair) []byte {
-	value, _ := rs.find(p.name())
-	return value
+func (rs records) Counters(p Pair) (open []byte) {
+	for part := 0; len(open) == part*PartBytes; part++ {
+		value, _ := rs.find(p.name(part))
+		open = append(open, value...)
+	}
+	return open
 }
 
 // SetCounters stores those that a pair has left open, or with none deletes them.
-func (s *Store) SetCounters(p Pair, open []byte, clock time.Duration) { s.set(p.name(), open, clock) }
+func (s *Store) SetCounters(p Pair, open []byte, clock time.Duration) {
+	for part := range max(len(open), len(s.Counters(p)))/PartBytes + 1 {
+		s.set(p.name(part), open[min(part*PartBytes, len(open)):min((part+1)*PartBytes, len(open))], clock)
+	}
+}
 
 func offerName(ref *control.SessionRef) name {
 	return nameOf(ref.GetDevAddr(), offerKind, uint64(ref.GetShortId()))
