@@ -2,7 +2,7 @@
 
 **Found** by a tester, which was a model, on ec14d8fc. Release 0.6 passes the script.
 
-**How it shows.** One station that hears 50 readings a second loses its uplink for 20 s. Soon after its return, the live readings of every other gateway stood still for 4 to 5 s, so their meters could get no answer.
+**How it shows.** One station that hears 50 readings a second loses its uplink for 20 s. Soon after its return, the live readings of every other gateway stood still for about 4 s, so their meters could get no answer.
 At 90 a second, which is within the default `--gateway-rate`, they stood still again and again for up to 10.4 s, and some stayed in doubt. Without the outage, the slowest took 0.2 s.
 
 **Promise.** docs/forward.md, "Network server": a station's backlog is listed as in doubt while it waits, so that it holds up no other readings.

@@ -14,6 +14,7 @@ import (
 func init() {
 	scenarios["failed-disk-floods-the-log"] = floodedLog
 	scenarios["deleted-spool-folder-stays-gone"] = deletedFolder
+	scenarios["read-only-spool-looks-roomy"] = roomySpool
 	scenarios["remembered-reports-crowd-out-the-spool"] = crowdedSpool
 }
 
@@ -110,4 +111,26 @@ func crowdedSpool(r *rig) (bool, string) {
 	all = slices.DeleteFunc(all, func(h *heard) bool { return !h.acked.Load() })
 	lost := len(all) - r.delivered(keysOf(all))
 	return lost > 0, fmt.Sprintf("%d readings were lost, while the disk held %.1f MB of unacknowledged reports and %.1f MB of acknowledged ones", lost, spooled/1e6, float64(remembered)/1e6)
+}
+
+// The spool's disk turns read-only under a running agent, as worn flash does. In the control it is so from the start.
+func roomySpool(r *rig) (bool, string) {
+	r.cluster(3, 3)
+	meters := r.addMeters(1000, frame.Full, 40)
+	a := r.agent(1, "none")
+	spool := r.path(a.name + "-spool")
+	check(os.Mkdir(spool, 0o700))
+	system("mount", "-t", "tmpfs", "-o", map[bool]string{false: "size=200m", true: "size=200m,ro"}[control], "spool", spool)
+	a.start().connected()
+	time.Sleep(2 * time.Second)
+	system("mount", "-o", "remount,ro", spool)
+	defer paced(10, func(i int) { a.gateways[0].push(meters[i].clean()) })()
+	time.Sleep(75 * time.Second)
+	status, _ := r.try("status")
+	_, spools, _ := strings.Cut(status, "Stations' spools")
+	spools, _, _ = strings.Cut(strings.TrimSpace(spools), "\n")
+	need(spools != "", "status says nothing of spools: "+status)
+	code, _ := fetch(a.probe, "/readyz")
+	fmt.Print(a.log(), status)
+	return code == 200 && !strings.Contains(spools, "holds 0.0 hours"), fmt.Sprintf("the spool can take no report; /readyz gives %d, and status says: %s", code, spools)
 }
