@@ -36,31 +36,36 @@ func TestASubscriberThatStallsMissesNothingThatIsNotInDoubt(t *testing.T) {
 	}
 }
 
-// fillAQueue has the broker drop messages, for a subscriber that acknowledges none.
-func (m *mosquitto) fillAQueue(t *testing.T, messages uint16) {
+// fillAQueue queues messages for a subscriber that acknowledges none. The broker keeps one in flight, and drops those that are over its limit.
+func (m *mosquitto) fillAQueue(t *testing.T, messages uint16) (add func(messages uint16)) {
 	conn := must(net.Dial("tcp", m.address))
 	t.Cleanup(func() { conn.Close() })
-	requests := []packets.Packet{
-		&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "stalled", CleanStart: true, Properties: &packets.Properties{ReceiveMaximum: new(uint16(1))}},
-		&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "other", QoS: 1}}},
-	}
-	for id := range messages {
-		requests = append(requests, &packets.Publish{PacketID: id + 1, QoS: 1, Topic: "other"})
-	}
-	for _, request := range requests {
+	ask := func(request packets.Packet) {
 		must(request.WriteTo(conn))
 		must(packets.ReadPacket(conn))
 	}
+	ask(&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "stalled", CleanStart: true, Properties: &packets.Properties{ReceiveMaximum: new(uint16(1))}})
+	ask(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "other", QoS: 1}}})
+	add = func(messages uint16) {
+		for id := range messages {
+			ask(&packets.Publish{PacketID: id + 1, QoS: 1, Topic: "other"})
+		}
+	}
+	add(messages)
+	return add
 }
 
+// A reading is named only if a drop follows within two of the broker's intervals, so all that is slow comes before the readings.
 func TestALimitBeyondTheProbeStopsTheForwarderAndNamesTheReadings(t *testing.T) {
 	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t, "max_queued_messages 6000", "sys_interval 2")
 	received := broker.subscribe(t)
-	forwarder := c.forward("mqtt", broker.url())
+	addToQueue := broker.fillAQueue(t, 6000)
 	c.fiveMeters()(0)
+	c.readings(5)
+	forwarder := c.forward("mqtt", broker.url())
 	await.Until(t, "the readings", func() bool { return len(received()) == 5 })
-	broker.fillAQueue(t, 6100)
+	addToQueue(2) // one drop, since others might be counted in the next interval, against the replay
 	await.Until(t, "the forwarder to end", func() bool { return !forwarder.Running() })
 	_, advice, _ := strings.Cut(logOf(forwarder), "run this command with ")
 	if end := fmt.Sprint(forwarder.Crash()); !strings.Contains(end, "exit status 5") || advice == "" {

@@ -38,6 +38,9 @@ func TestANewerBackupAfterAnOlderOneLosesNoReading(t *testing.T) {
 	}
 	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
 	c.register(meters)
+	for _, target := range targets { // or the second would begin after what the first has confirmed
+		c.reweave("consumers", "register", consumerName+"/"+target[0])
+	}
 	send(1)
 	forwardUpTo(meters)
 	c.reweave("backup", older)
