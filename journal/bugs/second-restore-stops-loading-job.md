@@ -10,6 +10,8 @@
 
 - A base that rises with the time of the restore. Two histories are told apart only if their bases differ by 2^38, which leaves 512 places in an era. That orders restores only coarsely, and those that fall together would be confused.
 - An era that rises with the time. An offset has only 15 bits for all of a cluster's eras.
+- An era that rises with the logarithm of the backup's age. About 100 eras for a restore would order two of one backup whose ages differ by a tenth. But a later restore of a newer backup would then always begin lower.
+- A note of the last era beside the backup. A copied file or a read-only place would lack it, and so would an accepted loss.
 - A forwarder that refuses to store rows below its own. That ends the silence, but stores nothing until a third restore names the table. It is the next to try, perhaps with a command that begins a new era in a running cluster.
 
 **The test.** `TestASecondRestoreBeginsAboveTheFirst` is an expected failure.
