@@ -81,6 +81,9 @@ def test(rig):
                 pending, how = "0x%08x,%s,%s" % (offered[m.eui].addr, offered[m.eui].nwk, offered[m.eui].app), how + " pending"
             text += "0x%s,0x%08x,%s,%s,%d,%s,%s\n" % (m.eui, m.addr, m.nwk, m.app, rng.choice([0, 5]), pending, ",".join(cells.get(k, "") for k in VALUES))
             after[m.eui] = {**was, **given}
+            for flag, words in ("confirmed", dict(true="+confirmed", false="+unconfirmed")), ("adr", dict(true="+adr", false="+no-adr")):
+                if "other_formats" not in given:  # a flag that equalled the usual one follows it
+                    after[m.eui]["other_formats"] = after[m.eui]["other_formats"].replace(words[was[flag]], words[after[m.eui][flag]])
             past[m.eui].append((how, given))
         done = rig.run("meters", *(["import"] if op == "import" else ["set", "--list"]), rig.write("list.csv", text), *args, program=program)
         need(done.returncode == 0 or op == "set" and "nothing was set" in done.all, done.all[-400:])
