@@ -2,17 +2,31 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 )
 
 func init() { scenarios["waiting-shard-stalls-all-forwarding"] = waitingShard }
 
-// Two of five nodes are down, so some shards wait. One station's uplink fails for 12 s, once. The control leaves that out.
+// Two of five nodes are down, with three replicas, so some shards wait. One station's uplink fails for 12 s, once. The control leaves that out.
 func waitingShard(r *rig) (bool, string) {
-	r.cluster(5, 10)
+	args := []string{"cluster", "init", "c", "--shards=10"}
+	if strings.Contains(r.run("cluster", "init", "--help"), "--replicas") {
+		args = append(args, "--replicas=3")
+	}
+	for range 5 {
+		r.addresses = append(r.addresses, r.address())
+	}
+	r.run(append(args, r.addresses...)...)
+	for n := 1; n <= 5; n++ {
+		r.start(n)
+	}
+	r.ready()
+	r.admin = must(client.New(must(client.LoadCredential(r.path("c/admin.pem"))), client.Options{}))
 	meters := r.addMeters(4000, frame.Full, 40)
 	ns := r.lns()
 	a, b := r.agent(1, ns.address).start().connected(), r.agent(2, ns.address).start().connected()
@@ -28,9 +42,7 @@ func waitingShard(r *rig) (bool, string) {
 	})
 	f := r.forwarder(1, ns.address).await("forwarding")
 	time.Sleep(3 * time.Second)
-	if setting("DOWN", 2) == 2 {
-		r.nodes[4].stop(syscall.SIGKILL)
-	}
+	r.nodes[4].stop(syscall.SIGKILL)
 	r.nodes[5].stop(syscall.SIGKILL)
 	time.Sleep(5 * time.Second)
 	if !control {
@@ -58,5 +70,6 @@ func waitingShard(r *rig) (bool, string) {
 	}
 	say("%s", f.log())
 	need(got > 200, "the other shards deliver too little")
+	need(got < 950, "no shard waits")
 	return slow > got/10, fmt.Sprintf("from 20 to 60 s after that outage, the server got %d readings that another station heard: %d took over 1 s, %d over 10 s, and the slowest %.1f s", got, slow, late, worst.Seconds())
 }
