@@ -10,6 +10,7 @@ The tester was a model. The scripts are in `experiments/finds/testdata/edge`, an
 | [`remembered-reports-crowd-out-the-spool`](../../bugs/remembered-reports-crowd-out-the-spool.md) | No |
 | [`steady-loss-outgrows-servers-spool`](../../bugs/steady-loss-outgrows-servers-spool.md) | No |
 | [`deleted-spool-folder-stays-gone`](../../bugs/deleted-spool-folder-stays-gone.md) | Yes |
+| [`deleted-spool-file-takes-later-reports`](../../bugs/deleted-spool-file-takes-later-reports.md) | Yes |
 | [`same-oids-hide-a-restore`](../../bugs/same-oids-hide-a-restore.md) | Not run |
 | [`registered-gateway-stalls-forwarding`](../../bugs/registered-gateway-stalls-forwarding.md) | No |
 | [`returning-station-stalls-forwarding`](../../bugs/returning-station-stalls-forwarding.md) | No |

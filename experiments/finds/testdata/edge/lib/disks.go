@@ -14,6 +14,7 @@ import (
 func init() {
 	scenarios["failed-disk-floods-the-log"] = floodedLog
 	scenarios["deleted-spool-folder-stays-gone"] = deletedFolder
+	scenarios["deleted-spool-file-takes-later-reports"] = deletedFile
 	scenarios["read-only-spool-looks-roomy"] = roomySpool
 	scenarios["remembered-reports-crowd-out-the-spool"] = crowdedSpool
 }
@@ -133,4 +134,32 @@ func roomySpool(r *rig) (bool, string) {
 	code, _ := fetch(a.probe, "/readyz")
 	fmt.Print(a.log(), status)
 	return code == 200 && !strings.Contains(spools, "holds 0.0 hours"), fmt.Sprintf("the spool can take no report; /readyz gives %d, and status says: %s", code, spools)
+}
+
+// Someone deletes the spool's files in an outage, which then goes on for 40 s. Only the reports from 2 s after that are counted.
+func deletedFile(r *rig) (bool, string) {
+	r.cluster(3, 3)
+	meters := r.addMeters(1000, frame.Full, 40)
+	a := r.agent(1, "none").start().connected()
+	r.firewall(r.cut(a.group, 1, 2, 3)...)
+	var all []*heard
+	stop := paced(10, func(i int) {
+		all = append(all, meters[i].clean())
+		a.gateways[0].push(all[i])
+	})
+	time.Sleep(12 * time.Second)
+	for _, path := range must(filepath.Glob(r.path(a.name + "-spool/*.spool2"))) {
+		if !control {
+			check(os.Remove(path))
+		}
+	}
+	since := time.Now().Add(2 * time.Second)
+	time.Sleep(40 * time.Second)
+	r.firewall()
+	time.Sleep(15 * time.Second)
+	stop()
+	time.Sleep(2 * time.Second)
+	all = slices.DeleteFunc(all, func(h *heard) bool { return h.at.Before(since) || !h.acked.Load() })
+	lost := len(all) - r.delivered(keysOf(all))
+	return lost > 0, fmt.Sprintf("%d of the %d readings that were heard afterwards are lost; the agent counts %d in all", lost, len(all), a.reports("cluster", "turned_away"))
 }
