@@ -19,6 +19,7 @@ The tester was a model. The scripts are in `experiments/finds/testdata/edge`, an
 | [`things-stack-replay-stops-at-stranger`](../../bugs/things-stack-replay-stops-at-stranger.md) | Not run |
 | [`read-only-spool-looks-roomy`](../../bugs/read-only-spool-looks-roomy.md) | Yes |
 | [`failed-disk-floods-the-log`](../../bugs/failed-disk-floods-the-log.md) | Yes |
+| [`ignored-gateway-widens-a-kills-doubts`](../../bugs/ignored-gateway-widens-a-kills-doubts.md) | Not run |
 
 ## What held
 
@@ -39,7 +40,6 @@ The Go client was read, and run only inside the agents and forwarders. No power 
 - A first start of `forward network-server` fails if the server answers only known gateways and its name's first address is dead. `Link.tryRivals` asks the others only as the made-up gateway. That was seen once, with a control.
 - For the same reason as the standby's, a forwarder that has yet to get an answer cannot tell an ignored gateway from a server that is down. That should stop it if one such gateway's readings fill every shard's window.
 - `semtech.Throttle` should also fall to its floor on a path whose round trips vary by over 125 ms, or if one gateway often hears frames that the server cannot parse.
-- While a late reading holds up its shard's confirmations, a kill should leave up to 5 s of traffic in doubt, and not 0.5 s.
 - A relieved forwarder should be unable to give its readings back while some shard waits, since its stop takes the 5 s that the standby allows.
 - A shared agent remembers up to an eighth of the machine's memory, whatever its container's limit. With gigabytes of it, the saving should take far more than the 15 s of docs/resend.md.
 - A restore with `--clean` can deadlock with the forwarder's `COPY`, and lose: its `DROP TRIGGER` failed in 1 of 26. That would end one that stops at errors.
