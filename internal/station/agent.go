@@ -4,6 +4,7 @@
 package station
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -87,9 +88,10 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(qua
 		forCluster = allow(4 - serverQuarters)
 		forCluster.beside = &serverLoad{counts: &a.counts}
 		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
-		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, &a.counts, a.Log.With("address", a.NetworkServer))
+		throttle := cmp.Or(a.thrift.toServer, semtech.NewThrottle())
+		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, throttle, &a.counts, a.Log.With("address", a.NetworkServer))
 		tasks.Go(func() error {
-			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(serverQuarters), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), a.thrift.toServer, log), log)
+			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(serverQuarters), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), throttle, log), log)
 		})
 	}
 	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}

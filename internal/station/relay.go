@@ -28,6 +28,7 @@ type relay struct {
 	silent     func()
 
 	toResend inlet
+	throttle *semtech.Throttle // of what is resent
 	stop     chan struct{}
 	hangUp   context.CancelFunc // the links, which last until close
 	mu       sync.Mutex
@@ -43,9 +44,9 @@ type push struct {
 	heard
 }
 
-func newRelay(ctx context.Context, server semtech.LookUp, local *net.UDPConn, toResend inlet, counts *counters, log *slog.Logger) *relay {
+func newRelay(ctx context.Context, server semtech.LookUp, local *net.UDPConn, toResend inlet, throttle *semtech.Throttle, counts *counters, log *slog.Logger) *relay {
 	complaint := newComplaint()
-	r := &relay{toResend: toResend, stop: make(chan struct{}), silent: func() {
+	r := &relay{toResend: toResend, throttle: throttle, stop: make(chan struct{}), silent: func() {
 		complaint.log(log, slog.LevelWarn, "the network server does not answer, so meters cannot join or be acknowledged")
 	}}
 	ctx, r.hangUp = context.WithCancel(context.WithoutCancel(ctx))
@@ -53,7 +54,10 @@ func newRelay(ctx context.Context, server semtech.LookUp, local *net.UDPConn, to
 	r.up = semtech.Dial(ctx, server, log, semtech.Listener{Moved: r.unacknowledged, Receive: func(d semtech.Datagram) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.pushes = slices.DeleteFunc(r.pushes, func(p push) bool { return d.Kind == semtech.PushAck && p.Token == d.Token })
+		if i := slices.IndexFunc(r.pushes, func(p push) bool { return p.Token == d.Token }); i >= 0 && d.Kind == semtech.PushAck {
+			throttle.Relayed(len(r.pushes[i].reports), 0, time.Now())
+			r.pushes = slices.Delete(r.pushes, i, i+1)
+		}
 	}})
 	r.down = semtech.Dial(ctx, server, log, semtech.Listener{Moved: r.lastPull, Receive: func(d semtech.Datagram) {
 		r.unanswered.Store(0)
@@ -124,6 +128,7 @@ func (r *relay) expire(patience time.Duration) time.Duration {
 	defer r.mu.Unlock()
 	for ; len(r.pushes) > 0 && time.Since(r.pushes[0].at) >= patience; r.pushes = r.pushes[1:] {
 		if len(r.pushes[0].reports) > 0 {
+			r.throttle.Relayed(0, len(r.pushes[0].reports), time.Now())
 			r.toResend.put(r.pushes[0].heard)
 		}
 	}

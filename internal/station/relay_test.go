@@ -23,7 +23,7 @@ func relayTo(t *testing.T, addresses ...string) *relay {
 			all = append(all, netip.MustParseAddrPort(address))
 		}
 		return all, nil
-	}, semtechtest.Listen(t), inlet{make(chan heard, 2), new(outboxCounters)}, new(counters), slog.New(slog.DiscardHandler))
+	}, semtechtest.Listen(t), inlet{make(chan heard, 2), new(outboxCounters)}, nil, new(counters), slog.New(slog.DiscardHandler))
 	t.Cleanup(r.close)
 	r.pass(semtech.Datagram{Version: semtech.Version, Token: 1, Kind: semtech.PullData, Gateway: eui}, netip.MustParseAddrPort(semtechtest.Listen(t).LocalAddr().String()))
 	return r

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -45,11 +44,11 @@ type resender struct {
 	latest   map[frame.DevAddr]*resent // of each meter. The outbox's mu guards it
 }
 
-// networkServer takes the throttle that a shared agent's gateways have in common, or nil.
+// networkServer takes the relay's throttle, which a shared agent's gateways have in common.
 func networkServer(address string, gateway uint64, throttle *semtech.Throttle, log *slog.Logger) Connect {
 	return func(answered func([]uint64, Answer)) (Uplink, error) {
 		return resender{semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: serverPatience, ProbeAs: gateway,
-			GatewayRate: semtech.SpooledRate, Throttle: cmp.Or(throttle, semtech.NewThrottle()), Log: log}), answered, map[frame.DevAddr]*resent{}}, nil
+			GatewayRate: semtech.SpooledRate, Throttle: throttle, Log: log}), answered, map[frame.DevAddr]*resent{}}, nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"bytes"
 	"encoding/json"
 	"log/slog"
@@ -52,7 +53,7 @@ func TestFramesOfAnOutageReachTheNetworkServerLater(t *testing.T) {
 func TestAcknowledgedFramesAreNotKept(t *testing.T) {
 	server := semtechtest.NewNetworkServer(t)
 	out := inlet{make(chan heard, 1), new(outboxCounters)}
-	r := newRelay(t.Context(), semtech.ByName(server.Address()), nil, out, new(counters), slog.New(slog.DiscardHandler))
+	r := newRelay(t.Context(), semtech.ByName(server.Address()), nil, out, nil, new(counters), slog.New(slog.DiscardHandler))
 	r.push(semtech.Datagram{Version: semtech.Version}, []semtech.Uplink{{Report: &api.Report{Frame: []byte{0x40}}, RXPK: `{"stat":1,"data":"QA=="}`}}, "")
 	await.Until(t, "the acknowledgement", func() bool {
 		r.mu.Lock()
@@ -86,7 +87,7 @@ func TestStandardFramesPassWithNoRadioCRC(t *testing.T) {
 // offerSpooled gives a new uplink to a server some meters' frames, each with its place as its tmst. It returns how many have been acknowledged so far.
 func offerSpooled(t *testing.T, server *semtechtest.NetworkServer, throttle *semtech.Throttle, senders ...frame.DevAddr) (acked *atomic.Int32) {
 	acked = new(atomic.Int32)
-	uplink, _ := networkServer(server.Address(), eui, throttle, slog.New(slog.DiscardHandler))(func(ids []uint64, answer Answer) {
+	uplink, _ := networkServer(server.Address(), eui, cmp.Or(throttle, semtech.NewThrottle()), slog.New(slog.DiscardHandler))(func(ids []uint64, answer Answer) {
 		if answer == Acked {
 			acked.Add(int32(len(ids)))
 		}

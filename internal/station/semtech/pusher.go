@@ -286,7 +286,7 @@ func (p *Pusher) run(ctx context.Context) {
 func (p *Pusher) leaveThrottle() {
 	for _, d := range p.unanswered {
 		if d.awaited {
-			p.Throttle.dropped()
+			p.Throttle.dropped(d.sentAt)
 		}
 	}
 	p.Throttle.join(-1)
@@ -535,7 +535,7 @@ func (p *Pusher) stopAwaiting(d *flight, now time.Time) {
 	switch {
 	case !d.awaited:
 	case d.gateway.odd >= oddAfter && d.frames[0].stripped == "":
-		p.Throttle.dropped()
+		p.Throttle.dropped(d.sentAt)
 	default:
 		p.Throttle.lost(d.sentAt, now)
 	}

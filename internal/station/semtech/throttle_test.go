@@ -54,7 +54,11 @@ func (b bottleneck) drain(length time.Duration) (liveLost, used float64) {
 			return true
 		})
 		if r.Float64() < b.livePerSecond*step.Seconds() {
-			if live++; !enter() {
+			t := throttles[int(live)%len(throttles)]
+			if live++; enter() {
+				t.Relayed(1, 0, now)
+			} else {
+				t.Relayed(0, 1, now)
 				lost++
 			}
 		}
@@ -83,5 +87,54 @@ func TestABacklogTakesWhatIsSpareAndLeavesLiveFramesTheirRoom(t *testing.T) {
 		if t.Log(outcome); liveLost > 0.02 || used < 0.4 {
 			t.Error(outcome)
 		}
+	}
+}
+
+// lossyPath relays 2,000 live frames a second over a path that loses a share of all its round trips, and returns the backlog after two minutes, and how much of it has gone.
+func lossyPath(loss float64, roundTrip func(sent int) time.Duration) (backlog, sent int) {
+	const step, patience = 500 * time.Microsecond, 2 * time.Second
+	r, now, t := rand.New(rand.NewPCG(1, 0)), time.Unix(1e9, 0), NewThrottle()
+	var answers, losses []modelAnswer
+	for end := now.Add(2 * time.Minute); now.Before(end); now = now.Add(step) {
+		if r.Float64() < loss {
+			backlog++
+			t.Relayed(0, 1, now)
+		} else {
+			t.Relayed(1, 0, now)
+		}
+		for ; len(answers) > 0 && !now.Before(answers[0].at); answers = answers[1:] {
+			t.answered(1, answers[0].sentAt, now)
+		}
+		for ; len(losses) > 0 && !now.Before(losses[0].at); losses, backlog = losses[1:], backlog+1 {
+			t.lost(losses[0].sentAt, now)
+		}
+		for ; backlog > 0 && t.room(now) > 0; backlog, sent = backlog-1, sent+1 {
+			if t.sent(1, true, now); r.Float64() < loss {
+				losses = append(losses, modelAnswer{sentAt: now, at: now.Add(patience)})
+			} else {
+				answers = append(answers, modelAnswer{sentAt: now, at: now.Add(roundTrip(sent))})
+			}
+		}
+	}
+	return backlog, sent
+}
+
+func TestABacklogGoesFasterThanSteadyLossFillsIt(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []float64{0.01, 0.02, 0.06, 0.15} {
+		if backlog, _ := lossyPath(loss, func(int) time.Duration { return 20 * time.Millisecond }); float64(backlog) > 2000*loss {
+			t.Errorf("at a loss of %v, %d frames wait", loss, backlog)
+		}
+	}
+}
+
+func TestHeavyLossOrAQueueStillSlowsABacklog(t *testing.T) {
+	t.Parallel()
+	const most = 120 * 20
+	if _, sent := lossyPath(0.4, func(int) time.Duration { return 20 * time.Millisecond }); sent > most {
+		t.Errorf("an overloaded path got %d frames", sent)
+	}
+	if _, sent := lossyPath(0.06, func(sent int) time.Duration { return time.Duration(1+sent) * 20 * time.Millisecond }); sent > most {
+		t.Errorf("a growing queue got %d frames", sent)
 	}
 }
