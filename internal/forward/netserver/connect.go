@@ -20,7 +20,7 @@ import (
 const (
 	// connectFor outlasts the move from a silent address, and a slow answer from the next.
 	connectFor = semtech.LongestRoundTrip + time.Second
-	// A first start reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
+	// A first start, a standby or a replay reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
 	sampleFor, sampledGateways = 2 * time.Second, 16
 )
 
@@ -56,13 +56,13 @@ func (c *conn) Close() {
 	}
 }
 
-// answers asks for a sign of life, also in some gateways' names.
-func (s *Server) answers(ctx context.Context, gateways ...uint64) bool {
+// answers asks for a sign of life.
+func (s *Server) answers(ctx context.Context) bool {
 	for began := time.Now(); !s.pusher.AnsweredSince(began); time.Sleep(flushEvery) {
 		if ctx.Err() != nil || time.Since(began) > connectFor {
 			return false
 		}
-		s.pusher.Probe(gateways...)
+		s.pusher.Probe()
 	}
 	return true
 }
@@ -73,22 +73,36 @@ func (s *Server) checkAddress(ctx context.Context, feed auditFeed) error {
 	if _, err := s.Connect(ctx); err != nil || s.pusher.AnsweredSince(time.Time{}) {
 		return err
 	}
-	gateways, err := s.sampleGateways(ctx, feed)
-	if err == nil && !s.answers(ctx, gateways...) {
+	note := time.AfterFunc(2*sampleFor, func() {
+		s.log.Warn("the address cannot be checked until a gateway reports to the cluster; the forwarder registers its name then", "address", s.pusher.Address)
+	})
+	err := s.introduceGateways(ctx, feed)
+	if note.Stop(); err == nil && !s.answers(ctx) {
 		return fmt.Errorf("no network server answers at %s, even for gateways that have reported to the cluster", s.pusher.Address)
 	}
 	return err
 }
 
-// sampleGateways waits for at least one.
-func (s *Server) sampleGateways(ctx context.Context, feed auditFeed) (gateways []uint64, _ error) {
+// prepareReplay lets a replay tell a gateway that the server ignores from a server that is down, though that gateway's readings come first.
+// If the cluster has no names to give, the replay may still succeed.
+func (s *Server) prepareReplay(ctx context.Context, feed auditFeed) error {
+	if _, err := s.Connect(ctx); err != nil || s.pusher.AnsweredSince(time.Time{}) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*sampleFor)
+	defer cancel()
+	if err := s.introduceGateways(ctx, feed); err != nil {
+		s.log.Warn("cannot learn which gateways report to the cluster, so one that the network server ignores may stop this replay", "error", err)
+	}
+	return nil
+}
+
+// introduceGateways gives the pusher some that have reported to the cluster. It waits for at least one.
+func (s *Server) introduceGateways(ctx context.Context, feed auditFeed) error {
+	var gateways []uint64
 	sampling, enough := context.WithCancel(ctx)
 	defer enough()
-	note := time.AfterFunc(sampleFor, func() {
-		s.log.Warn("the address cannot be checked until a gateway reports to the cluster; the forwarder registers its name then", "address", s.pusher.Address)
-	})
-	defer note.Stop()
-	endSoon := sync.OnceFunc(func() { note.Stop(); time.AfterFunc(sampleFor, enough) })
+	endSoon := sync.OnceFunc(func() { time.AfterFunc(sampleFor, enough) })
 	err := feed(sampling, client.ReadOptions{}, func(b *api.VerdictBatch) error {
 		for _, v := range b.Verdicts {
 			if !v.Erased && len(gateways) < sampledGateways && !slices.Contains(gateways, v.Station) {
@@ -102,9 +116,10 @@ func (s *Server) sampleGateways(ctx context.Context, feed auditFeed) (gateways [
 		return nil
 	})
 	if len(gateways) == 0 {
-		return nil, fmt.Errorf("reading the audit feed: %w", err)
+		return fmt.Errorf("reading the audit feed: %w", err)
 	}
-	return gateways, nil
+	s.pusher.Introduce(gateways)
+	return nil
 }
 
 // begin registers a new name once the address has passed its check. That takes

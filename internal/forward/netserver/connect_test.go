@@ -47,6 +47,44 @@ func TestAFirstStartNeedsAnAnswerForSomeGateway(t *testing.T) {
 	}
 }
 
+func reportsOf(gateways ...uint64) auditFeed {
+	return func(_ context.Context, _ client.ReadOptions, handle func(*api.VerdictBatch) error) error {
+		b := new(api.VerdictBatch)
+		for _, gateway := range gateways {
+			b.Verdicts = append(b.Verdicts, &api.Verdict{Station: gateway})
+		}
+		return handle(b)
+	}
+}
+
+func TestAStandbyGoesOnReachingAServerThatKnowsItsGateways(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	s, mock := start(t)
+	mock.Register(2)
+	if err := s.checkAddress(t.Context(), reportsOf(1, 2)); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(resendAfter) // so that no answer is still on its way
+	if err := s.Reach(t.Context(), forward.Source{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReplayGetsPastAGatewayThatTheServerDoesNotKnow(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	s, mock := start(t)
+	mock.Register(2)
+	if err := s.prepareReplay(t.Context(), reportsOf(1, 2)); err != nil {
+		t.Fatal(err)
+	}
+	first := oldItem(1, 1)
+	first.Replay = true
+	send(t, s, first)
+	awaitFate(t, forward.SetAside, first)
+}
+
 func TestConnectFailsWhereNothingListens(t *testing.T) {
 	closed := semtechtest.Listen(t)
 	closed.Close()

@@ -143,6 +143,9 @@ func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.
 func (s *Server) Replay(ctx context.Context, from forward.Source) error {
 	defer s.searchIn(from.Client.FindCopies)()
 	defer s.rereadIn(from.Client.Replay)()
+	if err := s.prepareReplay(ctx, from.Client.ReadVerdicts); err != nil {
+		return err
+	}
 	return (&forward.Subscriber{Source: from, Target: s}).Replay(ctx)
 }
 

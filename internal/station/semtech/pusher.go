@@ -104,7 +104,7 @@ type Pusher struct {
 	mu       sync.Mutex
 	inbox    []queued
 	probedAt time.Time
-	welcome  uint64 // the gateway that was answered last
+	welcome  []uint64 // the gateway that was answered last, or until then any that may be
 
 	// The rest belongs to run.
 	gateways   map[uint64]*gateway
@@ -189,7 +189,7 @@ func (p *Pusher) setReady(d *flight, ready bool) {
 // NewPusher starts a pusher. Close it after use.
 func NewPusher(config PusherConfig) *Pusher {
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Pusher{PusherConfig: config, welcome: config.ProbeAs, stop: stop, done: make(chan struct{}), acks: make(chan uint16, acksWaiting), wake: make(chan struct{}, 1),
+	p := &Pusher{PusherConfig: config, stop: stop, done: make(chan struct{}), acks: make(chan uint16, acksWaiting), wake: make(chan struct{}, 1),
 		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}, oddNote: rate.Sometimes{Interval: time.Minute}}
 	p.Throttle.join(1)
 	p.window.mayWiden = config.LargeBuffer
@@ -233,16 +233,23 @@ func (p *Pusher) enqueue(f queued) {
 }
 
 // Probe asks the server for a sign of life, unless it was asked a moment ago. It may ignore
-// ProbeAs, so it is also asked in the name of the gateway that it answered last, and of any others.
-func (p *Pusher) Probe(others ...uint64) {
+// ProbeAs, so it is also asked in the name of the gateway that it answered last.
+func (p *Pusher) Probe() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.probedAt) >= p.ResendAfter/2 {
 		p.probedAt = time.Now()
-		for _, gateway := range slices.Compact(append([]uint64{p.ProbeAs, p.welcome}, others...)) {
+		for _, gateway := range slices.Compact(append([]uint64{p.ProbeAs}, p.welcome...)) {
 			p.link.Send(probe(gateway))
 		}
 	}
+}
+
+// Introduce names gateways that the server may know. Probes go in their names too, until it answers a frame.
+func (p *Pusher) Introduce(gateways []uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.welcome = slices.Clone(gateways)
 }
 
 // Patience is how long a datagram now waits for its answer.
@@ -448,7 +455,7 @@ func (p *Pusher) acked(token uint16) {
 		d.gateway.lostAt = p.lostAt
 	}
 	p.mu.Lock()
-	p.welcome = d.gateway.eui
+	p.welcome = append(p.welcome[:0], d.gateway.eui)
 	p.mu.Unlock()
 	if d.tries == 1 && d.number > 0 {
 		p.window.measure(d.sentAt, time.Now())
