@@ -18,11 +18,11 @@ A gateway has 32 workers for 200 ms each. The forwarder takes 20 and a burst of 
 
 A station clears its backlog at up to 2,000 reports a second, which is twenty times that pace. Its readings would fill each shard's 4,096 places, and stop the whole fleet's live ones.
 So a reading that is over 10 s older than its shard's newest goes behind its gateway's others, and is set aside beyond a second's worth. Past 131,072 they are left in doubt for a replay.
-A backlog that has only waited for the forwarder is not set aside, so that it stays owed, and in order, if the forwarder stops.
+A backlog that has only waited for the forwarder is not set aside while its shard is behind, so that it stays owed, and in order, if the forwarder stops. [After that it is](bugs/returning-station-stalls-forwarding.md), and a stop waits for it.
 
 ## The throttle
 
-It is a rate and not a window, since a fleet of agents must be able to send less than a datagram each in a round trip. It grows only while it holds frames back, and falls by 30% on loss or on 125 ms of queue.
+It is a rate and not a window, since a fleet of agents must be able to send less than a datagram each in a round trip. It grows only while it holds frames back, and falls by 30% on loss or on 125 ms of queue. [Steady loss](bugs/steady-loss-outgrows-servers-spool.md) gives it a floor.
 A shared agent keeps a pusher for each gateway, because each must show by itself that the server answers it. They share the throttle.
 
 The forwarder has none. It carries live frames, and random loss must not make it fall behind. Its window already fits a default buffer, and its resends count against the pace.

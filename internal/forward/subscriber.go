@@ -95,8 +95,10 @@ type Subscriber struct {
 	// Behind, if set, is told how many readings of a shard follow those that the
 	// target has been given. That is unknownBacklog while the cluster can send no more.
 	Behind func(shard uint32, readings uint64)
-	// Hurry, if set, is told that no shard is read until every reading is answered or set aside.
+	// Hurry, if set, is told again and again that no shard is read until every reading is answered or set aside.
 	Hurry func()
+	// Queued, if set, counts the readings that are set aside only because they must wait their turn. A stop waits for those.
+	Queued func() int
 
 	subscription          *client.Subscription
 	holding               Holding
@@ -170,10 +172,17 @@ func (s *Subscriber) linger(cause error) {
 		time.Sleep(relievedGrace)
 	}
 	for moving := !errors.Is(cause, client.ErrFenced); moving; {
-		before := s.Counts.forwarded.Load()
+		forwarded, queued := s.Counts.forwarded.Load(), s.queued()
 		time.Sleep(stopGrace)
-		moving = s.Counts.forwarded.Load() > before
+		moving = s.Counts.forwarded.Load() > forwarded || s.queued() < queued
 	}
+}
+
+func (s *Subscriber) queued() int {
+	if s.Queued == nil {
+		return 0
+	}
+	return s.Queued()
 }
 
 func (s *Subscriber) disconnect() {
@@ -233,10 +242,14 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 
 // drain waits for the target's answers at the end of a round.
 func (s *Subscriber) drain(ctx, work context.Context, book *tracker) {
-	if s.Hurry != nil && ctx.Err() == nil { // a stop would leave in doubt what is set aside
-		s.Hurry()
-	}
-	for began := time.Now(); work.Err() == nil && s.awaitsAnswers(book); book.confirmDelivered() {
+	for began := time.Now(); work.Err() == nil; book.confirmDelivered() {
+		stopping := ctx.Err() != nil
+		if s.Hurry != nil && !stopping { // a stop would leave in doubt what is set aside
+			s.Hurry()
+		}
+		if !s.awaitsAnswers(book) && (!stopping || s.queued() == 0) {
+			return
+		}
 		if time.Sleep(pollEvery); s.Behind != nil && time.Since(began) >= unreadFor {
 			for shard := range book.shards {
 				s.Behind(shard, unknownBacklog)

@@ -1,6 +1,7 @@
 package netserver
 
 import (
+	"maps"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -14,6 +15,8 @@ import (
 const (
 	// A reading is set aside if it must wait for longer than this.
 	longestTurn = time.Second
+	// While no shard is read, it is set aside once it has waited for longestPause. Meters wait a second for their answers.
+	longestPause = 200 * time.Millisecond
 	// Only so many meters' lines are set aside for their length. More are a backlog of the whole fleet, which must not be read faster than it is sent.
 	maxLongLines = 64
 )
@@ -51,6 +54,8 @@ func (d *delivery) enqueue(cameLate bool, now time.Time) (waitsLong bool) {
 	if d.turnAt.Sub(now) > longestTurn && len(s.longLines) < maxLongLines && !d.item.Replay {
 		s.longLines[d.sender()], waitsLong = true, true
 	}
+	s.heardBy[d.gateway()]++
+	d.counted = true
 	if d.cameLate = cameLate; cameLate {
 		s.cameLate[d.gateway()]++
 		waitsLong = waitsLong || float64(s.cameLate[d.gateway()]) > s.pusher.GatewayRate*longestTurn.Seconds()
@@ -69,5 +74,58 @@ func (d *delivery) dequeue() {
 			delete(s.cameLate, d.gateway())
 		}
 	}
-	d.cameLate = false
+	if d.counted {
+		if s.heardBy[d.gateway()]--; s.heardBy[d.gateway()] == 0 {
+			delete(s.heardBy, d.gateway())
+		}
+	}
+	if d.queued {
+		s.queued--
+	}
+	d.cameLate, d.counted, d.queued = false, false, false
+}
+
+// mayQueue reports whether a live reading may be set aside for its wait. If the server is down, or its shard is behind, all must
+// wait anyway, and that shard would be read faster than the server takes it. It needs the server's fates, as do the next two.
+func (s *Server) mayQueue(caughtUp bool, now time.Time) bool {
+	return caughtUp && s.setAside < maxSetAside/2 && s.pusher.AnsweredSince(now.Add(-s.pusher.Patience()))
+}
+
+// isCrowded reports whether a new reading must wait long for its gateway's pace, or for a reading that does.
+func (d *delivery) isCrowded() bool {
+	return d.ahead != nil && d.ahead.queued || float64(d.server.heardBy[d.gateway()]-d.server.cameLate[d.gateway()]) > d.server.pusher.GatewayRate*longestTurn.Seconds()
+}
+
+// queue sets aside a reading and those behind it, which a stop then waits for.
+func (d *delivery) queue() {
+	for ; d != nil && d.item.Fate() != forward.SetAside; d = d.behind {
+		d.setFate(forward.SetAside)
+		d.queued = true
+		d.server.queued++
+	}
+}
+
+func (s *Server) countQueued() int {
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	return s.queued
+}
+
+// hurry sets aside the readings that await their turn, so that no meter's or gateway's backlog stops all live readings.
+func (s *Server) hurry() {
+	s.mu.Lock()
+	caughtUp := maps.Clone(s.gatherer.caughtUp)
+	s.mu.Unlock()
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	now := time.Now()
+	for _, d := range s.undelivered {
+		switch {
+		case d.item.Fate() == forward.SetAside:
+		case d.ahead != nil && caughtUp[d.item.Shard] && s.setAside < maxSetAside/2:
+			d.setAsideInLine()
+		case now.Sub(d.turnAt) > longestPause && s.mayQueue(caughtUp[d.item.Shard], now):
+			d.queue()
+		}
+	}
 }

@@ -98,3 +98,67 @@ func TestALineThatWasSetAsideArrivesWhole(t *testing.T) {
 		t.Error("answered readings are still counted")
 	}
 }
+
+func TestAGatewaysLongQueueHoldsUpNoShardThatIsCaughtUp(t *testing.T) {
+	t.Parallel()
+	const live, lagging, rate, readings = 0, 1, 10, 1000
+	s, _ := start(t, func(c *Config) { c.GatewayRate = rate })
+	s.behind(live, 0)
+	s.behind(lagging, maxBehind+1)
+	var items []*forward.Item
+	for n := range uint32(2*readings + 1) {
+		p := item(time.Now(), reception(1, n, 1, 0))
+		p.Shard, items = n/(readings+1), append(items, p)
+	}
+	send(t, s, ofSeparateMeters(items)[0])
+	awaitFate(t, forward.Delivered, items[0])
+	ofLive, ofLagging := items[1:readings+1], items[readings+1:]
+	send(t, s, items[1:]...)
+	await.Until(t, "the live shard to go on", func() bool {
+		s.hurry()
+		return holdUp(ofLive) == 0
+	})
+	if queued := s.countQueued(); queued < readings/2 || queued > readings || holdUp(ofLagging) < readings {
+		t.Errorf("a stop would wait for %d readings, and the shard that is behind waits for %d", queued, holdUp(ofLagging))
+	}
+}
+
+func TestANewReadingBehindAGatewaysLongQueueIsSetAsideAtOnce(t *testing.T) {
+	t.Parallel()
+	const rate, readings = 100, 300
+	s, mock := start(t, func(c *Config) { c.GatewayRate = rate })
+	s.behind(0, 0)
+	var items []*forward.Item
+	for n := range uint32(readings) {
+		items = append(items, item(time.Now(), reception(1, n, 1, 0)))
+	}
+	mock.SetDelay(time.Second) // so that its last answer counts for seconds
+	if !s.answers(t.Context()) {
+		t.Fatal("the server does not answer")
+	}
+	mock.SetDelay(0)
+	send(t, s, ofSeparateMeters(items)...)
+	awaitFate(t, forward.SetAside, items[readings-1])
+	awaitFate(t, forward.Delivered, items...)
+	s.fates.Lock()
+	defer s.fates.Unlock()
+	if len(s.heardBy)+s.queued+s.setAside > 0 {
+		t.Error("answered readings are still counted")
+	}
+}
+
+func TestNoLiveReadingIsSetAsideForAServerThatIsDown(t *testing.T) {
+	t.Parallel()
+	s, mock := start(t, func(c *Config) { c.GatewayRate = 10 })
+	mock.SetDeaf(true)
+	s.behind(0, 0)
+	var items []*forward.Item
+	for n := range uint32(100) {
+		items = append(items, item(time.Now(), reception(1, n, 1, 0)))
+	}
+	send(t, s, ofSeparateMeters(items)...)
+	await.Until(t, "some tries", func() bool { return mock.Record().Unheard >= 4 })
+	if s.hurry(); holdUp(items) != len(items) {
+		t.Errorf("the shard waits for only %d readings", holdUp(items))
+	}
+}

@@ -38,6 +38,8 @@ type delivery struct {
 	withheld  bool      // from the pusher, until its shard can be asked about erasures
 	resting   bool      // from the pusher, until the server has handled its meter's last frame
 	cameLate  bool      // and it is counted among its gateway's
+	counted   bool      // among all its gateway's
+	queued    bool      // it is set aside for its wait alone, and is no station's backlog
 	turnAt    time.Time // at the earliest
 }
 
@@ -91,11 +93,14 @@ func (d *delivery) adopt(next dispatch, now time.Time) {
 		d.pass(now)
 	case waiting:
 		d.withhold()
-	case waitsLong || d.ahead != nil && d.ahead.item.Fate() == forward.SetAside:
+	case waitsLong || d.ahead != nil && d.ahead.item.Fate() == forward.SetAside && !d.ahead.queued:
 		d.release()
 		if d.setAsideInLine(); d.server.setAside > maxSetAside {
 			d.setFate(forward.Unsure)
 		}
+	case d.isCrowded() && d.server.mayQueue(next.caughtUp, now):
+		d.release()
+		d.queue()
 	case d.ahead != nil || lapsed || len(d.copies) == 0:
 		d.release()
 	default:

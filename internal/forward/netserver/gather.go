@@ -34,6 +34,7 @@ type dispatch struct {
 	// gathered means that the audit feed was being read when the item's copies came.
 	gathered bool
 	cameLate bool // the item is of a station's backlog
+	caughtUp bool // its shard is
 }
 
 // gathering is what has come of one frame, from both feeds.
@@ -180,7 +181,7 @@ func (t *gatherer) advance(g *gathering, now time.Time) bool {
 func (t *gatherer) dispatchReading(g *gathering, now time.Time) {
 	r, live := g.item.Reading, t.open[g.uplink] == g
 	since, followed := t.followedSince[g.shard]
-	next := dispatch{item: g.item, cameLate: g.cameLate, gathered: len(g.copies) > 0 || live && r.Recovered && followed && since.UnixMilli() < r.TimeUnixMs}
+	next := dispatch{item: g.item, cameLate: g.cameLate, caughtUp: t.caughtUp[g.item.Shard], gathered: len(g.copies) > 0 || live && r.Recovered && followed && since.UnixMilli() < r.TimeUnixMs}
 	// A reading may be rebuilt from several transmissions, on any channels. Only its last copy is sure
 	// to be of the one that can still be answered, and only that station's counter can date any others.
 	last := r.Receptions[len(r.Receptions)-1]

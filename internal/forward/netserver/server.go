@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +51,9 @@ type Server struct {
 	passages    passages
 	longLines   map[meter]bool       // which are set aside
 	cameLate    map[uint64]int       // undelivered readings of each gateway's backlog
+	heardBy     map[uint64]int       // all the undelivered readings of each gateway, unless it is ignored
 	setAside    int                  // readings
+	queued      int                  // those of them that a stop waits for
 	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
 	aged        *errands             // nil if there is no feed to read again
 	// withheld has the deliveries of each shard that cannot be asked about erasures.
@@ -84,6 +85,7 @@ func New(config Config) (*Server, error) {
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: config.Address, LargeBuffer: config.LargeBuffer, GatewayRate: config.GatewayRate,
 			ResendAfter: resendAfter, ProbeAs: probeGateway, Log: config.Log})}
 	s.settlesLate, s.passages.keepFor, s.longLines, s.cameLate = config.SettleLate, staleAfter, map[meter]bool{}, map[uint64]int{}
+	s.heardBy = map[uint64]int{}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
 	s.rereadNote.Interval, s.lateNote.Interval, s.rereaders = time.Minute, time.Minute, make(chan struct{}, maxRereaders)
@@ -115,7 +117,7 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 		return err
 	}
 	both, ctx := errgroup.WithContext(ctx)
-	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry}
+	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry, Queued: s.countQueued}
 	both.Go(func() error { return readings.Run(ctx) })
 	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
 	return both.Wait()
@@ -153,21 +155,6 @@ func (s *Server) behind(shard uint32, readings uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gatherer.caughtUp[shard] = readings <= maxBehind
-}
-
-// hurry sets aside the readings that await their turn, so that one meter's backlog does not stop all live readings.
-// It leaves those of a shard that is behind, which would otherwise be read faster than the server takes it.
-func (s *Server) hurry() {
-	s.mu.Lock()
-	caughtUp := maps.Clone(s.gatherer.caughtUp)
-	s.mu.Unlock()
-	s.fates.Lock()
-	defer s.fates.Unlock()
-	for _, d := range s.undelivered {
-		if d.ahead != nil && caughtUp[d.item.Shard] && s.setAside < maxSetAside/2 {
-			d.setAsideInLine()
-		}
-	}
 }
 
 func (s *Server) consider(b *api.VerdictBatch) {
