@@ -14,7 +14,9 @@ import (
 func (s *Subscription) stop(ctx context.Context, cause error) error {
 	finish, wait := s.options.Finish || s.options.ToEnd, partingWait
 	planned := cause == nil || ctx.Err() != nil && errors.Is(cause, ctx.Err())
-	if finish && planned {
+	if errors.Is(context.Cause(ctx), ErrRunAgain) {
+		finish, wait = false, runAgainWait
+	} else if finish && planned {
 		wait = DefaultPatience
 	}
 	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait)

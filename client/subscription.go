@@ -21,12 +21,18 @@ var ErrFenced = errors.New("another holder has taken the subscription")
 // ErrUnfinished ends a subscription that was to Finish, and could not tell the cluster how far it had got.
 var ErrUnfinished = errors.New("the cluster was not told how far the subscription had got, so the next holder may find readings in doubt")
 
+// ErrRunAgain is a cause with which to cancel a Run that the next will follow at once. That Run then hardly
+// waits to tell the cluster how far it has got, since the next tells each shard before it reads there.
+var ErrRunAgain = errors.New("the subscription is to run again")
+
 const (
 	// Each confirmation is a commit, so a shard's are spaced out, unless a
 	// quarter of its window is waiting for one.
 	confirmEvery = 100 * time.Millisecond
 	confirmAfter = api.SubscriptionAhead / 4
 	partingWait  = 5 * time.Second
+	// runAgainWait is what a shard that waits costs all the others.
+	runAgainWait = 100 * time.Millisecond
 )
 
 // SubscribeOptions configures a Subscription. The zero value is usable.

@@ -250,6 +250,25 @@ func TestAShardThatWaitsKeepsNoOtherFromBeingGivenBack(t *testing.T) {
 	abandoning.Wait()
 }
 
+func TestARunThatTheNextFollowsDoesNotWaitForAShard(t *testing.T) {
+	f, c := newFakeFeed(t, nil)
+	s, seq := c.NewSubscription("c", SubscribeOptions{ManualConfirm: true, Finish: true}), sequence{t, Cursors{}}
+	ctx, stop := context.WithCancelCause(deadline(t))
+	defer stop(nil)
+	f.stuck.Store(true)
+	var stopped time.Time
+	err := s.Run(ctx, func(b *api.ReadingBatch) error {
+		if seq.take(b); seq.reached(9) == fakeShards {
+			stopped = time.Now()
+			stop(ErrRunAgain)
+		}
+		return nil
+	})
+	if took := time.Since(stopped); took >= partingWait || errors.Is(err, ErrUnfinished) {
+		t.Errorf("it ended after %v with %v", took, err)
+	}
+}
+
 // Opening a stream again confirms up to where it resumes.
 func TestABrokenStreamConfirmsNothingUnsynced(t *testing.T) {
 	f, c := newOneShard(t)

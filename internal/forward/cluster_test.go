@@ -107,8 +107,11 @@ type cluster struct {
 	otherCopies int
 }
 
-func startCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, dir: t.TempDir(), Cluster: must(localcluster.Start(t.Context(), localcluster.Config{Dir: t.TempDir(), Binary: binary}))}
+func startCluster(t testing.TB) *cluster { return startClusterOf(t, localcluster.Config{}) }
+
+func startClusterOf(t testing.TB, config localcluster.Config) *cluster {
+	config.Dir, config.Binary = t.TempDir(), binary
+	c := &cluster{t: t, dir: t.TempDir(), Cluster: must(localcluster.Start(t.Context(), config))}
 	c.nodes, c.admin = c.Nodes(), must(client.New(c.Admin, client.Options{}))
 	t.Cleanup(func() {
 		for _, crash := range c.Crashes() {

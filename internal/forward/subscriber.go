@@ -25,6 +25,8 @@ const (
 	stopGrace = 5 * time.Second
 	// relievedGrace is far shorter, since a standby waits.
 	relievedGrace = 250 * time.Millisecond
+	// betweenRounds is how long the cluster has to hear of a round's end while the next waits. A shard that misses it hears before it is read again.
+	betweenRounds = 150 * time.Millisecond
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
 	// A shard that has not been read for unreadFor may have any backlog.
@@ -111,6 +113,7 @@ type Subscriber struct {
 	withheld              withheld
 	stalls                stalls
 	unlisted              map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
+	untold                bool               // of the last round's end, in some shard
 	doubtNote, rereadNote rate.Sometimes
 }
 
@@ -155,6 +158,9 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		}
 		err = s.hold(ctx, work, len(topology.Shards))
 	}
+	if s.untold {
+		s.end(work, nil, nil)
+	}
 	if s.Post.vacate(); err == nil {
 		err = s.audit(s.conn)
 	}
@@ -194,8 +200,8 @@ func (s *Subscriber) disconnect() {
 
 // hold runs one round, until ctx ends, the target fails, or a reading blocks the confirmations. It sends nothing once work has ended.
 func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
-	subscribed, unsubscribe := context.WithCancel(ctx)
-	defer unsubscribe()
+	subscribed, unsubscribe := context.WithCancelCause(ctx)
+	defer unsubscribe(nil)
 	// The subscription must never wait, or it would not hear of a takeover. So there is room
 	// here for all that the cluster may send ahead, also once every shard has had two children.
 	received := make(chan *api.ReadingBatch, 3*shards*(api.SubscriptionAhead+1))
@@ -216,10 +222,11 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	}()
 	book := newTracker(s.subscription.Confirm, &s.Counts.forwarded)
 	failure := s.relay(ctx, work, book, received)
-	unsubscribe()
 	if failure == nil {
+		unsubscribe(client.ErrRunAgain) // unless ctx has ended it
 		s.drain(ctx, work, book)
 	}
+	unsubscribe(nil)
 	if failure != nil || work.Err() != nil {
 		s.disconnect() // so that no fate changes
 	}
@@ -233,7 +240,14 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	}
 	unsentFrom := book.dropUnsent()
 	failure = s.resend(ctx, work, book, unsentFrom, failure)
-	s.end(work, book, unsentFrom)
+	if ended == nil && failure == nil && ctx.Err() == nil {
+		s.turnOver(work, book.close(), unsentFrom)
+		return nil
+	}
+	if s.DropsOvertaken && errors.Is(ended, client.ErrFenced) { // end does not hear of that if this round never began
+		s.forgetFates()
+	}
+	s.end(work, book.close(), unsentFrom)
 	if ended == nil && failure != nil {
 		s.retrier.Pause(ctx, failure)
 	}
@@ -385,15 +399,47 @@ func (s *Subscriber) resend(ctx, work context.Context, book *tracker, unsentFrom
 	return failure
 }
 
+// turnOver is end for a round that the next follows at once, so that a shard which waits holds up no other.
+// With no answer it cannot know that the name is still its own, and so leaves the settling to each shard's next batch.
+func (s *Subscriber) turnOver(ctx context.Context, left map[uint32][]*Item, unsentFrom client.Cursors) {
+	ctx, cancel := context.WithTimeout(ctx, betweenRounds)
+	defer cancel()
+	err := s.subscription.Abandon(ctx, unsentFrom)
+	s.untold = err != nil
+	if s.DropsOvertaken && errors.Is(err, client.ErrFenced) {
+		s.forgetFates()
+		return
+	}
+	for shard, items := range left {
+		if s.untold {
+			s.unlisted[shard] = append(s.unlisted[shard], items...)
+		} else {
+			s.settler.add(items)
+		}
+	}
+	if !s.untold {
+		s.settler.settle(ctx)
+	}
+}
+
+// forgetFates leaves all in doubt.
+func (s *Subscriber) forgetFates() {
+	s.settler.forget()
+	clear(s.unlisted)
+}
+
 // end tells the cluster what became of a round's readings. What it cannot tell now, the next round does.
-func (s *Subscriber) end(ctx context.Context, book *tracker, unsentFrom client.Cursors) {
+func (s *Subscriber) end(ctx context.Context, left map[uint32][]*Item, unsentFrom client.Cursors) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
-	left := book.close()
 	err := s.subscription.Abandon(ctx, unsentFrom)
+	s.untold = false
 	if s.DropsOvertaken && errors.Is(err, client.ErrFenced) {
-		s.settler.forget()
+		s.forgetFates()
 		return
+	}
+	for _, items := range s.unlisted {
+		s.settler.add(items)
 	}
 	for shard, items := range left {
 		if s.settler.add(items); err != nil {

@@ -1,0 +1,74 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+// hearer returns a way to have one gateway hear a meter's first frame.
+func (c *cluster) hearer(gateway uint64) func(meter uint32, at time.Time) {
+	station := must(client.NewStation(must(c.Issue(pki.StationIdentity(gateway))), client.StationOptions{}))
+	c.t.Cleanup(station.Close)
+	check(station.WaitConnected(c.t.Context()))
+	return func(meter uint32, at time.Time) {
+		check(station.Offer(&api.Report{Id: uint64(meter), Frame: onAir(meter, 1), FrequencyHz: 868_100_000, DataRate: 7, Tmst: meter}, at))
+	}
+}
+
+func TestLateReadingsStopNoShardWhileAnotherWaits(t *testing.T) {
+	t.Parallel()
+	const meters, every = 400, 50 * time.Millisecond
+	c, server := startClusterOf(t, localcluster.Config{Nodes: 5, Shards: 10}), semtechtest.NewNetworkServer(t)
+	c.register(meters)
+	c.forward("network-server", server.Address())
+	hear := c.hearer(1)
+	for meter := range uint32(100) {
+		hear(meter, time.Now())
+	}
+	await.Until(t, "readings of every shard", func() bool { return framesAt(server) == 100 })
+	c.nodes[3].Kill()
+	c.nodes[4].Kill()
+	arrived, arrivedAt := 0, time.Now()
+	for meter := uint32(100); meter < meters; meter++ {
+		hear(meter, time.Now().Add(-time.Duration(meter%2)*time.Hour))
+		if time.Sleep(every); framesAt(server) > arrived {
+			arrived, arrivedAt = framesAt(server), time.Now()
+		} else if time.Since(arrivedAt) > 4*time.Second {
+			t.Fatal("no shard's readings have come for seconds")
+		}
+	}
+}
+
+func TestOneGatewaysQueueHoldsUpNoOtherAndOutlastsAStop(t *testing.T) {
+	t.Parallel()
+	const queue = 400
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	c.register(queue + 2)
+	forwarder := c.forward("network-server", server.Address(), "--gateway-rate", "20")
+	busy, quiet := c.hearer(1), c.hearer(2)
+	quiet(queue, time.Now().Add(-time.Hour)) // which ends a round
+	for meter := range uint32(queue) {
+		busy(meter, time.Now())
+	}
+	await.Until(t, "the round to end", func() bool { return len(c.inDoubt("network-server")) > 0 })
+	quiet(queue+1, time.Now())
+	await.Until(t, "the other gateway's reading", func() bool {
+		return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return u.Tmst == queue+1 })
+	})
+	if before := framesAt(server); before >= queue {
+		t.Errorf("it came after %d others", before)
+	}
+	if check(forwarder.Stop(t.Context())); framesAt(server) != queue+2 {
+		t.Errorf("a stop left the server with %d readings", framesAt(server))
+	}
+}
