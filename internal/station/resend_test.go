@@ -1,8 +1,8 @@
 package station
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"log/slog"
 	"slices"

@@ -9,7 +9,7 @@ Each `forward network-server --replay` then fails with "the target does not answ
 
 **Cause.** The pusher calls a gateway ignored only while another is answered. A replay whose first span has only that gateway's readings knows no other to ask for, as in [`things-stack-standby-never-relieves`](things-stack-standby-never-relieves.md). So it takes the server to be down.
 
-**Fix.** If the made-up gateway gets no answer, a replay learns up to 16 gateways from the audit feed, and the pusher's probes go in their names until a frame is answered.
+**Fix.** If the made-up gateway gets no answer, a replay learns up to 16 gateways from the audit feed, and the pusher's probes go in their names until a frame is answered. A restarted forwarder had the same blind spot, and does the same.
 
 **Cost.** Such a replay begins 2 s later. If the server knows none of the 16, it fails as before.
 

@@ -9,10 +9,10 @@ After 45 s the standby had not taken over, in both runs, and `status` said false
 
 **Cause.** Only the first `Server.Reach` asks in real gateways' names. Later ones ask as the made-up gateway and as `Pusher.welcome`. That is set only by the answer to a frame, since probes have token 0 and no flight. A standby has sent no frame, so each look after its first fails, and it can never win a trial.
 
-**Fix.** The pusher keeps the gateways of the first look, and asks in their names until a frame is answered.
+**Fix.** The pusher keeps the gateways of the first look, and asks in their names until a frame is answered. The link tries a name's other addresses in those names too: it had asked only as the made-up gateway, so a dead first address failed a first start.
 
 **Cost.** The server may show those gateways as connected for as long as the standby runs. If all of them are later removed from the server, the standby needs a restart.
 
-**Test.** `TestAStandbyGoesOnReachingAServerThatKnowsItsGateways`.
+**Tests.** `TestAStandbyGoesOnReachingAServerThatKnowsItsGateways` and `TestOtherAddressesAreTriedInEveryProbesName`.
 
 **Script.** `experiments/finds/testdata/edge/things-stack-standby-never-relieves`.

@@ -2,6 +2,7 @@ package netserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,7 +21,7 @@ import (
 const (
 	// connectFor outlasts the move from a silent address, and a slow answer from the next.
 	connectFor = semtech.LongestRoundTrip + time.Second
-	// A first start, a standby or a replay reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
+	// If probeGateway gets no answer, a start reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
 	sampleFor, sampledGateways = 2 * time.Second, 16
 )
 
@@ -83,16 +84,16 @@ func (s *Server) checkAddress(ctx context.Context, feed auditFeed) error {
 	return err
 }
 
-// prepareReplay lets a replay tell a gateway that the server ignores from a server that is down, though that gateway's readings come first.
-// If the cluster has no names to give, the replay may still succeed.
-func (s *Server) prepareReplay(ctx context.Context, feed auditFeed) error {
+// learnGateways lets the pusher tell a gateway that the server ignores from a server that is down, though that gateway's readings come first.
+// If the cluster has no names to give, the first answer to a frame gives one.
+func (s *Server) learnGateways(ctx context.Context, feed auditFeed) error {
 	if _, err := s.Connect(ctx); err != nil || s.pusher.AnsweredSince(time.Time{}) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*sampleFor)
 	defer cancel()
-	if err := s.introduceGateways(ctx, feed); err != nil {
-		s.log.Warn("cannot learn which gateways report to the cluster, so one that the network server ignores may stop this replay", "error", err)
+	if err := s.introduceGateways(ctx, feed); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		s.log.Info("cannot learn which gateways report to the cluster, so one that the network server ignores may pass for an outage", "error", err)
 	}
 	return nil
 }

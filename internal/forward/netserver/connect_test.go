@@ -76,7 +76,7 @@ func TestAReplayGetsPastAGatewayThatTheServerDoesNotKnow(t *testing.T) {
 	t.Parallel()
 	s, mock := start(t)
 	mock.Register(2)
-	if err := s.prepareReplay(t.Context(), reportsOf(1, 2)); err != nil {
+	if err := s.learnGateways(t.Context(), reportsOf(1, 2)); err != nil {
 		t.Fatal(err)
 	}
 	first := oldItem(1, 1)

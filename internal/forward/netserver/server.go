@@ -119,6 +119,10 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	both, ctx := errgroup.WithContext(ctx)
 	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry, Queued: s.countQueued}
 	both.Go(func() error { return readings.Run(ctx) })
+	both.Go(func() error {
+		_ = s.learnGateways(ctx, from.Client.ReadVerdicts) // readings.Run reports an address that is refused, and outwaits it
+		return nil
+	})
 	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
 	return both.Wait()
 }
@@ -145,7 +149,7 @@ func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.
 func (s *Server) Replay(ctx context.Context, from forward.Source) error {
 	defer s.searchIn(from.Client.FindCopies)()
 	defer s.rereadIn(from.Client.Replay)()
-	if err := s.prepareReplay(ctx, from.Client.ReadVerdicts); err != nil {
+	if err := s.learnGateways(ctx, from.Client.ReadVerdicts); err != nil {
 		return err
 	}
 	return (&forward.Subscriber{Source: from, Target: s}).Replay(ctx)

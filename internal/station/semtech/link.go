@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -55,8 +56,9 @@ type Link struct {
 	server         addresses
 	trips          roundTrips
 	askedAt        time.Time
-	gateway        uint64 // in whose name other addresses are tried
-	roundsLeft     int    // of that
+	gateways       []uint64 // in whose names other addresses are tried
+	onlyProbed     bool     // in those
+	roundsLeft     int      // of that
 }
 
 // Dial opens a link that lasts until ctx ends.
@@ -131,9 +133,11 @@ func (l *Link) tryRivals(now time.Time) {
 	}
 	if others := l.server.others(); len(others) > 0 {
 		l.roundsLeft--
-		write(l.socket, probe(l.gateway), l.server.current)
-		for _, address := range others {
-			write(l.socket, probe(l.gateway), address)
+		for _, gateway := range l.gateways {
+			write(l.socket, probe(gateway), l.server.current)
+			for _, address := range others {
+				write(l.socket, probe(gateway), address)
+			}
 		}
 	}
 }
@@ -166,14 +170,23 @@ func (l *Link) prepare(d Datagram, now time.Time) (*net.UDPConn, netip.AddrPort)
 		if l.socket == nil || min(l.server.silence(now), now.Sub(l.openedAt)) >= newPortAfter {
 			l.open(now)
 		}
-		if d.Token != probeToken || l.gateway == 0 { // a server may answer only the gateways that it knows
-			l.gateway = d.Gateway
-		}
+		l.noteGateway(d)
 		l.askedAt, l.roundsLeft = now, rivalRounds
 		l.server.asked(now)
 		l.trips.sent(d.Token, now)
 	}
 	return l.socket, l.server.current
+}
+
+// noteGateway keeps the last real datagram's gateway, or until there is one the probes', since a server may answer only those that it knows. It needs mu.
+func (l *Link) noteGateway(d Datagram) {
+	const mostProbed = 32
+	switch {
+	case d.Token != probeToken:
+		l.gateways, l.onlyProbed = append(l.gateways[:0], d.Gateway), false
+	case (l.onlyProbed || len(l.gateways) == 0) && !slices.Contains(l.gateways, d.Gateway):
+		l.gateways, l.onlyProbed = append(l.gateways[max(0, len(l.gateways)+1-mostProbed):], d.Gateway), true
+	}
 }
 
 func write(socket *net.UDPConn, d Datagram, to netip.AddrPort) {

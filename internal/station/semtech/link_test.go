@@ -103,3 +103,20 @@ func TestALinkTakesANewPortOnlyIfItIsNotAnswered(t *testing.T) {
 		t.Errorf("the socket is tied to %v, which a modem may lose", own)
 	}
 }
+
+func TestOtherAddressesAreTriedInEveryProbesName(t *testing.T) {
+	t.Parallel()
+	dead, server := semtechtest.Listen(t), semtechtest.NewNetworkServer(t)
+	server.Register(2)
+	var answered atomic.Bool
+	l := Dial(t.Context(), func(context.Context) ([]netip.AddrPort, error) {
+		return []netip.AddrPort{netip.MustParseAddrPort(dead.LocalAddr().String()), netip.MustParseAddrPort(server.Address())}, nil
+	}, slog.New(slog.DiscardHandler), Listener{Receive: func(Datagram) { answered.Store(true) }})
+	t.Cleanup(l.Wait)
+	await.Until(t, "an answer for the gateway that the server knows", func() bool {
+		for gateway := range uint64(3) {
+			l.Send(probe(1 + gateway))
+		}
+		return answered.Load()
+	})
+}
