@@ -20,10 +20,11 @@ Each showed in at least two runs, and its control passed.
 
 ## What held
 
-- **Rolling upgrades.** `lib/draw.py` draws scripts for [the checker](checker.md), to run with `-earlier`. Nodes go to 0.7 and back, some on an empty disk. Between those steps come kills, pauses, reboots, cut links, splits and backups, and a fault follows `cluster finalize` at once. Fourteen such runs had three to six nodes. Two more added and drained nodes, and went to five replicas and back, while the releases were mixed. One changed a node's release while another was down or a link was cut, and one cut the power of all, also just after `cluster finalize`. All passed but one, in which a second pass gave a reading after the checker's consumers had stopped.
+- **Rolling upgrades.** `lib/draw.py` draws scripts for [the checker](checker.md), to run with `-earlier`. Nodes go to 0.7 and back, some on an empty disk. Between those steps come kills, pauses, reboots, cut links, splits and backups, and a fault follows `cluster finalize` at once. Sixteen such runs had three to six nodes. Two more added and drained nodes, and went to five replicas and back, while the releases were mixed. One changed a node's release while another was down or a link was cut, and one cut the power of all, also just after `cluster finalize`. All passed but one, in which a second pass gave a reading after the checker's consumers had stopped.
 - **Cut links (f0bd69de).** All 400 late pairs had their readings once the link was back, whether an end, the node in between, or both ends were upgraded during the cut. In that last run one end also went back and forward again.
 - **Level 4.** Two runs began with a cluster that 0.5 had made, on nodes of 0.6, and went from level 4 to 6 in one step. The checker found only faults of the earlier releases: no time is marked as a guess below level 5, and in the run that used 0.5's `tail`, that repeats lines after a kill.
 - **Programs of both releases.** Agents, `tail --cursors` and the forwarders to PostgreSQL, Kafka and HTTP went forward and back twice under load, and 22 commands of each release ran against the other's nodes. The scheduler of 0.6 went on after the upgrade was final, and 0.7 restored its backup. The table and the topic then had every reading once.
+- **Restores at level 5.** At 54df1408, this release restored a backup of level 5 with a table and a topic, for nodes of both releases. Both stores had every reading once, and `checks/restore-beside-0.6` passed.
 - **Standbys.** Forwarders to PostgreSQL, Kafka and HTTP each had a standby of the other release, on nodes of either. They took over both ways, after SIGTERM and SIGSTOP. The table and the topic had every reading once, and HTTP lacked just as many as were in doubt.
 - **Spools.** An agent and a shared agent changed their release five times with a backlog, by SIGKILL and SIGTERM. All 5,200 readings came once.
 - **The scheduler.** In `scheduler-lib`, backups went on while a node was killed, paused, wiped, added, drained or replaced, or its syncs hung. Each that was tried restored every session. With the newest backup damaged in 23 ways, `restore` took the one before in all but one: with no manifest, damage to its first lines looks like another key.
