@@ -1,6 +1,6 @@
 # Upgrades, the scheduler of backups, migrations and lists
 
-A model tested these on real processes, at ec14d8fc, and for the later runs at e6929b0e and 704dea0e. The scripts are in `experiments/finds/testdata/upgrades`.
+A model tested these on real processes, at ec14d8fc, and for the later runs at e6929b0e, 704dea0e and 54df1408. The scripts are in `experiments/finds/testdata/upgrades`.
 
 ## Finds
 
@@ -20,7 +20,7 @@ Each showed in at least two runs, and its control passed.
 
 ## What held
 
-- **Rolling upgrades.** `lib/draw.py` draws scripts for [the checker](checker.md), to run with `-earlier`. Nodes go to 0.7 and back, some on an empty disk. Between those steps come kills, pauses, reboots, cut links, splits and backups, and a fault follows `cluster finalize` at once. Sixteen such runs had three to six nodes. Two more added and drained nodes, and went to five replicas and back, while the releases were mixed. One changed a node's release while another was down or a link was cut, and one cut the power of all, also just after `cluster finalize`. All passed but one, in which a second pass gave a reading after the checker's consumers had stopped.
+- **Rolling upgrades.** `lib/draw.py` draws scripts for [the checker](checker.md), to run with `-earlier`. Nodes go to 0.7 and back, some on an empty disk. Between those steps come kills, pauses, reboots, cut links, splits and backups, and a fault follows `cluster finalize` at once. Twenty such runs had three to six nodes. Two more added and drained nodes, and went to five replicas and back, while the releases were mixed. One changed a node's release while another was down or a link was cut, and one cut the power of all, also just after `cluster finalize`. All passed but one, in which a second pass gave a reading after the checker's consumers had stopped.
 - **Cut links (f0bd69de).** All 400 late pairs had their readings once the link was back, whether an end, the node in between, or both ends were upgraded during the cut. In that last run one end also went back and forward again.
 - **Level 4.** Two runs began with a cluster that 0.5 had made, on nodes of 0.6, and went from level 4 to 6 in one step. The checker found only faults of the earlier releases: no time is marked as a guess below level 5, and in the run that used 0.5's `tail`, that repeats lines after a kill.
 - **Programs of both releases.** Agents, `tail --cursors` and the forwarders to PostgreSQL, Kafka and HTTP went forward and back twice under load, and 22 commands of each release ran against the other's nodes. The scheduler of 0.6 went on after the upgrade was final, and 0.7 restored its backup. The table and the topic then had every reading once.
