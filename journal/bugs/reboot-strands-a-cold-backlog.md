@@ -1,17 +1,14 @@
-# A disabled device's last readings were lost if their gateway rebooted
+# A disabled device's last readings are lost if their gateway reboots
 
-**Found** by a model, as a tester of release 0.6.
+**Found** by a model, as a tester of release 0.6. It is open.
 
-**How it showed.** A gateway was cut off and rebooted, and devices were disabled meanwhile. None of their 50 earlier readings came.
+**How it shows.** A gateway was cut off and rebooted, and devices were disabled meanwhile. None of their 50 earlier readings came.
 
-**Cause.** A report from before a reboot has a guessed time, and a lapse took every guess for a later time.
+**Cause.** A report from before a reboot has a guessed time, and a lapse takes every guess for a later time.
 
-**Fix.** From level 6 a lapse goes by the guess, and the reading says that its time is one. A removed meter still needs a sure time, since its keys may have leaked.
+**What was tried.** A lapse went by the guess. That [delivered frames from after the disabling](slow-gateway-outlives-a-disabling.md), and was undone. It also left the frames kept if the gateway's clock was unset.
 
-**What else was considered.** An agent that has had no link knows no time but its own, and the reboot bounds nothing if it follows the disabling. Taking every guess for an earlier time would lose nothing, but would deliver a disabled device's frames even through a gateway whose clock is right.
+**What else was considered.** An agent that has had no link knows no time but its own, and the reboot bounds nothing if it follows the disabling.
+A fix needs evidence, such as the cluster's time in each of the spool's segments whose boot has had a link.
 
-**Cost.** A gateway whose clock was slow before its reboot can have frames delivered that were heard after the disabling, by as much as it was slow.
-
-**Limit.** If its clock is unset on either side, the guess is about the time of arrival, and the frames stay kept. Nothing in the reports tells them from later ones. That is `late-guess-strands-a-cold-backlog`.
-
-**Tests.** `TestAColdSessionGoesByATimeThatIsAGuess`, which has that expected failure, and `TestAGuessIsNotEnoughForARemovedMeterOrBelowTheSixthLevel` in `internal/core/shard`, and the script.
+**Tests.** The expected failure in `TestAGuessDeliversNothingOfADisabledDevice` in `internal/core/shard`, and the script.

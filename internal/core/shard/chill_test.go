@@ -98,7 +98,7 @@ func TestAFrameFromAfterItsSessionsGraceWaitsForAPut(t *testing.T) {
 		if r.offerHeard(r.now, m, 4); !r.isInDoubt(m) || r.state.sessions.Used() > 0 {
 			t.Fatal("one frame must name its meter, and thaw nothing")
 		}
-		r.offerEdited(record.Report.DoubtTime, r.now, m, 5)
+		r.offerEdited(record.Report.DoubtTime, time.Hour, m, 5)
 		if v := r.offerHeard(r.now, m, 6); v.Reason != api.Reason_REASON_KEY_IN_DOUBT || !r.isInDoubt(m) || r.leader.Retrying() {
 			t.Fatalf("its third frame got %v", v)
 		}

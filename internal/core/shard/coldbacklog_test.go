@@ -57,23 +57,17 @@ func TestARangeThatHasGoneColdKeepsItsRoomForBacklogsAlone(t *testing.T) {
 	}
 }
 
-func TestAColdSessionGoesByATimeThatIsAGuess(t *testing.T) {
+// A gateway whose clock was slow before its reboot guesses too early a time, so no guess shows that a frame came before a disabling.
+func TestAGuessDeliversNothingOfADisabledDevice(t *testing.T) {
 	for _, profile := range allProfiles {
 		r, m := newDisabledRig(t, profile)
 		r.offerEdited(record.Report.DoubtTime, time.Hour-time.Minute, m, 0)
-		r.offerEdited(record.Report.DoubtTime, time.Hour+time.Minute, m, 1)
-		if r.wantCounters(m, 0); !r.delivered()[0].TimeUncertain {
-			t.Error("the reading does not say that its time is a guess")
-		}
-		r.checkFollower()
-
-		r, m = newColdRig(t, profile)
-		r.offerEdited(record.Report.DoubtTime, time.Hour, m, 4)
-		r.wantCounters(m, 1, 3, 4)
+		r.offerHeard(time.Hour-time.Minute, m, 1)
+		r.wantCounters(m, 1)
 	}
-	knownbug.Expect(t, "late-guess-strands-a-cold-backlog", func() error {
+	knownbug.Expect(t, "reboot-strands-a-cold-backlog", func() error {
 		r, m := newDisabledRig(t, frame.Lean)
-		if r.offerEdited(record.Report.DoubtTime, r.now-time.Minute, m, 0); len(r.readings) == 0 { // as from a gateway whose clock is unset
+		if r.offerEdited(record.Report.DoubtTime, time.Minute, m, 0); len(r.readings) == 0 {
 			return errors.New("a frame from before the disabling is not delivered")
 		}
 		return nil

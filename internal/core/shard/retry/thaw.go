@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -25,7 +24,6 @@ import (
 type thaws struct {
 	search *cold.Search
 	format *frame.Format
-	level  levels.Level
 	// unixMs is the time of day at which the shard's clock began.
 	unixMs int64
 
@@ -78,7 +76,7 @@ func (t *thaws) findAt(frames []keptFrame) {
 	all := t.search.Keys(frames[0].addr)
 	slices.SortStableFunc(all, func(a, b *control.ColdKeys) int { return cmp.Compare(t.lapseOf(a).UnixMs, t.lapseOf(b).UnixMs) })
 	lapsed := 0
-	for lapsed < len(all) && !slices.ContainsFunc(frames, func(f keptFrame) bool { return t.lapseOf(all[lapsed]).Covers(f.reports(), t.level) }) {
+	for lapsed < len(all) && !slices.ContainsFunc(frames, func(f keptFrame) bool { return t.lapseOf(all[lapsed]).Covers(f.reports()) }) {
 		lapsed++
 	}
 	for i := max(0, lapsed-mostThawed); i < min(lapsed+mostThawed, len(all)); i++ {

@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -49,12 +48,10 @@ func LapseOf(keys *control.ColdKeys, beganMs int64) Lapse {
 	return Lapse{UnixMs: keys.GetUnixMs()}
 }
 
-// Covers reports whether one of a frame's reports was heard in time. A guess counts, since it is right if its gateway's
-// clock was, and the reading says that it is one. But a removed meter's keys may have leaked, so for those it must be sure.
-func (l Lapse) Covers(reports []byte, level levels.Level) bool {
-	takesGuess := l.Cause != Removed && level.Has(levels.GuessedBacklogs)
+// Covers reports whether one of a frame's reports was surely heard in time.
+func (l Lapse) Covers(reports []byte) bool {
 	for r := range record.Reports(reports) {
-		if (takesGuess || !r.TimeUncertain()) && r.UnixMs() < l.UnixMs {
+		if !r.TimeUncertain() && r.UnixMs() < l.UnixMs {
 			return true
 		}
 	}
@@ -70,9 +67,9 @@ func (v *View) Lapses() Lapses { return v.lapses }
 // NotKept is the offset of a frame that has none.
 const NotKept = ^uint64(0)
 
-func (ls Lapses) whyNot(r table.Row, reports []byte, keptAt uint64, level levels.Level) api.Reason {
+func (ls Lapses) whyNot(r table.Row, reports []byte, keptAt uint64) api.Reason {
 	switch l, has := ls[r]; {
-	case !has || keptAt < l.KeptBefore || l.Covers(reports, level):
+	case !has || keptAt < l.KeptBefore || l.Covers(reports):
 		return api.Reason_REASON_UNSPECIFIED
 	case l.Cause >= Disabled:
 		return api.Reason_REASON_UNKNOWN_METER

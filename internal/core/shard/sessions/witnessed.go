@@ -75,5 +75,5 @@ func (v *View) WhyNot(r table.Row, fcnt uint32, reports []byte, keptAt uint64) a
 	case witnessed && v.lapses[r].Cause == Disabled:
 		return api.Reason_REASON_UNSPECIFIED
 	}
-	return v.lapses.whyNot(r, reports, keptAt, v.Level)
+	return v.lapses.whyNot(r, reports, keptAt)
 }
