@@ -14,13 +14,15 @@ import (
 
 var onlyHandedOver = [2]byte{0xff, 0xff}
 
-func (w window) isOnlyHandedOver() bool {
-	return [2]byte(w.micEnds()) == onlyHandedOver && w.DeliveredInWindow() == 0 && !w.Is(record.HeardEarlier)
+func (w window) hasHandoversMark() bool {
+	return [2]byte(w.micEnds()) == onlyHandedOver && w.DeliveredInWindow() == 0
 }
 
-// settleHandover must come before counters close for another reason.
+func (w window) isOnlyHandedOver() bool { return w.hasHandoversMark() && !w.Is(record.HeardEarlier) }
+
+// settleHandover must come before counters close for another reason. HeardEarlier may have been set for the very reading that is being taken.
 func settleHandover(s *Sets, r table.Row) {
-	if s.Level.Has(levels.Corrections) && s.at(r).isOnlyHandedOver() {
+	if s.Level.Has(levels.Corrections) && s.at(r).hasHandoversMark() {
 		clear(s.edit(r).micEnds())
 	}
 }
