@@ -39,7 +39,8 @@ func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 	if !c.level.Has(levels.Corrections) || m.NextFcnt == 0 || m.CounterUnknown || m.InUse {
 		return
 	}
-	if m.Handover && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
+	// Readings from below a horizon leave no trace in the row but their marks, which can look like a handover's. A handover sets no horizon.
+	if m.Handover && c.accounts.Horizon(r) == 0 && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
 		stats.AfterLowering(c.accounts, r, was, m.NextFcnt)
 		c.sessionChanged(r)
 	}

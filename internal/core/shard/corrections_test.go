@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func listedAt(next uint32) meter {
@@ -209,5 +210,32 @@ func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
 				t.Error("it is said to count again")
 			}
 		})
+	}
+}
+
+func TestMarksThatLookLikeAHandoversOpenNothing(t *testing.T) {
+	r, m := newRig(t), listedAt(1000)
+	r.put(m)
+	for fcnt := range uint32(300) {
+		r.bring(m, fcnt, 1, 100)
+	}
+	r.run(10 * time.Second)
+	copy(r.state.sessions.At(0)[record.MICEndsAt:], []byte{0xff, 0xff}) // as the first two readings of one session in 65,536 leave them
+	r.put(newMeter(1, frame.Lean, 100))
+	r.bring(m, 100, 1, 100)
+	if r.run(10 * time.Second); len(r.readings) != 300 {
+		t.Errorf("300 frames gave %d readings", len(r.readings))
+	}
+}
+
+func TestAFrameFromBeforeAHandoverShowsNoRestart(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 500)
+	r.put(m)
+	r.put(listedAt(1000))
+	r.bring(m, 600, 1, 100)
+	r.bring(m, 0, 1, 100)
+	r.run(10 * time.Second)
+	if r.wantCounters(m, 600); r.describe(m).CounterReset {
+		t.Error("it is said to count again")
 	}
 }
