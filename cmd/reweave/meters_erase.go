@@ -22,7 +22,7 @@ import (
 
 // repeating has the flag of the commands that must be repeated after a restore.
 type repeating struct {
-	At loggedTime `placeholder:"TIME" help:"After a restore: when this was first done, as the admin log has it, or 'now'."`
+	At loggedTime `placeholder:"TIME" help:"After a restore, or for an erasure after an accepted loss: when this was first done, as the admin log has it, or 'now'."`
 }
 
 type loggedTime time.Time

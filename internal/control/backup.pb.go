@@ -129,7 +129,11 @@ type ErasureRecord struct {
 	// The meters' addresses, of which a backup may lack the later ones.
 	Addresses []*SessionRef `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The record.Epoch that it ended.
-	Epoch         uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The keys at those addresses, as the shards erased them. A record of release 0.6 has none.
+	Keys []*ErasedKey `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	// As in Erase.
+	SparesLater   bool `protobuf:"varint,6,opt,name=spares_later,json=sparesLater,proto3" json:"spares_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +194,20 @@ func (x *ErasureRecord) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ErasureRecord) GetKeys() []*ErasedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ErasureRecord) GetSparesLater() bool {
+	if x != nil {
+		return x.SparesLater
+	}
+	return false
 }
 
 // KnownErasures comes before each shard of a scheduled backup. It names the records whose erasures that copy has had.
@@ -535,12 +553,14 @@ const file_backup_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v20.reweave.control.v1.WaitingErasures.RecordsEntryR\arecords\x1a:\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xed\x01\n" +
 	"\rErasureRecord\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\bdev_euis\x18\x02 \x03(\x06R\adevEuis\x12<\n" +
 	"\taddresses\x18\x03 \x03(\v2\x1e.reweave.control.v1.SessionRefR\taddresses\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\rR\x05epoch\"%\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x121\n" +
+	"\x04keys\x18\x05 \x03(\v2\x1d.reweave.control.v1.ErasedKeyR\x04keys\x12!\n" +
+	"\fspares_later\x18\x06 \x01(\bR\vsparesLater\"%\n" +
 	"\rKnownErasures\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"g\n" +
 	"\x11NoteBackupRequest\x12\x14\n" +
@@ -600,44 +620,46 @@ var file_backup_proto_goTypes = []any{
 	(*BackupHead)(nil),             // 8: reweave.control.v1.BackupHead
 	nil,                            // 9: reweave.control.v1.WaitingErasures.RecordsEntry
 	(*SessionRef)(nil),             // 10: reweave.control.v1.SessionRef
-	(*api.Topology)(nil),           // 11: reweave.v1.Topology
-	(*api.NodeStatus)(nil),         // 12: reweave.v1.NodeStatus
-	(*api.Backups)(nil),            // 13: reweave.v1.Backups
-	(*api.GetTopologyRequest)(nil), // 14: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),      // 15: reweave.v1.StatusRequest
-	(*ListDaysRequest)(nil),        // 16: reweave.control.v1.ListDaysRequest
-	(*DayRequest)(nil),             // 17: reweave.control.v1.DayRequest
-	(*DayList)(nil),                // 18: reweave.control.v1.DayList
-	(*Day)(nil),                    // 19: reweave.control.v1.Day
+	(*ErasedKey)(nil),              // 11: reweave.control.v1.ErasedKey
+	(*api.Topology)(nil),           // 12: reweave.v1.Topology
+	(*api.NodeStatus)(nil),         // 13: reweave.v1.NodeStatus
+	(*api.Backups)(nil),            // 14: reweave.v1.Backups
+	(*api.GetTopologyRequest)(nil), // 15: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),      // 16: reweave.v1.StatusRequest
+	(*ListDaysRequest)(nil),        // 17: reweave.control.v1.ListDaysRequest
+	(*DayRequest)(nil),             // 18: reweave.control.v1.DayRequest
+	(*DayList)(nil),                // 19: reweave.control.v1.DayList
+	(*Day)(nil),                    // 20: reweave.control.v1.Day
 }
 var file_backup_proto_depIdxs = []int32{
 	9,  // 0: reweave.control.v1.WaitingErasures.records:type_name -> reweave.control.v1.WaitingErasures.RecordsEntry
 	10, // 1: reweave.control.v1.ErasureRecord.addresses:type_name -> reweave.control.v1.SessionRef
-	11, // 2: reweave.control.v1.BackupHead.topology:type_name -> reweave.v1.Topology
-	12, // 3: reweave.control.v1.BackupHead.roster:type_name -> reweave.v1.NodeStatus
-	6,  // 4: reweave.control.v1.Backup.Export:input_type -> reweave.control.v1.ExportRequest
-	13, // 5: reweave.control.v1.Backup.Schedule:input_type -> reweave.v1.Backups
-	6,  // 6: reweave.control.v1.Scheduler.Export:input_type -> reweave.control.v1.ExportRequest
-	14, // 7: reweave.control.v1.Scheduler.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	15, // 8: reweave.control.v1.Scheduler.GetStatus:input_type -> reweave.v1.StatusRequest
-	16, // 9: reweave.control.v1.Scheduler.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	17, // 10: reweave.control.v1.Scheduler.GetDay:input_type -> reweave.control.v1.DayRequest
-	0,  // 11: reweave.control.v1.Scheduler.AwaitErasures:input_type -> reweave.control.v1.AwaitErasuresRequest
-	4,  // 12: reweave.control.v1.Scheduler.NoteBackup:input_type -> reweave.control.v1.NoteBackupRequest
-	7,  // 13: reweave.control.v1.Backup.Export:output_type -> reweave.control.v1.Chunk
-	11, // 14: reweave.control.v1.Backup.Schedule:output_type -> reweave.v1.Topology
-	7,  // 15: reweave.control.v1.Scheduler.Export:output_type -> reweave.control.v1.Chunk
-	11, // 16: reweave.control.v1.Scheduler.GetTopology:output_type -> reweave.v1.Topology
-	12, // 17: reweave.control.v1.Scheduler.GetStatus:output_type -> reweave.v1.NodeStatus
-	18, // 18: reweave.control.v1.Scheduler.ListDays:output_type -> reweave.control.v1.DayList
-	19, // 19: reweave.control.v1.Scheduler.GetDay:output_type -> reweave.control.v1.Day
-	1,  // 20: reweave.control.v1.Scheduler.AwaitErasures:output_type -> reweave.control.v1.WaitingErasures
-	5,  // 21: reweave.control.v1.Scheduler.NoteBackup:output_type -> reweave.control.v1.NoteBackupResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 2: reweave.control.v1.ErasureRecord.keys:type_name -> reweave.control.v1.ErasedKey
+	12, // 3: reweave.control.v1.BackupHead.topology:type_name -> reweave.v1.Topology
+	13, // 4: reweave.control.v1.BackupHead.roster:type_name -> reweave.v1.NodeStatus
+	6,  // 5: reweave.control.v1.Backup.Export:input_type -> reweave.control.v1.ExportRequest
+	14, // 6: reweave.control.v1.Backup.Schedule:input_type -> reweave.v1.Backups
+	6,  // 7: reweave.control.v1.Scheduler.Export:input_type -> reweave.control.v1.ExportRequest
+	15, // 8: reweave.control.v1.Scheduler.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	16, // 9: reweave.control.v1.Scheduler.GetStatus:input_type -> reweave.v1.StatusRequest
+	17, // 10: reweave.control.v1.Scheduler.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	18, // 11: reweave.control.v1.Scheduler.GetDay:input_type -> reweave.control.v1.DayRequest
+	0,  // 12: reweave.control.v1.Scheduler.AwaitErasures:input_type -> reweave.control.v1.AwaitErasuresRequest
+	4,  // 13: reweave.control.v1.Scheduler.NoteBackup:input_type -> reweave.control.v1.NoteBackupRequest
+	7,  // 14: reweave.control.v1.Backup.Export:output_type -> reweave.control.v1.Chunk
+	12, // 15: reweave.control.v1.Backup.Schedule:output_type -> reweave.v1.Topology
+	7,  // 16: reweave.control.v1.Scheduler.Export:output_type -> reweave.control.v1.Chunk
+	12, // 17: reweave.control.v1.Scheduler.GetTopology:output_type -> reweave.v1.Topology
+	13, // 18: reweave.control.v1.Scheduler.GetStatus:output_type -> reweave.v1.NodeStatus
+	19, // 19: reweave.control.v1.Scheduler.ListDays:output_type -> reweave.control.v1.DayList
+	20, // 20: reweave.control.v1.Scheduler.GetDay:output_type -> reweave.control.v1.Day
+	1,  // 21: reweave.control.v1.Scheduler.AwaitErasures:output_type -> reweave.control.v1.WaitingErasures
+	5,  // 22: reweave.control.v1.Scheduler.NoteBackup:output_type -> reweave.control.v1.NoteBackupResponse
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -193,6 +193,10 @@ type Command struct {
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// On the same: the time of the call. A shard has no calendar, and needs one to say which readings are overdue.
 	UnixMs int64 `protobuf:"varint,90,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// On a put or an end: the earliest time of day of any node as this step was sent, which dates a handover.
+	SentUnixMs int64 `protobuf:"varint,91,opt,name=sent_unix_ms,json=sentUnixMs,proto3" json:"sent_unix_ms,omitempty"`
+	// On begin_epoch: the shard has missed the end of the one before, which may have been an erasure.
+	MissedEpoch bool `protobuf:"varint,92,opt,name=missed_epoch,json=missedEpoch,proto3" json:"missed_epoch,omitempty"`
 	// On the commands that depend on an archive, in a shard that has one.
 	Exhumed       *Exhumed `protobuf:"bytes,60,opt,name=exhumed,proto3" json:"exhumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -701,6 +705,20 @@ func (x *Command) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Command) GetSentUnixMs() int64 {
+	if x != nil {
+		return x.SentUnixMs
+	}
+	return 0
+}
+
+func (x *Command) GetMissedEpoch() bool {
+	if x != nil {
+		return x.MissedEpoch
+	}
+	return false
 }
 
 func (x *Command) GetExhumed() *Exhumed {
@@ -1633,8 +1651,10 @@ type Put struct {
 	// From the fifth level on, for each meter up to the last that has one: how well the session that it replaces was served.
 	Troubles []*api.MeterTrouble `protobuf:"bytes,80,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Likewise: the trace of the session that it replaces, from which its first readings are predicted.
-	Traces        [][]byte `protobuf:"bytes,90,rep,name=traces,proto3" json:"traces,omitempty"`
-	As            Put_As   `protobuf:"varint,100,opt,name=as,proto3,enum=reweave.control.v1.Put_As" json:"as,omitempty"`
+	Traces [][]byte `protobuf:"bytes,90,rep,name=traces,proto3" json:"traces,omitempty"`
+	// From the sixth level on, likewise: another of its sessions has had a reading since its erasure.
+	Resumed       []bool `protobuf:"varint,91,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
+	As            Put_As `protobuf:"varint,100,opt,name=as,proto3,enum=reweave.control.v1.Put_As" json:"as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,6 +1769,13 @@ func (x *Put) GetTroubles() []*api.MeterTrouble {
 func (x *Put) GetTraces() [][]byte {
 	if x != nil {
 		return x.Traces
+	}
+	return nil
+}
+
+func (x *Put) GetResumed() []bool {
+	if x != nil {
+		return x.Resumed
 	}
 	return nil
 }
@@ -2173,7 +2200,11 @@ type Erase struct {
 	// The time of an erasure that a restore had undone, for its marks. Fifth level only.
 	AtUnixMs int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	// The record.Epoch that it ends, which is the same for every shard. It is 0 until all are at the fifth level.
-	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a shard that lacks their rows, since it is sealed or restored: the keys as the shard that had those erased them.
+	Keys []*ErasedKey `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	// From the sixth level on: the shard may have records that were heard after at_unix_ms, and those stay.
+	SparesLater   bool `protobuf:"varint,8,opt,name=spares_later,json=sparesLater,proto3" json:"spares_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2250,6 +2281,118 @@ func (x *Erase) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Erase) GetKeys() []*ErasedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Erase) GetSparesLater() bool {
+	if x != nil {
+		return x.SparesLater
+	}
+	return false
+}
+
+// ErasedKey is an address and network key that an erased meter has had.
+type ErasedKey struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEui  uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	DevAddr uint32                 `protobuf:"fixed32,2,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
+	// That of the key, or 0 if it is no longer known.
+	Print uint64 `protobuf:"varint,3,opt,name=print,proto3" json:"print,omitempty"`
+	// A counter from which on it had given the meter no reading.
+	Next uint32 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	// What was heard under it up to then is erased.
+	UntilUnixMs int64 `protobuf:"varint,5,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// If it has passed to another meter: when, on its shard's clock.
+	HandedOver *int64 `protobuf:"varint,6,opt,name=handed_over,json=handedOver,proto3,oneof" json:"handed_over,omitempty"`
+	// Its row has gone, and another meter has had it since. Only until_unix_ms is known then, from an earlier erasure's mark.
+	FromMark      bool `protobuf:"varint,7,opt,name=from_mark,json=fromMark,proto3" json:"from_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasedKey) Reset() {
+	*x = ErasedKey{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasedKey) ProtoMessage() {}
+
+func (x *ErasedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasedKey.ProtoReflect.Descriptor instead.
+func (*ErasedKey) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ErasedKey) GetDevEui() uint64 {
+	if x != nil {
+		return x.DevEui
+	}
+	return 0
+}
+
+func (x *ErasedKey) GetDevAddr() uint32 {
+	if x != nil {
+		return x.DevAddr
+	}
+	return 0
+}
+
+func (x *ErasedKey) GetPrint() uint64 {
+	if x != nil {
+		return x.Print
+	}
+	return 0
+}
+
+func (x *ErasedKey) GetNext() uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *ErasedKey) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *ErasedKey) GetHandedOver() int64 {
+	if x != nil && x.HandedOver != nil {
+		return *x.HandedOver
+	}
+	return 0
+}
+
+func (x *ErasedKey) GetFromMark() bool {
+	if x != nil {
+		return x.FromMark
+	}
+	return false
+}
+
 // Aged says before which positions a shard's history has passed its age.
 type Aged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2261,7 +2404,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2416,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2429,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -2322,7 +2465,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2477,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2490,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -2406,7 +2549,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2561,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2574,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -2467,7 +2610,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2622,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2635,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recall) GetBatches() uint64 {
@@ -2532,7 +2675,7 @@ type ColdKeys struct {
 
 func (x *ColdKeys) Reset() {
 	*x = ColdKeys{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2687,7 @@ func (x *ColdKeys) String() string {
 func (*ColdKeys) ProtoMessage() {}
 
 func (x *ColdKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2700,7 @@ func (x *ColdKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
 func (*ColdKeys) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ColdKeys) GetMeter() *api.Meter {
@@ -2648,7 +2791,7 @@ type FormerKey struct {
 
 func (x *FormerKey) Reset() {
 	*x = FormerKey{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2803,7 @@ func (x *FormerKey) String() string {
 func (*FormerKey) ProtoMessage() {}
 
 func (x *FormerKey) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2816,7 @@ func (x *FormerKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerKey.ProtoReflect.Descriptor instead.
 func (*FormerKey) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FormerKey) GetAppSKey() []byte {
@@ -2709,7 +2852,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2864,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2877,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2790,7 +2933,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2945,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2958,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2844,7 +2987,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2999,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3012,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Position) GetName() string {
@@ -2909,7 +3052,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3064,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3077,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Claim) GetName() string {
@@ -2983,7 +3126,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3138,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3151,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Release) GetName() string {
@@ -3046,7 +3189,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3201,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3214,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Advance) GetName() string {
@@ -3119,7 +3262,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3274,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3287,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settle) GetName() string {
@@ -3180,6 +3323,8 @@ type Result struct {
 	Sessions []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// describe, from the fifth level on: for each of those, its trace, which may be empty.
 	Traces [][]byte `protobuf:"bytes,170,rep,name=traces,proto3" json:"traces,omitempty"`
+	// describe, from the sixth level on: the meters that have had a reading in one of those since they were erased.
+	Resumed []uint64 `protobuf:"fixed64,171,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
 	// The consumer after the command. Spans have no shard number.
 	Confirmed   uint64        `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Sent        uint64        `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -3213,8 +3358,11 @@ type Result struct {
 	Former []*Former `protobuf:"bytes,160,rep,name=former,proto3" json:"former,omitempty"`
 	// read_ids: the meters that have an id, and the bearers of the hashes.
 	ExternalIds []*ExternalID `protobuf:"bytes,200,rep,name=external_ids,json=externalIds,proto3" json:"external_ids,omitempty"`
-	// erase: the record.Epoch that the shard is then in.
+	// erase, census: the record.Epoch that the shard is then in.
 	Epoch uint32 `protobuf:"varint,71,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// erase: its time of day, and the keys at its refs.
+	ErasedUnixMs int64        `protobuf:"varint,72,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
+	ErasedKeys   []*ErasedKey `protobuf:"bytes,73,rep,name=erased_keys,json=erasedKeys,proto3" json:"erased_keys,omitempty"`
 	// On every result of a sealed shard.
 	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3223,7 +3371,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3383,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3396,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -3310,6 +3458,13 @@ func (x *Result) GetSessions() []*api.SessionInfo {
 func (x *Result) GetTraces() [][]byte {
 	if x != nil {
 		return x.Traces
+	}
+	return nil
+}
+
+func (x *Result) GetResumed() []uint64 {
+	if x != nil {
+		return x.Resumed
 	}
 	return nil
 }
@@ -3454,6 +3609,20 @@ func (x *Result) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Result) GetErasedUnixMs() int64 {
+	if x != nil {
+		return x.ErasedUnixMs
+	}
+	return 0
+}
+
+func (x *Result) GetErasedKeys() []*ErasedKey {
+	if x != nil {
+		return x.ErasedKeys
+	}
+	return nil
+}
+
 func (x *Result) GetChildren() []uint32 {
 	if x != nil {
 		return x.Children
@@ -3471,7 +3640,7 @@ type LateAnswers struct {
 
 func (x *LateAnswers) Reset() {
 	*x = LateAnswers{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3652,7 @@ func (x *LateAnswers) String() string {
 func (*LateAnswers) ProtoMessage() {}
 
 func (x *LateAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3665,7 @@ func (x *LateAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
 func (*LateAnswers) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LateAnswers) GetAnswers() []*LateAnswer {
@@ -3516,7 +3685,7 @@ type LateAnswer struct {
 
 func (x *LateAnswer) Reset() {
 	*x = LateAnswer{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3697,7 @@ func (x *LateAnswer) String() string {
 func (*LateAnswer) ProtoMessage() {}
 
 func (x *LateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3710,7 @@ func (x *LateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
 func (*LateAnswer) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LateAnswer) GetStation() uint64 {
@@ -3563,7 +3732,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xe5\x16\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xaa\x17\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -3624,7 +3793,10 @@ const file_command_proto_rawDesc = "" +
 	"\x0fother_consumers\x18\x8e\x01 \x03(\tR\x0eotherConsumers\x12$\n" +
 	"\runless_missed\x18\x90\x01 \x01(\bR\funlessMissed\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
-	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x125\n" +
+	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x12 \n" +
+	"\fsent_unix_ms\x18[ \x01(\x03R\n" +
+	"sentUnixMs\x12!\n" +
+	"\fmissed_epoch\x18\\ \x01(\bR\vmissedEpoch\x125\n" +
 	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
 	"\x02op\"[\n" +
 	"\tReimports\x12\x1a\n" +
@@ -3668,7 +3840,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\x8c\x04\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xa6\x04\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -3682,7 +3854,8 @@ const file_command_proto_rawDesc = "" +
 	"\aarrears\x18( \x03(\v2\x13.reweave.v1.ArrearsR\aarrears\x12\x15\n" +
 	"\x06one_in\x18G \x01(\rR\x05oneIn\x124\n" +
 	"\btroubles\x18P \x03(\v2\x18.reweave.v1.MeterTroubleR\btroubles\x12\x16\n" +
-	"\x06traces\x18Z \x03(\fR\x06traces\x12*\n" +
+	"\x06traces\x18Z \x03(\fR\x06traces\x12\x18\n" +
+	"\aresumed\x18[ \x03(\bR\aresumed\x12*\n" +
 	"\x02as\x18d \x01(\x0e2\x1a.reweave.control.v1.Put.AsR\x02as\"1\n" +
 	"\x02As\x12\f\n" +
 	"\bAS_USUAL\x10\x00\x12\r\n" +
@@ -3718,7 +3891,7 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\xd0\x01\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"\xa6\x02\n" +
 	"\x05Erase\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
 	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\x12\x1d\n" +
@@ -3728,7 +3901,19 @@ const file_command_proto_rawDesc = "" +
 	"find_ended\x18\x04 \x03(\x06R\tfindEnded\x12\x1c\n" +
 	"\n" +
 	"at_unix_ms\x18\x05 \x01(\x03R\batUnixMs\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\">\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x121\n" +
+	"\x04keys\x18\a \x03(\v2\x1d.reweave.control.v1.ErasedKeyR\x04keys\x12!\n" +
+	"\fspares_later\x18\b \x01(\bR\vsparesLater\"\xe0\x01\n" +
+	"\tErasedKey\x12\x17\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
+	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
+	"\x05print\x18\x03 \x01(\x04R\x05print\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\rR\x04next\x12\"\n" +
+	"\runtil_unix_ms\x18\x05 \x01(\x03R\vuntilUnixMs\x12$\n" +
+	"\vhanded_over\x18\x06 \x01(\x03H\x00R\n" +
+	"handedOver\x88\x01\x01\x12\x1b\n" +
+	"\tfrom_mark\x18\a \x01(\bR\bfromMarkB\x0e\n" +
+	"\f_handed_over\">\n" +
 	"\x04Aged\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"\x98\x01\n" +
@@ -3799,7 +3984,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x8f\t\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x90\n" +
+	"\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -3809,7 +3995,8 @@ const file_command_proto_rawDesc = "" +
 	"\x11may_lack_listings\x18\x96\x01 \x01(\bR\x0fmayLackListings\x12\x1c\n" +
 	"\tnext_page\x18\x97\x01 \x01(\rR\bnextPage\x123\n" +
 	"\bsessions\x18\x06 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x17\n" +
-	"\x06traces\x18\xaa\x01 \x03(\fR\x06traces\x12\x1c\n" +
+	"\x06traces\x18\xaa\x01 \x03(\fR\x06traces\x12\x19\n" +
+	"\aresumed\x18\xab\x01 \x03(\x06R\aresumed\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x10\n" +
 	"\x03end\x18\t \x01(\x04R\x03end\x12+\n" +
@@ -3830,7 +4017,10 @@ const file_command_proto_rawDesc = "" +
 	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x123\n" +
 	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12B\n" +
 	"\fexternal_ids\x18\xc8\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vexternalIds\x12\x14\n" +
-	"\x05epoch\x18G \x01(\rR\x05epoch\x12\x1a\n" +
+	"\x05epoch\x18G \x01(\rR\x05epoch\x12$\n" +
+	"\x0eerased_unix_ms\x18H \x01(\x03R\ferasedUnixMs\x12>\n" +
+	"\verased_keys\x18I \x03(\v2\x1d.reweave.control.v1.ErasedKeyR\n" +
+	"erasedKeys\x12\x1a\n" +
 	"\bchildren\x18P \x03(\rR\bchildren\"G\n" +
 	"\vLateAnswers\x128\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1e.reweave.control.v1.LateAnswerR\aanswers\"A\n" +
@@ -3858,7 +4048,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(Put_As)(0),                // 1: reweave.control.v1.Put.As
@@ -3880,40 +4070,41 @@ var file_command_proto_goTypes = []any{
 	(*WriteIDs)(nil),           // 17: reweave.control.v1.WriteIDs
 	(*AppKeyChange)(nil),       // 18: reweave.control.v1.AppKeyChange
 	(*Erase)(nil),              // 19: reweave.control.v1.Erase
-	(*Aged)(nil),               // 20: reweave.control.v1.Aged
-	(*Rows)(nil),               // 21: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 22: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 23: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 24: reweave.control.v1.ColdKeys
-	(*FormerKey)(nil),          // 25: reweave.control.v1.FormerKey
-	(*Former)(nil),             // 26: reweave.control.v1.Former
-	(*Meters)(nil),             // 27: reweave.control.v1.Meters
-	(*Position)(nil),           // 28: reweave.control.v1.Position
-	(*Claim)(nil),              // 29: reweave.control.v1.Claim
-	(*Release)(nil),            // 30: reweave.control.v1.Release
-	(*Advance)(nil),            // 31: reweave.control.v1.Advance
-	(*Settle)(nil),             // 32: reweave.control.v1.Settle
-	(*Result)(nil),             // 33: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 34: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 35: reweave.control.v1.LateAnswer
-	nil,                        // 36: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 37: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 38: reweave.v1.Node
-	(*api.HashRange)(nil),      // 39: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 40: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 41: reweave.v1.MeterTrouble
-	(*api.Meter)(nil),          // 42: reweave.v1.Meter
-	(*api.Silence)(nil),        // 43: reweave.v1.Silence
-	(api.Profile)(0),           // 44: reweave.v1.Profile
-	(*api.Span)(nil),           // 45: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 46: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 47: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 48: reweave.v1.KeyConflict
+	(*ErasedKey)(nil),          // 20: reweave.control.v1.ErasedKey
+	(*Aged)(nil),               // 21: reweave.control.v1.Aged
+	(*Rows)(nil),               // 22: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 23: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 24: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 25: reweave.control.v1.ColdKeys
+	(*FormerKey)(nil),          // 26: reweave.control.v1.FormerKey
+	(*Former)(nil),             // 27: reweave.control.v1.Former
+	(*Meters)(nil),             // 28: reweave.control.v1.Meters
+	(*Position)(nil),           // 29: reweave.control.v1.Position
+	(*Claim)(nil),              // 30: reweave.control.v1.Claim
+	(*Release)(nil),            // 31: reweave.control.v1.Release
+	(*Advance)(nil),            // 32: reweave.control.v1.Advance
+	(*Settle)(nil),             // 33: reweave.control.v1.Settle
+	(*Result)(nil),             // 34: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 35: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 36: reweave.control.v1.LateAnswer
+	nil,                        // 37: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 38: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 39: reweave.v1.Node
+	(*api.HashRange)(nil),      // 40: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 41: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 42: reweave.v1.MeterTrouble
+	(*api.Meter)(nil),          // 43: reweave.v1.Meter
+	(*api.Silence)(nil),        // 44: reweave.v1.Silence
+	(api.Profile)(0),           // 45: reweave.v1.Profile
+	(*api.Span)(nil),           // 46: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 47: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 48: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 49: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	9,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	27, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	27, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	28, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	28, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	9,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	9,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	9,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
@@ -3928,75 +4119,77 @@ var file_command_proto_depIdxs = []int32{
 	9,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	3,  // 15: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
 	9,  // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	21, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	23, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	22, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	24, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
 	9,  // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
 	9,  // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
 	9,  // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
 	9,  // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	27, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	28, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
 	9,  // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
 	9,  // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
 	16, // 26: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
 	17, // 27: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	34, // 28: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	28, // 29: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	29, // 30: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	31, // 31: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	32, // 32: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	30, // 33: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	35, // 28: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	29, // 29: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	30, // 30: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	32, // 31: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	33, // 32: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	31, // 33: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
 	19, // 34: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
 	5,  // 35: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	20, // 36: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	37, // 37: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	38, // 38: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	21, // 36: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	38, // 37: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	39, // 38: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	6,  // 39: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	4,  // 40: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
 	7,  // 41: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	22, // 42: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	23, // 42: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
 	8,  // 43: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	39, // 44: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	36, // 45: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	40, // 46: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	41, // 47: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	40, // 44: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	37, // 45: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	41, // 46: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	42, // 47: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
 	8,  // 48: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	39, // 49: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	40, // 49: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
 	8,  // 50: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	42, // 51: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	43, // 52: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	40, // 53: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	41, // 54: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	43, // 51: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	44, // 52: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	41, // 53: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	42, // 54: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
 	1,  // 55: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
 	14, // 56: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
 	8,  // 57: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	42, // 58: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	43, // 58: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
 	15, // 59: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
 	15, // 60: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
 	15, // 61: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
 	8,  // 62: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
 	8,  // 63: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	42, // 64: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	44, // 65: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	25, // 66: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	8,  // 67: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	45, // 68: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 69: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 70: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	46, // 71: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	45, // 72: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	47, // 73: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	48, // 74: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 75: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 76: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	18, // 77: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	26, // 78: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	15, // 79: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	35, // 80: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	20, // 64: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	43, // 65: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	45, // 66: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	26, // 67: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	8,  // 68: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	46, // 69: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 70: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 71: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	47, // 72: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	46, // 73: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	48, // 74: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	49, // 75: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 76: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 77: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	18, // 78: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	27, // 79: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	15, // 80: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	20, // 81: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	36, // 82: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4054,19 +4247,20 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[22].OneofWrappers = []any{
+	file_command_proto_msgTypes[18].OneofWrappers = []any{}
+	file_command_proto_msgTypes[23].OneofWrappers = []any{
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
-	file_command_proto_msgTypes[26].OneofWrappers = []any{}
 	file_command_proto_msgTypes[27].OneofWrappers = []any{}
+	file_command_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,18 @@ func (s Shards) Under(ticket *Ticket, now time.Time) Shards {
 	}, s.Process}
 }
 
+// SentAt dates a command that erases meters, or may pass their keys on. It takes the earliest time of day of
+// any node, since a clock that is ahead must not make an erasure cover later reports.
+func (c *Command) SentAt(earliest time.Time) *Command {
+	switch c.Op.(type) {
+	case *Command_Erase:
+		return &Command{Op: c.Op, Ticket: c.Ticket, UnixMs: earliest.UnixMilli()}
+	case *Command_Put, *Command_End, *Command_Wake, *Command_DestroyKeys:
+		return &Command{Op: c.Op, Ticket: c.Ticket, UnixMs: c.UnixMs, SentUnixMs: earliest.UnixMilli()}
+	}
+	return c
+}
+
 // WhereLed returns the same way, on which a shard with no leader gives neither
 // a result nor an error.
 func (s Shards) WhereLed() Shards {
@@ -96,6 +108,11 @@ func (s Shards) Everywhere(ctx context.Context, command *Command) ([]*Result, er
 // InEach is Everywhere with a command of its own for each shard. A child that the map lacks
 // inherits what its parent did before it was sealed. If the parent says that it was too late for that, the error is Moved.
 func (s Shards) InEach(ctx context.Context, build func(shard int) *Command) ([]*Result, error) {
+	return s.Among(ctx, s.Map.All(), build)
+}
+
+// Among is InEach for some of the shards.
+func (s Shards) Among(ctx context.Context, numbers []int, build func(shard int) *Command) ([]*Result, error) {
 	return s.each(func(number int) (*Result, error) {
 		command := build(number)
 		result, err := s.Execute(ctx, number, command)
@@ -103,7 +120,7 @@ func (s Shards) InEach(ctx context.Context, build func(shard int) *Command) ([]*
 			return nil, Moved(command)
 		}
 		return result, err
-	}, s.Map.All())
+	}, numbers)
 }
 
 func (s Shards) each(call func(number int) (*Result, error), numbers []int) ([]*Result, error) {

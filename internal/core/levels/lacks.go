@@ -45,6 +45,7 @@ var lackedBelow = [Newest + 1][]string{
 		"A session that sync first sees on a disabled device is not stored, so its readings can be lost, and a mixed pair of keys can follow it.",
 		"Once a subscription has 1,024 spans in doubt in a shard, each further one takes in confirmed readings.",
 		"What a disabled device sent is decrypted with the AppSKey that it has when it returns, even if that came later.",
+		"An erasure can take later readings of a meter that has returned, or of its keys' next holder, and cannot be repeated with its time in an open cluster.",
 		"The right list does not mend a counter that was too high, a replaced session's header or too many types, and one that leaves out an AppSKey takes it away.",
 		"After a restore, readings can come again under a later AppSKey, and those of a device that was disabled after the backup are delivered.",
 		"A restored cluster only counts the sessions that it is given, so lists that overlap can open it, and joins can keep it shut.",

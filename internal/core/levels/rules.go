@@ -75,6 +75,7 @@ const (
 	DisabledSessions  Rule = Sixth // a disabled device's new session is stored
 	FormerAppSKeys    Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
 	SeparateDoubts    Rule = Sixth // spans in doubt are never joined across confirmed readings, and a subscription with too many waits
+	DatedErasures     Rule = Sixth // a handover keeps its time of day, no mark shrinks, and a repeated erasure spares what was heard later
 	Corrections       Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out
 	WitnessedFrames   Rule = Sixth // a frame that a station sends again is treated as a store shows that the lost cluster did
 	Reimports         Rule = Sixth // a shard knows which sessions have been put since a restore or an accepted loss

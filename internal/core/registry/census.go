@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -18,11 +19,12 @@ type Census struct {
 	// By shard. A child has a number of its own, and so is read from its start.
 	nextPage map[int]uint32
 	done     map[int]bool
+	epochs   map[int]uint32
 }
 
 // NewCensus takes the base of a fork that the home has applied.
 func NewCensus(home int, fork uint64) *Census {
-	return &Census{home, fork, map[int]uint32{}, map[int]bool{}}
+	return &Census{home, fork, map[int]uint32{}, map[int]bool{}, map[int]uint32{}}
 }
 
 // Take goes on where an earlier call failed.
@@ -53,7 +55,13 @@ func (c *Census) Take(ctx context.Context, shards control.Shards) error {
 			if err != nil {
 				return err
 			}
-			c.nextPage[number], c.done[number] = page.NextPage, page.NextPage == 0
+			c.nextPage[number], c.done[number], c.epochs[number] = page.NextPage, page.NextPage == 0, page.Epoch
+		}
+	}
+	// The home may have lost erasures too, and its node may have no other shard to learn of them from.
+	if own, latest := c.epochs[c.home], slices.Max(append(slices.Collect(maps.Values(c.epochs)), 0)); own != 0 && own < latest {
+		if _, err := shards.Execute(ctx, c.home, &control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: latest}, MissedEpoch: true}); err != nil {
+			return err
 		}
 	}
 	return regain(&control.Regain{CompleteFor: c.fork})

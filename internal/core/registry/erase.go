@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -12,6 +13,16 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
+
+// Erasing has what only the caller of EraseMeters knows. Its functions may be nil.
+type Erasing struct {
+	// SparesLater is as in control.Erase.
+	SparesLater bool
+	// OnWithheld is given what a restore would need, as the shards have applied it. Its time is 0 if none of them says.
+	OnWithheld func(*control.ErasureRecord)
+	// BeforeIDsGo follows that if any of the meters has an external id. If it fails they keep theirs, by which the call can be repeated.
+	BeforeIDsGo func() error
+}
 
 // EraseMeters removes some meters, and then has every shard withhold their records. Any shard may
 // have some: those of sessions that are no longer listed, and copies whose addresses were damaged.
@@ -38,13 +49,13 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 }
 
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
-// Below the fourth level that would take their room twice. The results have the addresses that the shards know by themselves, as those of cold sessions.
+// Below the fourth level that would take their room twice.
 func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*control.Result, error) {
 	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return nil, err
 	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
-	epoch, err := checkErasure(ctx, g.Shards, euis)
+	epoch, err := checkErasure(ctx, g.Shards, &control.Erase{DevEuis: euis, SparesLater: g.Erasing.SparesLater})
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +79,7 @@ func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.Se
 	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return listed, err
 	}
-	found, err := g.Shards.InEach(ctx, func(int) *control.Command { return &control.Command{Op: &control.Command_Erase{Erase: search}} })
+	found, err := g.Shards.InEach(ctx, func(int) *control.Command { return erasing(search) })
 	return append(listed, slices.DeleteFunc(allRefs(found), func(ref *control.SessionRef) bool { return known[nameOf(ref)] })...), err
 }
 
@@ -77,29 +88,95 @@ func (g Registry) withhold(ctx context.Context, euis []uint64, reserved []*contr
 	if err != nil {
 		return err
 	}
-	byShard := map[int][]*control.SessionRef{}
-	for i, ref := range slices.Concat(listed, allRefs(reserved)) {
-		for _, number := range g.Shards.Map.Lineage(g.shardOf(ref.DevAddr)) {
-			if i < len(listed) || g.Shards.Map.Sealed(number) {
-				byShard[number] = append(byShard[number], ref)
-			}
-		}
-	}
 	epoch, err := latestEpoch(reserved)
 	if err != nil {
 		return err
 	}
-	results, err := g.eraseInEach(ctx, euis, byShard, epoch, atMs)
-	if err == nil && g.OnErased != nil {
-		g.OnErased(allRefs(results), epoch)
+	results, err := g.eraseInEach(ctx, euis, listed, epoch, atMs)
+	if err != nil || g.Erasing.OnWithheld == nil {
+		return err
 	}
-	return err
+	record := &control.ErasureRecord{DevEuis: euis, Epoch: epoch, SparesLater: g.Erasing.SparesLater}
+	record.Addresses, record.Keys = g.ownedIn(results)
+	for _, result := range results {
+		record.UnixMs = max(record.UnixMs, result.GetErasedUnixMs())
+	}
+	record.UnixMs = cmp.Or(atMs, record.UnixMs)
+	g.Erasing.OnWithheld(record)
+	return nil
 }
 
-func (g Registry) eraseInEach(ctx context.Context, euis []uint64, byShard map[int][]*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
-	return g.Shards.InEach(ctx, func(number int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: byShard[number], AtUnixMs: atMs, Epoch: epoch}}}
-	})
+// ownedIn returns what the shards have said of their own addresses. A child also lists those of its sibling, and knows nothing of them.
+func (g Registry) ownedIn(results []*control.Result) (addrs []*control.SessionRef, keys []*control.ErasedKey) {
+	for number, result := range results {
+		addrs = append(addrs, slices.DeleteFunc(slices.Clone(result.GetRefs()), func(ref *control.SessionRef) bool { return g.shardOf(ref.DevAddr) != number })...)
+		if !g.Shards.Map.Sealed(number) {
+			keys = append(keys, result.GetErasedKeys()...)
+		}
+	}
+	return addrs, keys
+}
+
+func erasing(e *control.Erase) *control.Command {
+	return &control.Command{Op: &control.Command_Erase{Erase: e}}
+}
+
+// eraseInEach takes the sealed shards last, since only their descendants know whether keys have passed on.
+func (g Registry) eraseInEach(ctx context.Context, euis []uint64, listed []*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
+	dated, err := g.has(ctx, levels.DatedErasures)
+	if err != nil {
+		return nil, err
+	}
+	erasures, sealed := map[int]*control.Erase{}, g.Shards.Map.Sealed
+	for _, number := range g.Shards.Map.All() {
+		erasures[number] = &control.Erase{DevEuis: euis, AtUnixMs: atMs, Epoch: epoch, SparesLater: g.Erasing.SparesLater}
+	}
+	run := func(wantSealed bool) ([]*control.Result, error) {
+		numbers := slices.DeleteFunc(slices.Clone(g.Shards.Map.All()), func(number int) bool { return sealed(number) != wantSealed })
+		return g.Shards.Among(ctx, numbers, func(number int) *control.Command { return erasing(erasures[number]) })
+	}
+	for _, ref := range listed {
+		e := erasures[g.shardOf(ref.DevAddr)]
+		e.Sessions = append(e.Sessions, ref)
+	}
+	results, err := run(false)
+	if err != nil {
+		return nil, err
+	}
+	ancestors := func(addr uint32, tell func(*control.Erase)) {
+		for _, number := range g.Shards.Map.Lineage(g.shardOf(addr)) {
+			if sealed(number) {
+				tell(erasures[number])
+			}
+		}
+	}
+	addrs, keys := g.ownedIn(results)
+	for _, ref := range addrs {
+		ancestors(ref.DevAddr, func(e *control.Erase) { e.Sessions = append(e.Sessions, ref) })
+	}
+	for _, key := range keys {
+		if dated { // a node of release 0.6 would apply the entry without them
+			ancestors(key.DevAddr, func(e *control.Erase) { e.Keys = append(e.Keys, key) })
+		}
+	}
+	later, err := run(true)
+	for number, result := range later {
+		results[number] = cmp.Or(result, results[number])
+	}
+	return results, err
+}
+
+// noteResumed lets a meter's new session spare the frames whose times are guesses, if an earlier one has had a reading since its erasure.
+func (k kin) noteResumed(sessions []completed) {
+	resumed := map[uint64]bool{}
+	for own, left := range k.bequests {
+		if left.resumed {
+			resumed[own.eui] = true
+		}
+	}
+	for i := range sessions {
+		sessions[i].resumed = resumed[sessions[i].DevEui]
+	}
 }
 
 // dateHandovers ends the epoch in every shard, if any of some results tells of a handover of keys. Any shard may get the new
@@ -108,7 +185,7 @@ func dateHandovers(ctx context.Context, shards control.Shards, results []*contro
 	if !slices.ContainsFunc(results, func(r *control.Result) bool { return r.GetEpoch() != 0 }) {
 		return nil
 	}
-	epoch, err := checkErasure(ctx, shards, nil)
+	epoch, err := checkErasure(ctx, shards, &control.Erase{})
 	if err != nil {
 		return err
 	}
@@ -117,8 +194,9 @@ func dateHandovers(ctx context.Context, shards control.Shards, results []*contro
 }
 
 // checkErasure returns the latestEpoch, if every shard would list some meters' erasure.
-func checkErasure(ctx context.Context, shards control.Shards, euis []uint64) (epoch uint32, _ error) {
-	checked, err := shards.Everywhere(ctx, &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, OnlyCheck: true}}})
+func checkErasure(ctx context.Context, shards control.Shards, e *control.Erase) (epoch uint32, _ error) {
+	e.OnlyCheck = true
+	checked, err := shards.Everywhere(ctx, erasing(e))
 	if err != nil {
 		return 0, err
 	}

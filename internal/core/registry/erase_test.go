@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -340,4 +342,54 @@ func TestAHandoverThatWaitsForAShardHoldsUpNoOtherImport(t *testing.T) {
 		}
 		mustPut(t, g, other)
 	}
+}
+
+func TestACensusBringsAnEmptiedShardIntoTheOthersEpoch(t *testing.T) {
+	c, g := newCluster(2)
+	if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+		t.Fatal(err)
+	}
+	empty, _ := newCluster(1)
+	c.states[0], c.leaders[0] = empty.states[0], empty.leaders[0]
+	c.fork(t, 0, 1)
+	c.takeCensus(t, g, 0)
+	_, flags := shard.Cold(c.states[0]).LastErasure()
+	if own, others := c.states[0].Erased().Epochs().Now(), c.states[1].Erased().Epochs().Now(); own != others || !flags {
+		t.Errorf("it is in epoch %d, beside %d. It flags earlier reports: %v", own, others, flags)
+	}
+}
+
+func TestAnErasureThatCannotBeRecordedLeavesTheExternalID(t *testing.T) {
+	c, g := newCluster(2)
+	m := joined(1, 1)
+	m.ExternalId = new("W-2291-004")
+	mustPut(t, g, m)
+	for _, failure := range []error{c.failure, nil} {
+		g.Erasing.BeforeIDsGo = func() error { return failure }
+		_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
+		if id, _ := g.ExternalIDOf(t.Context(), 1); !errors.Is(err, failure) || id != "" != (failure != nil) {
+			t.Errorf("it gave %v, and left the id %q", err, id)
+		}
+	}
+}
+
+func TestAnErasuresRecordCoversWhatWasDeliveredWhileItRan(t *testing.T) {
+	d := newDeviceModel(t)
+	d.takeBackup()
+	var during *heardFrame
+	g := d.registry()
+	execute := g.Shards.Execute
+	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		if command.GetEnd() != nil {
+			during = d.hear(false, false)
+			d.arrive(during)
+		}
+		return execute(ctx, number, command)
+	}
+	g.Erasing.OnWithheld = func(r *control.ErasureRecord) { d.records = append(d.records, r) }
+	_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
+	d.must(err)
+	during.withheld = true
+	d.loseSite(nil)
+	d.must(d.check())
 }

@@ -125,6 +125,11 @@ func (g Registry) eraseExternalIDs(ctx context.Context, euis []uint64) error {
 	for _, result := range results {
 		noted = append(noted, result.GetExternalIds()...)
 	}
+	if len(noted) > 0 && g.Erasing.BeforeIDsGo != nil {
+		if err := g.Erasing.BeforeIDsGo(); err != nil {
+			return err
+		}
+	}
 	none := externalIDs{}
 	for _, eui := range euis {
 		none[eui] = ""

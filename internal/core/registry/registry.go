@@ -36,8 +36,8 @@ type Registry struct {
 	AddLengths func(context.Context, []uint32) error
 	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
 	OnAppKeyChange func(*control.AppKeyChange)
-	// OnErased, if set, is told of the addresses that an erasure has covered, some perhaps twice, and of the record.Epoch that it ended.
-	OnErased func(addrs []*control.SessionRef, epoch uint32)
+	// Erasing is for EraseMeters.
+	Erasing Erasing
 }
 
 // requireLevel refuses a call, for the reason given, unless the cluster has taken up a level.
@@ -112,15 +112,28 @@ func (g Registry) described(ctx context.Context, refs []*control.SessionRef) (ma
 // describe gives the sessions that have a row, each with its meter, in the order
 // of refs. It returns those that are freed.
 func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) ([]*control.SessionRef, error) {
-	return g.describeWithTraces(ctx, refs, func(eui uint64, session *api.SessionInfo, _ []byte) { each(eui, session) })
+	return g.describeWithBequests(ctx, refs, func(eui uint64, session *api.SessionInfo, _ bequest) { each(eui, session) })
 }
 
-func (g Registry) describeWithTraces(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo, trace []byte)) ([]*control.SessionRef, error) {
+// bequest is what a session leaves to its meter's next.
+type bequest struct {
+	trace []byte
+	// resumed says that the meter has had a reading since it was erased.
+	resumed bool
+}
+
+func (g Registry) describeWithBequests(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo, left bequest)) ([]*control.SessionRef, error) {
 	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Describe{Describe: refs}, UnixMs: g.NowMs}
 	})
 	if err != nil {
 		return nil, err
+	}
+	resumed := map[uint64]bool{}
+	for _, result := range results {
+		for _, eui := range result.GetResumed() {
+			resumed[eui] = true
+		}
 	}
 	for _, ref := range refs {
 		number := g.shardOf(ref.DevAddr)
@@ -130,7 +143,7 @@ func (g Registry) describeWithTraces(ctx context.Context, refs []*control.Sessio
 			if traces := results[number].Traces; len(traces) == len(rest) { // it has none below the fifth level
 				trace, results[number].Traces = traces[0], traces[1:]
 			}
-			each(ref.DevEui, rest[0], trace)
+			each(ref.DevEui, rest[0], bequest{trace, resumed[ref.DevEui]})
 		}
 	}
 	return allRefs(results), nil

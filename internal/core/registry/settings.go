@@ -85,6 +85,7 @@ type completed struct {
 	*api.Meter
 	noProfile, noType, noLength, noInterval bool
 	replaces                                bool         // its meter has another session
+	resumed                                 bool         // and has had a reading since it was erased
 	mends                                   bool         // it has been replaced, and stays so
 	silence                                 *api.Silence // that it inherits
 	arrears                                 *api.Arrears
@@ -159,6 +160,9 @@ func (g Registry) putCommand(meters []completed) *control.Command {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)
 		put.Replaces, put.SetInterval = append(put.Replaces, m.replaces), append(put.SetInterval, !m.noInterval)
+		if m.resumed {
+			put.Resumed = append(append(put.Resumed, make([]bool, len(put.Meters)-1-len(put.Resumed))...), true)
+		}
 		if m.mends {
 			put.Mends = append(append(put.Mends, make([]bool, len(put.Meters)-1-len(put.Mends))...), true)
 		}

@@ -36,9 +36,9 @@ func (s storing) leftOut(ref *control.SessionRef) bool {
 
 // kin is what the cluster has of those of a call's meters that have more than one session.
 type kin struct {
-	rows   map[name]*api.SessionInfo
-	traces map[name][]byte // of the other sessions
-	freed  []*control.SessionRef
+	rows     map[name]*api.SessionInfo
+	bequests map[name]bequest // of the other sessions
+	freed    []*control.SessionRef
 	// settings has a key for each such meter. They are those of its last confirmed session, or else of a pending one.
 	settings map[uint64]*api.SessionInfo
 	// offered has the pending session of each meter that has a confirmed one too.
@@ -80,10 +80,10 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 		return k, err
 	}
 	confirmed := map[uint64]bool{}
-	k.traces = make(map[name][]byte, len(others))
-	k.freed, err = g.describeWithTraces(ctx, others, func(eui uint64, s *api.SessionInfo, trace []byte) {
+	k.bequests = make(map[name]bequest, len(others))
+	k.freed, err = g.describeWithBequests(ctx, others, func(eui uint64, s *api.SessionInfo, left bequest) {
 		own := nameOfSession(eui, s)
-		if k.rows[own], k.traces[own] = s, trace; !k.pending[own] || !confirmed[eui] {
+		if k.rows[own], k.bequests[own] = s, left; !k.pending[own] || !confirmed[eui] {
 			k.settings[eui], confirmed[eui] = s, !k.pending[own]
 		}
 	})
@@ -150,6 +150,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	s.expectedUntil = k.handOverSilences(sessions, listed, known)
 	s.inArrears, s.bequeathed = k.announceArrears(sessions, known), k.handOverTroubles(sessions, listed)
 	k.handOverTraces(sessions, listed)
+	k.noteResumed(sessions)
 	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
 	if err := g.configure(ctx, changes); err != nil {
 		return storing{}, err

@@ -13,7 +13,7 @@ func (k kin) handOverTraces(sessions []completed, listed enrolment) {
 	traces := map[uint64][]byte{}
 	for _, refs := range [][]*control.SessionRef{listed.earlier, listed.beside} {
 		for _, ref := range refs {
-			if t := k.traces[nameOf(ref)]; len(t) > 0 {
+			if t := k.bequests[nameOf(ref)].trace; len(t) > 0 {
 				traces[ref.DevEui] = t
 			}
 		}

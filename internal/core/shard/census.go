@@ -33,7 +33,7 @@ func (l *lifecycle) census(c *control.Census) *control.Result {
 	}
 	from := uint64(c.GetFrom())
 	to := min(from+allHashes*rowsInPage/max(uint64(l.sessions.Used()), rowsInPage), allHashes)
-	page := &control.Result{NextPage: uint32(to % allHashes)}
+	page := &control.Result{NextPage: uint32(to % allHashes), Epoch: uint32(epochNow(l.parts))}
 	for r := range l.sessions.Table().Between(from, to) {
 		if m := l.sessions.At(r); home.Has(m.EUI()) && sessions.NeedsListing(m) {
 			page.Refs = append(page.Refs, refTo(m))

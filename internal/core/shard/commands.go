@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
@@ -14,7 +16,7 @@ var errNotFinal = control.Failure(codes.Unavailable, "this shard has yet to hear
 
 // execute runs a command whose offsets are positions.
 func (l *lifecycle) execute(command *control.Command) *control.Result {
-	l.nowMs = command.UnixMs
+	l.nowMs, l.sentMs = command.UnixMs, cmp.Or(command.SentUnixMs, command.UnixMs)
 	if sessions.AsksAboutTombstones(command) && command.Exhumed.GetSpills() != l.tombstones.Batches {
 		return sessions.Stale
 	}
@@ -93,9 +95,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_BeginEpoch:
 		if l.level.Has(levels.ErasureEpochs) {
-			l.erased = l.erased.Epochs().Beginning(record.Epoch(op.BeginEpoch), l.ends(), l.clock)
-			l.resolveErasures()
-			return &control.Result{}
+			return beginEpoch(l.parts, record.Epoch(op.BeginEpoch), command.MissedEpoch)
 		}
 	case *control.Command_End:
 		return askingForEpoch(l.parts, op.End.GetRefs(), l.end(op.End))

@@ -39,6 +39,7 @@ type offer struct {
 	// data is the frame as it was sent, and expected the reading that history foresaw, if that helped.
 	data, reports, expected []byte
 	pause                   record.Pause // that it has ended
+	came                    arrival      // which is zero if it has not waited, or is kept
 }
 
 // newOffer returns an error if a proof names no row, or the frame has no layout.
@@ -66,10 +67,8 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 		}
 		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
 	}
-	f := ofErasedMeter
-	if h == nil || !d.isErasedSince(d.sessions.At(o.Session), arrival{held: h}) {
-		f, _ = d.deliver(&o)
-	}
+	o.came = arrival{searched: h != nil, held: h}
+	f, _ := d.deliver(&o)
 	if f.Frame = nil; d.level.Has(levels.UncheckedCopies) { // deliver has told the accounts, if this is a further copy
 		d.record = f.Append(append(d.record[:0], r...))
 		d.storeVerdict(d.record, f.Reason, h)
@@ -81,15 +80,16 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 
 // recovered delivers a frame that was rebuilt. The copies that it came from get their verdicts later.
 func (d *delivery) recovered(op *entry.Op) error {
-	o, err := d.newOffer(op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, lateErasure{d.parts}.flagIfForgotten(op.Came, op.Reports))
+	o, err := d.newOffer(op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, op.Reports)
 	if err != nil {
 		return err
 	}
-	o.Rebuilt, o.expected = true, op.Expected
-	f := ofErasedMeter
-	if !d.isErasedSince(d.sessions.At(o.Session), arrival{Came: op.Came, sources: op.Reports}) {
-		f, _ = d.deliver(&o)
+	if (lateErasure{d.parts}).needsMarks(op.Came, o.layout, o.data) {
+		o.reports = flagged(o.reports)
 	}
+	o.Rebuilt, o.expected = true, op.Expected
+	o.came = arrival{searched: true, Came: op.Came, sources: op.Reports}
+	f, _ := d.deliver(&o)
 	d.events.Recovered(&f)
 	return nil
 }
@@ -101,7 +101,7 @@ var ofErasedMeter = record.Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
 // being one step of the log is what makes it happen at most once. The finding is valid until the next call.
 func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	m := d.sessions.At(o.Session)
-	if (lateErasure{d.parts}).withholds(o) {
+	if isErased(d.parts, o) {
 		return ofErasedMeter, counters.Receipt{}
 	}
 	if reason := d.whyUnusable(o); reason != api.Reason_REASON_UNSPECIFIED {

@@ -3,7 +3,6 @@ package shard
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -32,16 +31,19 @@ func (p *parts) ends() erased.Ends {
 }
 
 // withoutEarlier makes room for an erasure, since a repeat takes the place of its meter's earlier one.
-func withoutEarlier(l *lifecycle, euis []uint64) (rest *erased.List, addrs map[uint64][]frame.DevAddr) {
+func withoutEarlier(l *lifecycle, e *control.Erase) (rest *erased.List, addrs map[uint64][]frame.DevAddr, _ erased.Limits) {
 	if l.level.Has(levels.WholeErasures) {
-		return l.erased.Without(euis)
+		return l.erased.Without(e.GetDevEuis(), e.GetSparesLater())
 	}
-	return l.erased, map[uint64][]frame.DevAddr{}
+	return l.erased, map[uint64][]frame.DevAddr{}, erased.NewLimits()
 }
 
 // erase is withhold, if there is room.
 func (l *lifecycle) erase(e *control.Erase) *control.Result {
-	rest, _ := withoutEarlier(l, e.GetDevEuis())
+	if e.GetSparesLater() && !l.level.Has(levels.DatedErasures) {
+		return errNotFinal
+	}
+	rest, _, _ := withoutEarlier(l, e)
 	switch ofNobody := rest.Epochs().EndedByNobody(); {
 	case rest.Len()-ofNobody+len(e.GetDevEuis()) > erased.Most:
 		return errTooManyErasures
@@ -51,15 +53,21 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
 		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded()), Epoch: uint32(epochNow(l.parts))}
 	}
-	return withhold(l, e)
+	return withhold(l, e, false)
 }
 
 // withhold withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
-// It returns their addresses, which the shards that it was split from need too.
-func withhold(l *lifecycle, e *control.Erase) *control.Result {
-	rest, addrs := withoutEarlier(l, e.GetDevEuis())
+// It returns their addresses and keys, which the shards that it was split from need too, and so does a restore.
+func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
+	rest, addrs, limits := withoutEarlier(l, e)
 	earlier := maps.Clone(addrs)
-	lateErasure{l.parts}.note(e, l.nowMs)
+	if l.level.Has(levels.DatedErasures) {
+		for eui := range earlier {
+			earlier[eui] = slices.Clone(earlier[eui])
+		}
+	}
+	keys := newErasedKeys(l, e, restoring)
+	keys.mark()
 	for _, ref := range e.GetSessions() {
 		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)
@@ -68,7 +76,7 @@ func withhold(l *lifecycle, e *control.Erase) *control.Result {
 			eraseRow(l.parts, r)
 		}
 	}
-	result := &control.Result{}
+	result := &control.Result{ErasedUnixMs: l.nowMs}
 	for _, eui := range e.GetDevEuis() {
 		for _, addr := range l.cold.Addresses(eui) { // which its home may no longer list
 			if !slices.Contains(addrs[eui], addr) {
@@ -83,44 +91,47 @@ func withhold(l *lifecycle, e *control.Erase) *control.Result {
 				}
 			}
 		}
+		if e.GetSparesLater() {
+			limits.Meters[eui] = max(limits.Meters[eui], e.AtUnixMs, 1)
+		}
 	}
 	for _, ref := range result.Refs { // the later reports at an address that it has handed over are the heir's
-		eui, addr := ref.DevEui, frame.DevAddr(ref.DevAddr)
-		until := claimToAddress(l.parts, eui, addr)
-		if until == sessions.StillClaimed || slices.Contains(earlier[eui], addr) && l.erased.HasSince(eui, until+1) { // a repeat never covers less
-			continue
-		}
-		if rest.Epochs().CoverUntil(addr, until) {
-			addrs[eui] = slices.DeleteFunc(addrs[eui], func(a frame.DevAddr) bool { return a == addr })
+		at := erased.Place{EUI: ref.DevEui, Addr: frame.DevAddr(ref.DevAddr)}
+		there := keys.at(at)
+		result.ErasedKeys = append(result.ErasedKeys, there...)
+		c, hadLimit := claimTo(there), limits.Addrs[at] != 0
+		switch {
+		case len(there) == 0:
+		case l.level.Has(levels.DatedErasures) && !slices.ContainsFunc(there, func(key *control.ErasedKey) bool { return !key.FromMark }):
+			for _, key := range there {
+				limits.Addrs[at] = max(limits.Addrs[at], key.UntilUnixMs)
+			}
+		case c.until == sessions.StillClaimed:
+			delete(limits.Addrs, at)
+		case !hadLimit && c.until > l.clock: // it came after the split, or the backup
+		case !hadLimit && slices.Contains(earlier[at.EUI], at.Addr) && l.erased.Heard(erased.AfterAll).HasSince(at.EUI, c.until+1): // a repeat never covers less
+		case l.level.Has(levels.DatedErasures) && c.unixMs > 0 && (e.GetSparesLater() || !rest.Epochs().Divides(c.until)):
+			limits.Addrs[at] = max(limits.Addrs[at], c.unixMs)
+		case rest.Epochs().CoverUntil(at.Addr, c.until):
+			addrs[at.EUI] = slices.DeleteFunc(addrs[at.EUI], func(a frame.DevAddr) bool { return a == at.Addr })
 		}
 	}
 	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock, ifEpochs(l.parts, record.Epoch(e.GetEpoch())))
+	limits.ApplyTo(l.erased, len(e.GetDevEuis()))
 	l.resolveErasures()
 	result.Epoch = uint32(epochNow(l.parts))
 	return result
 }
 
-// claimToAddress returns when the last of a meter's sessions at an address passed to another meter, or StillClaimed unless all are known to have.
-func claimToAddress(p *parts, eui uint64, addr frame.DevAddr) time.Duration {
-	var claims []time.Duration
-	for r := range p.sessions.Find(addr) {
-		if m := p.sessions.At(r); m.EUI() == eui {
-			until, has := sessions.ClaimOf(m)
-			if !has || m.Live() {
-				return sessions.StillClaimed
-			}
-			claims = append(claims, until)
-		}
+// beginEpoch is for a handover, or for a shard that has missed an epoch. That may have been an erasure's, so
+// its leader must then flag the earlier reports, of which the copies with damaged addresses are for other shards.
+func beginEpoch(p *parts, epoch record.Epoch, missed bool) *control.Result {
+	if missed && epoch > p.erased.Epochs().Now() && p.level.Has(levels.DatedErasures) && !p.sealed() {
+		p.cold.NoteAnyErasure(p.clock)
 	}
-	for _, keys := range p.cold.Keys(addr) {
-		if keys.Meter.DevEui == eui {
-			return sessions.StillClaimed
-		}
-	}
-	if claims == nil {
-		return sessions.StillClaimed
-	}
-	return slices.Max(claims)
+	p.erased = p.erased.Epochs().Beginning(epoch, p.ends(), p.clock)
+	p.resolveErasures()
+	return &control.Result{}
 }
 
 func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }

@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/cold"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // RepeatErasures takes the steps of registry.EraseMeters for erasures that a backup lacks, oldest first. Each keeps its
@@ -27,28 +30,43 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 	for ref := range refsWhere(&s.parts, func(eui uint64, _ bool) bool { return isErased(eui) }) {
 		rows[ref.DevEui] = append(rows[ref.DevEui], ref)
 	}
+	backedUp := s.erased
 	for _, record := range records {
+		ids := &control.ReadIDs{DevEuis: record.DevEuis, Bearers: record.DevEuis}
+		erase := lacking(record, backedUp)
+		erase.SparesLater = record.SparesLater && s.level.Has(levels.DatedErasures)
 		var sessions control.SessionRefs
-		for _, eui := range record.DevEuis {
+		for _, eui := range erase.DevEuis {
 			sessions.Refs = append(sessions.Refs, rows[eui]...)
 		}
 		l := &s.lifecycle
-		s.clock, l.nowMs = s.clock+time.Nanosecond, record.UnixMs // a mark yields only to a later one
+		s.clock, l.nowMs, l.sentMs = s.clock+time.Nanosecond, record.UnixMs, record.UnixMs // a mark yields only to a later one
+		addresses := erase.Sessions
 		if !s.sealed() {
-			ids := &control.ReadIDs{DevEuis: record.DevEuis, Bearers: record.DevEuis}
-			search := s.cold.Search(s.Range(), cold.Sought{SessionsOf: record.DevEuis, IDs: ids})
+			search := s.cold.Search(s.Range(), cold.Sought{SessionsOf: erase.DevEuis, ErasuresOf: erase.DevEuis, IDs: ids})
 			if err := search.Run(); err != nil {
 				return err
 			}
 			search.RecallInto(s.cold, s.clock)
-			withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch})
-			s.directory.List(record.DevEuis, true)
+			erase.Sessions = nil
+			withhold(l, erase, true)
+			s.directory.List(erase.DevEuis, true)
 			l.end(&sessions)
-			chill{l}.destroyKeys(&control.Meters{DevEuis: record.DevEuis})
+			chill{l}.destroyKeys(&control.Meters{DevEuis: erase.DevEuis})
 			eraseIDs(&s.parts, ids)
 		}
-		withhold(l, &control.Erase{DevEuis: record.DevEuis, Epoch: record.Epoch, Sessions: append(sessions.Refs, record.Addresses...)})
+		erase.Sessions = append(sessions.Refs, addresses...)
+		withhold(l, erase, true)
 	}
 	s.accounts.Overview.Settle()
 	return nil
+}
+
+// lacking leaves out what a backup has after all, as when the record was stored late. Those meters may have returned since.
+func lacking(r *control.ErasureRecord, backedUp *erased.List) *control.Erase {
+	has := backedUp.Epochs().Enders(record.Epoch(r.Epoch))
+	return &control.Erase{
+		DevEuis: slices.DeleteFunc(slices.Clone(r.DevEuis), has), AtUnixMs: r.UnixMs, Epoch: r.Epoch, Keys: r.Keys,
+		Sessions: slices.DeleteFunc(slices.Clone(r.Addresses), func(ref *control.SessionRef) bool { return has(ref.DevEui) }),
+	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +20,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestAnothersErasureSparesTheSecondPassOfAMeterThatWasErasedEarlier(t *testing.T) {
@@ -101,18 +101,16 @@ func TestAShardThatHasMissedAnErasureJoinsTheOthersEpoch(t *testing.T) {
 		}
 		return nil
 	}
-	if err := repairAfter(2); err != nil {
+	if err := errors.Join(repairAfter(1), repairAfter(2)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "emptied-shard-lags-in-epoch", func() error { return repairAfter(1) })
 }
 
 // twoShards are the meters' home, and one that gets the copies whose addresses are damaged. Each has a clock of its own.
 type twoShards struct {
-	t                          rapid.TB
-	home, away                 *rig
-	sent                       []*sentFrame
-	hasForgotten, hasRestarted bool
+	t          rapid.TB
+	home, away *rig
+	sent       []*sentFrame
 	// searching are the candidates that the search may bring at any time.
 	searching []*control.Candidates
 }
@@ -126,7 +124,6 @@ type sentFrame struct {
 	// erased says that its meter has been, and known that its shard then had both the report and the meter's address.
 	erased, known bool
 	mayExpire     bool
-	suspended     bool
 	// heirs have had its keys since. Each may be given its reading, and so may take that along when it is erased.
 	heirs []uint64
 	// eithers says that it was heard before a handover and came after it, so that it may count as either meter's.
@@ -179,7 +176,7 @@ func (w *twoShards) readAgain(in *rig) {
 	in.searches = nil
 	for position, verdict := range in.verdicts {
 		report, finding, _ := record.ParseVerdict(verdict)
-		if finding.EUI == 0 && !in.state.Erased().HasVerdict(uint64(position), verdict, frame.Default()) && !in.leader.SecondPass().Offer(in.now, report, in.ageOfVerdict(position)) {
+		if finding.EUI == 0 && !in.state.Erased().BarsSearch(uint64(position), verdict, frame.Default()) && !in.leader.SecondPass().Offer(in.now, report, in.ageOfVerdict(position)) {
 			w.t.Fatal("a report was not taken again")
 		}
 	}
@@ -205,10 +202,10 @@ func (w *twoShards) erase(m meter) {
 	inEach(listed)
 	for _, f := range w.sent {
 		if f.meter.DevEui == m.DevEui && !slices.ContainsFunc(w.home.delivered(), func(r *api.Reading) bool { return r.Fcnt == f.fcnt && r.DevEui != m.DevEui }) {
+			f.eithers = f.eithers || !f.erased && listed == nil && len(f.heirs) > 0 // its removal has forgotten its keys, so nothing ties it to the meter
 			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
 		}
-		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui) ||
-			(w.hasForgotten && f.in == w.home || w.hasRestarted && f.in == nil) && f.meter.DevAddr == m.DevAddr // erasure-withholds-heirs-reports
+		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui)
 	}
 }
 
@@ -228,7 +225,6 @@ func (w *twoShards) endEpoch() {
 
 // forget has the home let go of its old erasures, while the other shard still has the reports before them.
 func (w *twoShards) forget() {
-	w.hasForgotten = true
 	w.home.execute(&control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{Readings: math.MaxUint64, Verdicts: math.MaxUint64}}})
 }
 
@@ -272,13 +268,13 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 			"wait":        func(t *rapid.T) { w.wait(delays.Draw(t, "for")) },
 			"hand over": func(t *rapid.T) {
 				m := holder(t)
-				w.wait(time.Millisecond) // calls that share an entry's time overlap, which is handover-overtakes-an-epoch
+				w.wait(time.Millisecond) // so that no frame shares its time
 				w.home.put(*m)
 				w.home.removeForGood(*m)
 				m.Meter = proto.CloneOf(m.Meter)
 				m.DevEui = uint64(len(ever) + 1)
 				ever = append(ever, *m)
-				w.home.put(*m)
+				w.home.putNow(*m)
 				w.dateHandover()
 				for _, f := range w.sent {
 					if f.meter.DevAddr == m.DevAddr {
@@ -291,11 +287,10 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 				r := either(t)
 				r.appliedAt = r.now // so its clock loses the time since its last entry
 				r.elect()
-				w.hasRestarted = w.hasRestarted || r == w.home
 			},
 			"suspend": func(*rapid.T) {
 				for _, f := range w.sent {
-					f.mayExpire, f.suspended = true, true
+					f.mayExpire = true
 				}
 				w.wait(4 * day)
 				w.forget()
@@ -317,7 +312,7 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 		}
 		w.home.run(time.Second)
 		for _, f := range w.sent {
-			if f.erased && (f.eithers || f.suspended && len(f.heirs) > 0) { // the latter is suspended-pass-outlasts-a-claim
+			if f.erased && f.eithers {
 				continue
 			}
 			if reading, verdict := w.serves(f); f.erased && (reading || verdict && f.known) || !f.erased && !f.mayExpire && (!reading || !verdict) {

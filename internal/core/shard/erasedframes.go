@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -14,25 +15,74 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-// One rule says whether a frame that has waited, as a kept frame or as held copies, must give no reading: it
-// came before the erasure of the meter whose session verifies it, or of another that had a claim to the same keys then.
-
-// isErased applies that rule. covers says whether the frame came before a meter's erasure, and before the end of its claim.
-func (p *parts) isErased(m record.Session, covers func(eui uint64, until time.Duration) bool) bool {
-	if covers(m.EUI(), sessions.StillClaimed) {
+// isErased alone decides whether a verified frame must give no reading, by whichever way it comes. It must not if it is from
+// before an erasure of the meter whose session verifies it, or of another that had a claim to the same keys then.
+// The marks know that of a frame which reached the cluster later, and the list of one which had waited since.
+func isErased(p *parts, o *offer) bool {
+	if (lateErasure{p}).withholds(o) {
 		return true
 	}
-	if !p.level.Has(levels.WholeErasures) || p.erased.Len() == 0 {
+	m := p.sessions.At(o.Session)
+	if !o.Kept && (!o.came.searched || !p.erasureMeets(o.came) || !m.Usable()) || p.erased.Len() == 0 {
+		return false
+	}
+	w := waited{p, o, erased.HeardMs(o.reports)}
+	if w.precedes(m.EUI(), claim{until: sessions.StillClaimed}) {
+		return true
+	}
+	if !p.level.Has(levels.WholeErasures) {
 		return false
 	}
 	_, ended := p.sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
 	return slices.ContainsFunc(ended, func(r table.Row) bool {
-		until, has := sessions.ClaimOf(p.sessions.At(r))
-		return has && covers(p.sessions.At(r).EUI(), until)
+		former := p.sessions.At(r)
+		until, has := sessions.ClaimOf(former)
+		return has && w.precedes(former.EUI(), claim{until, sessions.HandoverMs(former)})
 	})
 }
 
-// claimsNeeded returns a test of whether that rule may yet need a meter's ended rows, which alone tie its keys to its erasure.
+// claim says when a meter's keys passed to another: on the shard's clock, and by the time of day, or 0 if that is not known.
+type claim struct {
+	until  time.Duration
+	unixMs int64
+}
+
+// waited is a frame that was kept or searched.
+type waited struct {
+	*parts
+	o       *offer
+	heardMs int64
+}
+
+// precedes reports whether it came before a meter's erasure, and before the end of its claim. It dates the frame only if the answer matters.
+func (w waited) precedes(eui uint64, c claim) bool {
+	list, o := w.erased.Heard(w.heardMs), w.o
+	if o.Kept {
+		return list.HasKept(eui, o.Offset) && (c.until == sessions.StillClaimed || w.erased.KeptBefore(c.until, o.Offset) && (!o.Rebuilt || !w.isHeirs(c)))
+	}
+	if !list.HasSince(eui, o.came.notBefore(w.parts)) {
+		return false
+	}
+	switch at := o.came.date(w.parts); {
+	case !list.HasSince(eui, at):
+		return false
+	case at <= c.until:
+		return o.came.held != nil || !w.isHeirs(c)
+	default: // another call's epoch may have ended between its shard and the handover
+		return o.came.held == nil && at-c.until <= erased.HandoverLasts && w.heardMs > erased.Whenever && w.heardMs <= c.unixMs
+	}
+}
+
+// isHeirs is for a frame that may have come before a handover. The times of day decide only if no epoch and no held copy can.
+func (w waited) isHeirs(c claim) bool {
+	if c.until == sessions.StillClaimed || c.unixMs == 0 || w.heardMs <= c.unixMs || w.erased.Epochs().Divides(c.until) {
+		return false
+	}
+	h := w.held.OldestOf(w.o.came.sources)
+	return h == nil || h.Since > c.until
+}
+
+// claimsNeeded returns a test of whether isErased may yet need a meter's ended rows, which alone tie its keys to its erasure.
 func claimsNeeded(p *parts) func(eui uint64) bool {
 	coversKept := p.erased.CoversKept(p.kept.Floor())
 	return func(eui uint64) bool {
@@ -40,14 +90,10 @@ func claimsNeeded(p *parts) func(eui uint64) bool {
 	}
 }
 
-func (p *parts) isKeptErased(m record.Session, offset uint64) bool {
-	return p.isErased(m, func(eui uint64, until time.Duration) bool {
-		return p.erased.HasKept(eui, offset) && (until == sessions.StillClaimed || p.erased.KeptBefore(until, offset))
-	})
-}
-
 // arrival says when the shard took in the first copy of a frame that is not kept.
 type arrival struct {
+	// searched is false for a frame that has only just come.
+	searched bool
 	// Came is what the entry says.
 	entry.Came
 	// held is the frame itself, if the shard holds it. Otherwise sources are the reports that it came from.
@@ -90,20 +136,6 @@ func (a *arrival) within(p *parts, estimate time.Duration) time.Duration {
 		estimate = min(estimate, a.Earliest)
 	}
 	return p.erased.Epochs().Date(a.Epoch, estimate)
-}
-
-// isErasedSince dates the frame only if the answer matters.
-func (p *parts) isErasedSince(m record.Session, a arrival) bool {
-	if !p.erasureMeets(a) || !m.Usable() {
-		return false
-	}
-	return p.isErased(m, func(eui uint64, until time.Duration) bool {
-		if !p.erased.HasSince(eui, a.notBefore(p)) {
-			return false
-		}
-		at := a.date(p)
-		return at <= until && p.erased.HasSince(eui, at)
-	})
 }
 
 // backdateKept must follow the keeping of a frame from copies, which may have come before an erasure.

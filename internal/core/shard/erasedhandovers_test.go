@@ -1,16 +1,23 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
+
+// putNow is put with a time of day, as every node's has.
+func (r *rig) putNow(m meter) {
+	r.execute((&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}}).SentAt(time.UnixMilli(r.now.Milliseconds())))
+}
 
 // handOverOthers has the keys of some other meter pass on, at which the list drops the handovers that it has no use for.
 func (r *rig) handOverOthers() {
@@ -112,10 +119,9 @@ func TestASuspendedSecondPassGivesAnErasedFrameToNoHeir(t *testing.T) {
 		}
 		return nil
 	}
-	if err := suspend(2 * day); err != nil {
+	if err := errors.Join(suspend(2*day), suspend(4*day)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "suspended-pass-outlasts-a-claim", func() error { return suspend(4 * day) })
 }
 
 func TestAnErasureSparesTheHeirsBacklog(t *testing.T) {
@@ -124,7 +130,8 @@ func TestAnErasureSparesTheHeirsBacklog(t *testing.T) {
 		heir.DevEui = 2
 		w.home.put(gone)
 		w.home.removeForGood(gone)
-		w.home.put(heir)
+		w.wait(time.Second)
+		w.home.putNow(heir)
 		w.dateHandover()
 		f := w.hear(heir)
 		if afterOutage {
@@ -138,10 +145,9 @@ func TestAnErasureSparesTheHeirsBacklog(t *testing.T) {
 		}
 		return nil
 	}
-	if err := erase(false); err != nil {
+	if err := errors.Join(erase(false), erase(true)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "erasure-withholds-heirs-reports", func() error { return erase(true) })
 }
 
 // Another call ends an epoch in the shard that has the report, and reaches the keys' shard later.
@@ -173,9 +179,30 @@ func TestAnErasureCoversAReportFromBeforeAHandoverThatOverlapsAnotherCall(t *tes
 		return nil
 	}
 	for _, byErasure := range []bool{false, true} {
-		if err := overlap(byErasure, false); err != nil {
+		if err := errors.Join(overlap(byErasure, false), overlap(byErasure, true)); err != nil {
 			t.Error(err)
 		}
-		knownbug.Expect(t, "handover-overtakes-an-epoch", func() error { return overlap(byErasure, true) })
+	}
+}
+
+func TestAnErasureSparesTheHeirsVerdictsWhileCopiesFromBeforeTheHandoverAreHeld(t *testing.T) {
+	w := newTwoShards(t)
+	gone, heir := twins()
+	w.home.put(gone)
+	before := w.hear(gone)
+	w.arrive(before, w.home, true)
+	w.home.removeForGood(gone)
+	w.home.putNow(heir)
+	w.dateHandover()
+	w.home.removeForGood(heir)
+	w.home.leader.MaxHeld = 0 // so that it has its verdict at once
+	after := w.hear(heir)
+	w.arrive(after, w.home, false)
+	w.wait(time.Minute)
+	w.erase(gone)
+	for f, want := range map[*sentFrame]bool{before: false, after: true} {
+		if _, verdict := w.serves(f); verdict != want {
+			t.Errorf("frame %d's verdict is served: %v", f.fcnt, verdict)
+		}
 	}
 }

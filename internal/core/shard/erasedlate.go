@@ -2,85 +2,57 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // lateErasure has the rules for the reports that were heard before an erasure, and reach their shard after it: see erased.Mark.
 type lateErasure struct{ *parts }
 
-// note takes an erasure at some time of day.
-func (e lateErasure) note(erase *control.Erase, nowMs int64) {
-	if !e.level.Has(levels.ErasureMarks) || e.sealed() {
-		return
-	}
-	for _, eui := range erase.GetDevEuis() {
-		unixMs := e.timeOf(erase, eui, nowMs)
-		e.cold.NoteErasure(eui, unixMs, e.clock)
-		for _, addr := range e.cold.Addresses(eui) {
-			e.markAddress(eui, addr, unixMs)
-		}
-	}
-	for _, ref := range erase.GetSessions() {
-		e.markAddress(ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()), e.timeOf(erase, ref.GetDevEui(), nowMs))
-	}
-}
-
-// timeOf keeps a meter's later erasure whole, if those that a restore had undone are repeated out of order.
-func (e lateErasure) timeOf(erase *control.Erase, eui uint64, nowMs int64) (unixMs int64) {
-	if erase.GetAtUnixMs() == 0 {
-		return nowMs
-	}
-	last, _, _ := e.cold.Erasure(eui)
-	return max(erase.AtUnixMs, last)
-}
-
-// markAddress marks each of a meter's keys there, or just the address if none is known.
-func (e lateErasure) markAddress(eui uint64, addr frame.DevAddr, unixMs int64) {
-	var marks []erased.Mark
-	add := func(keyPrint uint64, next uint32, ago time.Duration) {
-		marks = append(marks, erased.Mark{Addr: addr.NwkAddr(), Print: keyPrint, Next: next, UnixMs: unixMs - ago.Milliseconds(), Clock: e.clock - ago})
-	}
-	for _, keys := range e.cold.Keys(addr) {
-		if keys.Meter.DevEui == eui {
-			add(pairOf(keys.Meter).Print, keys.Meter.NextFcnt, 0)
-		}
-	}
-	for _, r := range slices.Sorted(e.sessions.Find(addr)) {
-		m := e.sessions.At(r)
-		switch until, has := sessions.ClaimOf(m); {
-		case m.EUI() != eui:
-		case has && !m.Live(): // the frames since another meter got its keys are that one's
-			add(sessions.PrintOf(m), m.Next(), max(0, e.clock-until))
-		default:
-			add(sessions.PrintOf(m), m.Next(), 0)
-		}
-	}
-	if marks == nil {
-		add(0, 0, 0)
-	}
-	for _, mark := range marks {
-		e.marks.Add(mark)
-	}
-}
-
 // noteStart marks a session whose meter was erased earlier, when the cluster may not have known its keys. The leader could not
 // check the kept frames against this mark, so it goes back with the time of day, if that has been set back since.
-func (e lateErasure) noteStart(m record.Session, nowMs int64) {
-	if unixMs, clock, has := e.cold.Erasure(m.EUI()); has {
-		if nowMs > 0 {
-			unixMs = min(unixMs, nowMs-(e.clock-clock).Milliseconds())
-		}
-		e.marks.Add(erased.Mark{Addr: m.Addr().NwkAddr(), Print: sessions.PrintOf(m), Next: m.Next(), UnixMs: unixMs, Clock: clock})
+// next is the session's counter without the put's own, and resumed is as in control.Put.
+func noteStart(l *lifecycle, m record.Session, next uint32, resumed bool) {
+	unixMs, clock, has := l.cold.Erasure(m.EUI())
+	if !has {
+		return
 	}
+	markAt := func(nowMs int64) erased.Mark {
+		if nowMs > 0 {
+			unixMs = min(unixMs, nowMs-(l.clock-clock).Milliseconds())
+		}
+		return erased.Mark{Addr: m.Addr().NwkAddr(), Print: sessions.PrintOf(m), Next: m.Next(), UnixMs: unixMs, Clock: clock}
+	}
+	if !l.level.Has(levels.DatedErasures) {
+		legacy{l.parts}.addMark(markAt(l.nowMs))
+		return
+	}
+	mark := markAt(l.sentMs)
+	if mark.Next, mark.SparesGuesses = next, true; !l.marks.Any(mark.Addr, func(other erased.Mark) bool { return other.Includes(mark) }) {
+		mark.SparesGuesses = resumed
+		l.marks.Add(mark)
+	}
+}
+
+// hasResumed reports whether a session has marks, and a reading of its meter since each.
+func (e lateErasure) hasResumed(r table.Row) (resumed bool) {
+	if e.marks.Used() == 0 || !e.level.Has(levels.DatedErasures) {
+		return false
+	}
+	m := e.sessions.At(r)
+	return !e.marks.Any(m.Addr().NwkAddr(), func(mark erased.Mark) bool {
+		own := mark.Print == sessions.PrintOf(m)
+		resumed = resumed || own
+		return own && !mark.SparesGuesses && !e.followsReading(r, m.Next(), mark)
+	}) && resumed
 }
 
 // withholds reports whether a verified frame is from before an erasure. One whose time is
@@ -91,7 +63,7 @@ func (e lateErasure) withholds(o *offer) bool {
 	}
 	for r := range record.Reports(o.reports) {
 		if m := e.sessions.At(o.Session); r.MayPrecedeErasure() && e.marks.Any(m.Addr().NwkAddr(), func(mark erased.Mark) bool {
-			return mark.Print == sessions.PrintOf(m) && mark.Covers(r) && (!r.TimeUncertain() || !e.followsReading(o, mark))
+			return mark.Print == sessions.PrintOf(m) && mark.Covers(r) && (!r.TimeUncertain() || !e.followsReading(o.Session, o.Frame.FCnt, mark))
 		}) {
 			return true
 		}
@@ -99,10 +71,10 @@ func (e lateErasure) withholds(o *offer) bool {
 	return false
 }
 
-func (e lateErasure) followsReading(o *offer, since erased.Mark) bool {
-	top := min(o.Frame.FCnt, e.sessions.At(o.Session).Next())
+func (e lateErasure) followsReading(r table.Row, own uint32, since erased.Mark) bool {
+	top := min(own, e.sessions.At(r).Next())
 	for fcnt := top; fcnt > since.Next && top-fcnt < counters.FurthestBacklog; fcnt-- {
-		if e.counters.State(o.Session, fcnt-1) == counters.Delivered {
+		if e.counters.State(r, fcnt-1) == counters.Delivered {
 			return true
 		}
 	}
@@ -110,21 +82,50 @@ func (e lateErasure) followsReading(o *offer, since erased.Mark) bool {
 }
 
 // blank returns what to store of a verdict. One that names no meter has no frame, if a mark at its address covers it.
+// But one whose time is a guess may be of a session that is there now, which withholds can tell once it is rebuilt.
 func (e lateErasure) blank(verdict []byte) []byte {
 	r, finding, _ := record.ParseVerdict(verdict) // it was just written
-	if finding.Session != 0 || !erased.ShowsAny(r, e.format, func(addr frame.NwkAddr) bool {
+	isMarked := func(addr frame.NwkAddr) bool {
 		return e.marks.Any(addr, func(mark erased.Mark) bool { return mark.Covers(r) })
-	}) {
+	}
+	switch {
+	case finding.Session != 0 || !erased.ShowsAny(r, e.format, isMarked):
 		return verdict
+	case r.TimeUncertain() && e.level.Has(levels.DatedErasures) && erased.ShowsAny(r, e.format, e.isInUse):
+		return erased.InDoubt(verdict)
 	}
 	return erased.WithheldVerdict(r)
 }
 
-// flagIfForgotten leaves a frame's reports to the marks, if the list has let go of an erasure since they came.
-func (e lateErasure) flagIfForgotten(came entry.Came, reports []byte) []byte {
-	if !e.erased.Epochs().Forgot(came.Epoch) {
-		return reports
+func (e lateErasure) isInUse(addr frame.NwkAddr) bool {
+	for r := range e.sessions.FindNwkAddr(addr) {
+		if e.sessions.At(r).Live() {
+			return true
+		}
 	}
+	return false
+}
+
+func (e lateErasure) anyMark(addr frame.NwkAddr, test func(leader.Mark) bool) bool {
+	return e.marks.Any(addr, func(m erased.Mark) bool { return test(leader.Mark{Print: m.Print, UnixMs: m.UnixMs, Clock: m.Clock}) })
+}
+
+// needsMarks reports whether the list may be unable to judge a searched frame. It may have let go of an erasure since that
+// came, or the shard of the row that tied the frame's keys to one. layout may be nil.
+func (e lateErasure) needsMarks(came entry.Came, layout *frame.Layout, data []byte) bool {
+	epochs := e.erased.Epochs()
+	if epochs.Forgot(came.Epoch) {
+		return true
+	}
+	if !e.level.Has(levels.DatedErasures) || came.Epoch == record.NoEpoch || came.Epoch >= epochs.Now() || layout == nil {
+		return false
+	}
+	isOld := came.Earliest != 0 || epochs.Date(came.Epoch, e.clock) < e.oldestCopy() // see claimsNeeded
+	return isOld && e.marks.Any(layout.NwkAddr(data), func(m erased.Mark) bool { return epochs.Date(came.Epoch, 0) <= m.Clock })
+}
+
+// flagged returns a copy of some reports that the marks will judge.
+func flagged(reports []byte) []byte {
 	reports = slices.Clone(reports)
 	for r := range record.Reports(reports) {
 		r.FlagForErasure()

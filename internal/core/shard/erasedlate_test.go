@@ -157,3 +157,100 @@ func TestAnErasureCoversTheStoredReportsAtAColdSessionsAddress(t *testing.T) {
 		t.Error("its frame is still served")
 	}
 }
+
+func TestOneClockThatIsAheadLeavesAnErasureWhole(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.wait(day)
+	r.eraseAt(0, m)
+	r.put(m)
+	r.wait(time.Hour)
+	for fcnt, heardAt := range []time.Duration{time.Hour, day + time.Minute} {
+		stored := record.AppendReport(nil, r.heard(m, uint32(fcnt), 0), 1, heardAt.Milliseconds())
+		r.leader.Backdate(r.now, stored, r.now.Milliseconds(), (r.now + 300*time.Millisecond).Milliseconds)
+		r.leader.Admit(r.now, mustTake, stored)
+		r.run(time.Second)
+	}
+	r.wantCounters(m, 1)
+}
+
+func TestNoErasureShortensAnEarlierOne(t *testing.T) {
+	for _, skews := range [][2]time.Duration{{0, -5 * time.Hour}, {365 * day, 0}} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		for _, skew := range skews {
+			r.put(m)
+			r.wait(4 * time.Hour)
+			r.eraseAt(skew, m)
+		}
+		r.put(m)
+		r.wait(time.Hour)
+		r.offerHeard(3*time.Hour+30*time.Minute, m, 0)
+		r.offerHeard(r.now-time.Minute, m, 1)
+		r.wantCounters(m, 1)
+		r.checkFollower()
+	}
+}
+
+func TestAnImportedCounterTakesNoGuessThatFollowsAReading(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 100)
+	r.wait(time.Hour)
+	r.eraseAt(0, m)
+	m.Handover = false
+	r.put(m)
+	r.wait(time.Minute)
+	r.offerHeard(r.now, m, 90)
+	r.offerEdited(record.Report.DoubtTime, r.now, m, 91)
+	r.wantCounters(m, 90, 91)
+}
+
+// The other shard is as one that has begun again after an accepted loss.
+func TestAShardThatHasMissedAnErasureLeavesEarlierReportsToItsMarks(t *testing.T) {
+	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+	w.home.put(m)
+	before := w.hear(m)
+	w.wait(time.Second)
+	w.home.eraseAt(0, m)
+	w.home.put(m)
+	w.wait(time.Second)
+	after := w.hear(m)
+	w.away.leader.LatestEpoch = w.home.epoch
+	w.wait(time.Minute)
+	w.wait(time.Second)
+	w.arrive(before, w.away, true)
+	w.arrive(after, w.away, true)
+	for _, request := range w.searching {
+		w.home.try(request)
+	}
+	w.home.wantOnly(m, after.fcnt)
+	w.away.checkFollower()
+}
+
+func TestASecondPassRepairsAGuessAtTheAddressOfAMeterThatHasReturned(t *testing.T) {
+	w, m := newTwoShards(t), newMeter(1, frame.Lean, 0)
+	r := w.home
+	guess := func(f *sentFrame) {
+		report := damaged(r.heard(m, f.fcnt, 0))
+		report.Id, f.in = uint64(f.fcnt), r
+		stored := record.Report(record.AppendReport(nil, report, 1, r.now.Milliseconds()))
+		stored.DoubtTime()
+		r.leader.Backdate(r.now, stored, r.now.Milliseconds(), r.now.Milliseconds)
+		r.leader.Admit(r.now, mustTake, stored)
+	}
+	r.put(m)
+	before := w.hear(m)
+	w.erase(m)
+	r.put(m)
+	w.arrive(w.hear(m), r, false)
+	guess(before)
+	guess(w.hear(m))
+	r.run(time.Minute)
+	w.readAgain(r)
+	for _, request := range w.searching {
+		r.try(request)
+	}
+	r.wantOnly(m, 1, 2)
+	if _, verdict := w.serves(before); verdict {
+		t.Error("the erased frame's copy is served")
+	}
+	r.checkFollower()
+}

@@ -91,11 +91,11 @@ type family struct {
 	lastID   leader.RequestID
 	stored   map[uint64]bool   // the reports that were acknowledged
 	results  []*control.Result // of the commands on meters
-	erasures map[leader.RequestID]*control.Erase
+	erasures map[leader.RequestID]*familyErasure
 }
 
 func newFamily(t testing.TB, seed uint64, limits Limits) *family {
-	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}, erasures: map[leader.RequestID]*control.Erase{}}
+	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}, erasures: map[leader.RequestID]*familyErasure{}}
 	r := (&rig{t: t, limits: limits, ample: true, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start()
 	f.add(r, codec.Range{Of: 1}, rand.New(rand.NewPCG(seed, 1)), new(follower).reset(limits), new(follower).reset(limits))
 	return f
@@ -139,26 +139,36 @@ func erasing(e *control.Erase) request {
 	return request{command: &control.Command{Op: &control.Command_Erase{Erase: e}}}
 }
 
-// erase ends the same epoch in every member, as the registry does.
+// familyErasure is one that waits for the members that were live.
+type familyErasure struct {
+	relayed *control.Erase
+	sealed  []*member
+	waiting int
+}
+
+// erase ends the same epoch in every member, and takes the sealed ones last, as the registry does.
 func (f *family) erase(asked *control.Erase) {
 	e := proto.CloneOf(asked)
 	e.Epoch = uint32(f.epoch())
+	one := &familyErasure{relayed: proto.CloneOf(e)}
 	for _, m := range f.members {
+		if m.children != nil {
+			one.sealed = append(one.sealed, m)
+			continue
+		}
 		f.lastID++
-		f.erasures[f.lastID] = e
+		f.erasures[f.lastID] = one
+		one.waiting++
 		m.serve(f.lastID, erasing(e))
 	}
 }
 
-// relayErasure tells the sealed members, as the registry does, of the addresses that only a live one knew, such as those of its cold sessions.
-func (f *family) relayErasure(asked *control.Erase, found []*control.SessionRef) {
-	e := proto.CloneOf(asked)
-	e.Sessions = slices.DeleteFunc(slices.Clone(found), func(ref *control.SessionRef) bool {
-		return slices.ContainsFunc(asked.Sessions, func(known *control.SessionRef) bool { return known.DevAddr == ref.DevAddr })
-	})
-	for _, m := range f.members {
-		if m.children != nil && len(e.Sessions) > 0 {
-			m.serve(leader.Nobody, erasing(e))
+// relayErasure tells the sealed members of the keys, and of the addresses that only a live one knew, such as those of its cold sessions.
+func (e *familyErasure) relayErasure(found *control.Result) {
+	e.relayed.Sessions, e.relayed.Keys = append(e.relayed.Sessions, found.GetRefs()...), append(e.relayed.Keys, found.GetErasedKeys()...)
+	if e.waiting--; e.waiting == 0 {
+		for _, m := range e.sealed {
+			m.serve(leader.Nobody, erasing(e.relayed))
 		}
 	}
 }
@@ -232,9 +242,7 @@ func (f *family) hearAnswers(m *member) {
 		a := pop(&m.answers)
 		switch r := f.asked[a.To]; {
 		case f.erasures[a.To] != nil:
-			if m.children == nil {
-				f.relayErasure(f.erasures[a.To], a.Result.GetRefs())
-			}
+			f.erasures[a.To].relayErasure(a.Result)
 		case a.Moved || a.Result == Moved || a.Result == sessions.Stale:
 			f.route(r)
 		case r.report != nil && len(a.Refused) == 0:

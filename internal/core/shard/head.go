@@ -18,6 +18,7 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 1, Append: p.appendSplit, Read: p.readSplit},
 		{Tag: 20, Append: p.passes.AppendHead, Read: p.passes.ReadHead},
 		{Tag: 21, Append: p.erased.Epochs().AppendHead, Read: p.erased.Epochs().ReadHead},
+		erased.LimitsSection(22, p.erased),
 		{Tag: 30, Append: p.cold.AppendHead, Read: p.cold.ReadHead},
 		{Tag: 31, Append: p.sessions.Lapses().AppendHead, Read: sessions.ChillOf(p.sessions).ReadHead},
 		{Tag: 32, Append: p.sessions.FormerKeys().AppendHead, Read: p.sessions.FormerKeys().ReadHead},

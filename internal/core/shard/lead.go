@@ -21,7 +21,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 	rescueDue := func(clock time.Duration) bool { return s.accounts.RescueDue(clock) || s.accounts.Retries.Due(clock) }
 	view := leader.View{
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View, Passes: &s.passes.View,
-		Cold: &s.cold.View, Range: s.Range, Marks: s.marks.Times, Traces: &s.traces.TraceView, Bookmarks: &s.bookmarks.View, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: rescueDue, Horizon: s.accounts.Horizon, Sealed: s.sealed,
+		Cold: &s.cold.View, Range: s.Range, AnyMark: lateErasure{&s.parts}.anyMark, Traces: &s.traces.TraceView, Bookmarks: &s.bookmarks.View, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: rescueDue, Horizon: s.accounts.Horizon, Sealed: s.sealed,
 		Level:       func() levels.Level { return s.level },
 		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
 		Archived:    func() uint64 { return s.tombstones.Batches },

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -174,3 +175,5 @@ func (l legacy) noteAge(r table.Row, next uint32) {
 		l.accounts.Ledgers.LegacySetTimedHorizon(r, next-backlogReach)
 	}
 }
+
+func (l legacy) addMark(m erased.Mark) { l.marks.LegacyAdd(m) }

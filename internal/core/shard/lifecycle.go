@@ -18,6 +18,8 @@ type lifecycle struct {
 	archive sessions.Archive
 	// nowMs is the time of the command that is running, or 0 if it has none.
 	nowMs int64
+	// sentMs is that of the step itself, by the clock that dates erasures.
+	sentMs int64
 	// restarted has the superseded sessions that the running put has made current.
 	restarted map[table.Row]bool
 	// lastNew is the id of the last new session that it has added.
@@ -200,7 +202,9 @@ type twinRows struct{ ended, other table.Row }
 func (l *lifecycle) handOver(ended table.Row) {
 	if l.stillClaims(ended) {
 		l.dormant.Drop(ended)
-		sessions.SetClaim(l.sessions, ended, l.clock)
+		if sessions.SetClaim(l.sessions, ended, l.clock); l.level.Has(levels.DatedErasures) {
+			sessions.DateHandover(l.sessions, ended, l.sentMs)
+		}
 		l.erased = l.erased.HandedOver(l.clock, l.kept.Floor(), l.kept.End())
 	}
 }
@@ -281,6 +285,9 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			}
 			if m.Is(record.Ended) && l.dormant.Has(r) && !sessions.MayBeFreed(m, l.clock+sessions.Grace) { // it was current when it was disabled
 				info.Silence = l.accounts.Schedule.LeftSilence(r, 0, l.nowMs)
+			}
+			if (lateErasure{l.parts}).hasResumed(r) {
+				result.Resumed = append(result.Resumed, m.EUI())
 			}
 			if result.Sessions = append(result.Sessions, info); l.level.Has(levels.InheritedTraces) {
 				result.Traces = append(result.Traces, memory{l.parts}.bequest(r))

@@ -181,7 +181,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 	l.dormant.Drop(r)
 	l.cold.ForgetOffer(p.Origin, l.clock)
 	if l.start(r, m, kind, keep.Header, proved); !p.live {
-		lateErasure{l.parts}.noteStart(l.sessions.At(r), l.nowMs)
+		noteStart(l, l.sessions.At(r), next, p.resumed)
 	}
 	if before != nil {
 		sessions.ChillOf(l.sessions).CarryFormerKeys(r, before, seenMs)

@@ -17,6 +17,7 @@ type putMeter struct {
 	as       control.Put_As
 	keep     sessions.Keeps
 	replaces bool         // its meter has another session
+	resumed  bool         // and one of those has had a reading since its erasure
 	mended   bool         // it has been replaced, and stays so
 	silence  *api.Silence // which it inherits, or nil
 	// arrears may be nil, though it awaits some.
@@ -33,7 +34,7 @@ func besideMeter[T any](values []T, i int) (value T) {
 }
 
 func meterOf(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstones) putMeter {
-	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), as: put.As, replaces: besideMeter(put.Replaces, i)}
+	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), as: put.As, replaces: besideMeter(put.Replaces, i), resumed: besideMeter(put.Resumed, i)}
 	if p.live {
 		p.keep = sessions.Keeps{
 			Header: besideMeter(put.KeepSettings, i), Type: besideMeter(put.KeepType, i), Length: besideMeter(put.KeepLength, i), Interval: !besideMeter(put.SetInterval, i),

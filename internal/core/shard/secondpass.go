@@ -49,7 +49,7 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 
 func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
-	if err == nil && !d.isErasedSince(d.sessions.At(o.Session), arrival{Came: s.Came}) {
+	if o.came = (arrival{searched: true, Came: s.Came}); err == nil {
 		d.deliver(&o)
 	}
 	return err

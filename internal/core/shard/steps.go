@@ -22,8 +22,9 @@ func (d *delivery) step(data []byte) error {
 		if !d.level.Has(levels.RebuiltKept) { // no frame had sources
 			s.Data = nil
 		}
-		late := lateErasure{d.parts}
-		s.Report, s.Data = late.flagIfForgotten(s.Came, s.Report), late.flagIfForgotten(s.Came, s.Data)
+		if (lateErasure{d.parts}).needsMarks(s.Came, layout, s.Report.Frame()) {
+			s.Report, s.Data = flagged(s.Report), flagged(s.Data)
+		}
 	}
 	if err != nil {
 		return err
@@ -118,11 +119,10 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 		return err
 	case !d.level.Has(levels.KeptUntilDelivered):
 		legacy{d.parts}.deliverKept(d, &o, s.Number)
-	case d.kept.Waits(s.Number) && (d.isKeptErased(d.sessions.At(o.Session), s.Number) || lateErasure{d.parts}.withholds(&o)):
-		d.kept.Erase(s.Number)
 	case d.kept.Waits(s.Number):
-		o.Kept, o.Offset = true, s.Number
-		if _, receipt := d.deliver(&o); receipt.IsFor(s.Number) {
+		if o.Kept, o.Offset = true, s.Number; isErased(d.parts, &o) {
+			d.kept.Erase(s.Number)
+		} else if _, receipt := d.deliver(&o); receipt.IsFor(s.Number) {
 			d.kept.Resolve(s.Number, receipt)
 		}
 	case d.kept.MovedSince(s.Number): // it may wait at another offset

@@ -62,7 +62,7 @@ var bugs = []bug{
 	{"a release goes back past what was used", singleMix + "holders", []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
 	{"a new consumer starts at the end", randomRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
 	{"a snapshot lacks the kept frames", singleMix + "snapshots", []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
-	{"an erasure covers later readings", randomRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings", "x.byEUI[record.ReadingEUI(reading)].Readings > 0"}}},
+	{"an erasure covers later readings", randomRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && slices", "slices"}, {"core/shard/erased/erased.go", "position < r.Readings &&", "r.Readings > 0 &&"}}},
 
 	{"a mark vouches for a disk whose log is older", overlappingMix + "relays", []edit{ // either check is enough by itself
 		{"replica/consensus/mark.go", "(s.log.holds(m.Last) ||", "(true ||"},

@@ -58,16 +58,14 @@ func (e *erasureRecords) open(ctx context.Context, name string) (*control.Erasur
 	return record, nil
 }
 
-// repeatErasures gives a shard the records, with the addresses that it or its descendants have.
+// repeatErasures gives a shard the records, with the addresses and keys that it or its descendants have.
 func (r *restorer) repeatErasures(replica hosted.RestoredShard, number int, records []*control.ErasureRecord) error {
+	isOthers := func(addr uint32) bool { return !slices.Contains(r.shards.Lineage(int(r.shardOf(addr))), number) }
 	own := make([]*control.ErasureRecord, len(records))
 	for i, record := range records {
-		own[i] = &control.ErasureRecord{UnixMs: record.UnixMs, Epoch: record.Epoch, DevEuis: slices.Compact(slices.Sorted(slices.Values(record.DevEuis)))}
-		for _, ref := range record.Addresses {
-			if slices.Contains(r.shards.Lineage(int(r.shardOf(ref.DevAddr))), number) {
-				own[i].Addresses = append(own[i].Addresses, ref)
-			}
-		}
+		own[i] = &control.ErasureRecord{UnixMs: record.UnixMs, Epoch: record.Epoch, SparesLater: record.SparesLater, DevEuis: slices.Compact(slices.Sorted(slices.Values(record.DevEuis)))}
+		own[i].Addresses = slices.DeleteFunc(slices.Clone(record.Addresses), func(ref *control.SessionRef) bool { return isOthers(ref.DevAddr) })
+		own[i].Keys = slices.DeleteFunc(slices.Clone(record.Keys), func(key *control.ErasedKey) bool { return isOthers(key.DevAddr) })
 		for _, eui := range record.DevEuis {
 			r.Erased[eui] = true
 		}

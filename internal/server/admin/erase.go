@@ -22,13 +22,25 @@ import (
 
 // EraseMeters implements api.AdminServer.
 func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	if err := settleTime(r, s.Layout.Get(), s.Process.Wall()); err != nil {
+	sparesLater, err := settleErasure(r, s.Layout.Get(), s.Process.Wall())
+	if err != nil {
 		return nil, err
 	}
-	record := &control.ErasureRecord{DevEuis: r.DevEuis}
+	var record *control.ErasureRecord
+	erasing := registry.Erasing{SparesLater: sparesLater, OnWithheld: func(applied *control.ErasureRecord) {
+		record = applied
+		record.UnixMs = cmp.Or(record.UnixMs, s.Process.Wall().UnixMilli())
+	}}
+	if s.Layout.Get().Backups != nil { // it is recorded again afterwards, since a backup may begin in between
+		erasing.BeforeIDsGo = func() error {
+			if _, err := s.awaitReplicas(ctx); err != nil {
+				return err
+			}
+			return s.recordErasure(ctx, record)
+		}
+	}
 	response, err := underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
-		record.UnixMs = cmp.Or(r.AtUnixMs, s.Process.Wall().UnixMilli())
-		g.Reached, g.OnErased = s.reached, func(addrs []*control.SessionRef, epoch uint32) { record.Addresses, record.Epoch = addrs, epoch }
+		g.Reached, g.Erasing = s.reached, erasing
 		return g.EraseMeters(ctx, r)
 	})
 	if err != nil {

@@ -7,14 +7,17 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 )
+
+// mostAhead is how far a caller's clock may be from the node's.
+const mostAhead = time.Minute
 
 // settleTime checks the time of a removal or an erasure, and brings it back to now if the caller's clock is a little ahead.
 // Stations send a restored cluster what they had heard on both sides of the first one. With today's time, a removal
 // would lose the meter's last readings, and an erasure those of the next customer. So a cluster that is shut asks for the time.
 func settleTime(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) error {
-	const mostAhead = time.Minute
 	recall, restore := topology.Recall(top)
 	switch at := time.UnixMilli(r.AtUnixMs); {
 	case r.AtUnixMs == 0 && restore != nil && !restore.Finished && !r.KeepSettings:
@@ -39,4 +42,32 @@ func dateDisabling(r *api.RemoveMetersRequest, top *api.Topology) {
 	if _, restore := topology.Recall(top); r.KeepSettings && restore != nil && !restore.Finished {
 		r.AtUnixMs = 1000 * restore.BackupUnix
 	}
+}
+
+// settleErasure is settleTime for an erasure, which may also be repeated after an accepted loss. Unless a restored cluster is
+// still shut, its shards may have what a meter has sent since it returned, and the erasure must spare that.
+func settleErasure(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) (sparesLater bool, _ error) {
+	_, restore := topology.Recall(top)
+	if r.AtUnixMs == 0 || len(top.Recoveries) == 0 {
+		return false, settleTime(r, top, now)
+	}
+	at, last := time.UnixMilli(r.AtUnixMs), top.Recoveries[len(top.Recoveries)-1]
+	if last.BackupUnix != 0 || r.KeepSettings {
+		if err := settleTime(r, top, now); err != nil || last == restore && !restore.Finished {
+			return false, err
+		}
+	}
+	switch undone := r.AtUnixMs <= topology.HeardUntilMs(last); {
+	case !undone && now.Sub(at).Abs() <= mostAhead: // 'now', by the caller's clock
+		r.AtUnixMs = 0
+		return false, nil
+	case !undone:
+		return false, status.Errorf(codes.InvalidArgument, "nothing has been undone since %s, so there is nothing of %s to repeat: check that time and its zone, or give 'now' for a new erasure",
+			time.Unix(last.BeganUnix, 0).UTC().Format(time.RFC3339), at.UTC().Format(time.RFC3339))
+	case !topology.Has(top, levels.DatedErasures):
+		return false, status.Error(codes.FailedPrecondition, "nothing was changed, since the erasure would also take what was heard after that time: "+
+			"run 'reweave cluster finalize' first, or give 'now' to erase all")
+	}
+	r.AtUnixMs = min(r.AtUnixMs, now.UnixMilli())
+	return true, nil
 }

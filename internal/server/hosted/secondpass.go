@@ -164,7 +164,7 @@ func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuer
 	for _, f := range page.Found {
 		r, _, _ := record.ParseVerdict(f.Verdict) // as the finder has
 		epoch := list.Epochs().OfVerdict(f.Position, f.Verdict)
-		if !list.HasVerdict(f.Position, f.Verdict, s.env.Format) && (epoch > record.FirstEpoch || f.Position >= listedFrom) {
+		if !list.BarsSearch(f.Position, f.Verdict, s.env.Format) && (epoch > record.FirstEpoch || f.Position >= listedFrom) {
 			reply.Reports = append(reply.Reports, &control.Unexplained{Report: r, Epoch: uint32(epoch), WaitedS: known.waitedS(f.Position, r)})
 		}
 	}

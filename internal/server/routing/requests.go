@@ -65,13 +65,11 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 	if err := r.vet(ctx, group); err != nil {
 		return nil, err
 	}
-	if command.GetErase() != nil { // a clock that is ahead must not make it cover later reports
-		earliest, _ := r.mesh.TimesOfDay()
-		command = &control.Command{Op: command.Op, Ticket: command.Ticket, UnixMs: min(command.UnixMs, earliest.UnixMilli())}
-	}
 	if command.GetEnd().GetKeepSettings() || command.GetWake() != nil { // one wrong clock must not move a session's lapse
 		command = &control.Command{Op: command.Op, Ticket: command.Ticket, UnixMs: command.UnixMs + r.mesh.Behind().Milliseconds()}
 	}
+	earliest, _ := r.mesh.TimesOfDay()
+	command = command.SentAt(earliest)
 	var reply []byte
 	served, moved, done := false, false, make(chan struct{})
 	c := call{kind: Execute, body: control.Encode(command), cleared: r.clearance(ctx), done: func(body []byte, ok bool) {

@@ -221,8 +221,11 @@ func (v *View) Erasure(eui uint64) (unixMs int64, clock time.Duration, erased bo
 // NoteErasure remembers one for good.
 func (s *Store) NoteErasure(eui uint64, unixMs int64, clock time.Duration) {
 	s.set(meterOf(eui).erasure(), codec.AppendWords(nil, uint64(unixMs), uint64(clock)), clock)
-	s.anyErasure, s.lastErasure = true, clock
+	s.NoteAnyErasure(clock)
 }
+
+// NoteAnyErasure is for one that leaves nothing new to remember of its meter.
+func (s *Store) NoteAnyErasure(clock time.Duration) { s.anyErasure, s.lastErasure = true, clock }
 
 // LastErasure returns the time of the last of any meter.
 func (v *View) LastErasure() (clock time.Duration, has bool) { return v.lastErasure, v.anyErasure }

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // Epochs reads a list by its record.Epochs. The shard that has a report gives it one, and
@@ -55,6 +56,17 @@ func (es Epochs) EndedByNobody() (n int) {
 	return n
 }
 
+// Enders returns a test of whether the list has a meter's erasure that ended some epoch.
+func (es Epochs) Enders(epoch record.Epoch) func(eui uint64) bool {
+	euis := map[uint64]bool{}
+	for i := range es.l.erasures {
+		if e := &es.l.erasures[i]; e.numbered() && e.epoch == epoch {
+			euis[e.eui] = true
+		}
+	}
+	return func(eui uint64) bool { return euis[eui] }
+}
+
 // endedFor returns the first erasure of nobody since a handover, or nil.
 func (es Epochs) endedFor(handover time.Duration) *erasure {
 	for i := es.l.first(func(e *erasure) bool { return e.at >= handover }); i < len(es.l.erasures); i++ {
@@ -64,6 +76,16 @@ func (es Epochs) endedFor(handover time.Duration) *erasure {
 	}
 	return nil
 }
+
+// Divides reports whether an epoch ended with a handover, so that reports can be told apart by theirs.
+// None did below the fifth level, or if the call failed halfway.
+func (es Epochs) Divides(handover time.Duration) bool {
+	from, to := es.l.first(func(e *erasure) bool { return e.at >= handover }), es.l.first(func(e *erasure) bool { return e.at-handover > HandoverLasts })
+	return slices.ContainsFunc(es.l.erasures[from:to], func(e erasure) bool { return e.onlyEndsEpoch() })
+}
+
+// HandoverLasts is how long after a handover its call may end an epoch, in two more steps.
+const HandoverLasts = 2 * timing.Execute
 
 // CoverUntil withholds the unexplained reports at an address up to the end of a handover's epoch, and
 // reports false if none has ended. It changes the list, which Without must have just returned.

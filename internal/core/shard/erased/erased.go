@@ -6,6 +6,7 @@
 //
 //  1. An erasure covers all that the shard had taken in when it was applied, and nothing that a
 //     meter sends later. It goes by places in the feeds and by the shard's own clock, so no time of day can make it cover more or less.
+//     Only Limits can, which are for what no place divides.
 //  2. It is forgotten only when the floors have passed all that it covers, and nothing below the floors is served.
 //  3. A List is never changed, so any goroutine may read one. Each change makes another.
 //
@@ -48,6 +49,9 @@ type erasure struct {
 	epoch record.Epoch // that it ended
 	// judged is the verdicts' end as it was applied. It is 0 before the shard's first numbered erasure.
 	judged uint64
+	// heardBy and addrsHeardBy are its Limits.
+	heardBy      int64
+	addrsHeardBy map[frame.DevAddr]int64
 }
 
 // numbered reports whether its command named an epoch. The copies that it finds held then get verdicts that
@@ -88,10 +92,9 @@ type List struct {
 type index struct {
 	filling sync.Once // so that a run of changes fills none
 
-	byEUI  map[uint64]Ends
-	byAddr map[frame.NwkAddr]Ends
+	byEUI  map[uint64]reaches
+	byAddr map[frame.NwkAddr]reaches
 	all    Ends
-	lastAt map[uint64]time.Duration // by meter
 	// Calls that overlap reach a shard in any order. So these have, by an erasure's place, the latest epoch up to it and the earliest from it on.
 	latestTo, earliestFrom []record.Epoch
 }
@@ -108,14 +111,19 @@ func (l *List) indexed() *index {
 		return &emptyIndex
 	}
 	x.filling.Do(func() {
-		x.byEUI, x.byAddr, x.lastAt = make(map[uint64]Ends, len(l.erasures)), map[frame.NwkAddr]Ends{}, map[uint64]time.Duration{}
+		x.byEUI, x.byAddr = make(map[uint64]reaches, len(l.erasures)), map[frame.NwkAddr]reaches{}
 		for _, e := range l.erasures {
 			ends := e.withheld()
+			own := reach{ends, ends.Verdicts, e.at, e.heardBy}
+			if e.onlyEndsEpoch() {
+				own.judged = e.judged
+			}
 			if x.all = furthest(x.all, ends); !e.onlyEndsEpoch() {
-				x.lastAt[e.eui], x.byEUI[e.eui] = e.at, furthest(x.byEUI[e.eui], ends)
+				x.byEUI[e.eui] = x.byEUI[e.eui].with(own)
 			}
 			for _, addr := range e.addrs {
-				x.byAddr[addr.NwkAddr()] = furthest(x.byAddr[addr.NwkAddr()], ends)
+				own.heardBy = stricter(e.heardBy, e.addrsHeardBy[addr])
+				x.byAddr[addr.NwkAddr()] = x.byAddr[addr.NwkAddr()].with(own)
 			}
 		}
 		x.latestTo, x.earliestFrom = epochBounds(l.erasures)
@@ -166,20 +174,24 @@ func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, c
 	return next
 }
 
-// Without returns the list without some meters' erasures, and the addresses that those had. With must follow, for the same meters and addresses.
-func (l *List) Without(euis []uint64) (_ *List, addrs map[uint64][]frame.DevAddr) {
+// Without returns the list without those of some meters' erasures that a repeat takes the place of, and what they had.
+// One that is limited stands beside any that is not. With must follow, for the same meters and addresses.
+func (l *List) Without(euis []uint64, limited bool) (_ *List, addrs map[uint64][]frame.DevAddr, _ Limits) {
 	again := make(map[uint64]bool, len(euis))
 	for _, eui := range euis {
 		again[eui] = true
 	}
-	rest, addrs := l.clone(), map[uint64][]frame.DevAddr{}
+	rest, addrs, limits := l.clone(), map[uint64][]frame.DevAddr{}, NewLimits()
 	rest.erasures = slices.DeleteFunc(rest.erasures, func(e erasure) bool {
-		if again[e.eui] && len(e.addrs) > 0 {
+		if !again[e.eui] || limited && e.heardBy == 0 {
+			return false
+		}
+		if limits.add(&e, addrs[e.eui], limited); len(e.addrs) > 0 {
 			addrs[e.eui] = append(addrs[e.eui], e.addrs...)
 		}
-		return again[e.eui]
+		return true
 	})
-	return rest, addrs
+	return rest, addrs, limits
 }
 
 // Unresolved reports whether Resolved may have work.
@@ -246,11 +258,18 @@ func (l *List) ReadingsEnd() uint64 { return l.indexed().all.Readings }
 // HasReading reports whether the record at a position of the reading feed is to be withheld.
 func (l *List) HasReading(position uint64, reading []byte) bool {
 	x := l.indexed()
-	return position < l.Floors.Readings || position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings
+	return position < l.Floors.Readings || position < x.all.Readings && slices.ContainsFunc(x.byEUI[record.ReadingEUI(reading)], func(r reach) bool {
+		return position < r.Readings && (r.heardBy == 0 || r.covers(HeardMs(record.ReadingReports(reading))))
+	})
 }
 
 // HasVerdict is the same for the verdict feed. format is of the cluster's own reading length.
 func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format) bool {
+	return isInDoubt(verdict) || l.BarsSearch(position, verdict, format)
+}
+
+// BarsSearch reports whether a second pass must leave out a verdict's report.
+func (l *List) BarsSearch(position uint64, verdict []byte, format *frame.Format) bool {
 	if isWithheld(verdict) {
 		return true
 	}
@@ -258,21 +277,23 @@ func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format)
 	if position < l.Floors.Verdicts || position >= x.all.Verdicts {
 		return position < l.Floors.Verdicts
 	}
-	return x.covers(verdict, format, func(ends Ends) bool { return position < ends.Verdicts })
+	return x.covers(verdict, format, func(r reach) bool {
+		return position < r.judged || position < r.Verdicts && !record.FollowsErasures(verdict)
+	})
 }
 
 // HasHeld reports whether the verdict that a held copy is getting must be stored as Withheld.
 func (l *List) HasHeld(number uint64, verdict []byte, format *frame.Format) bool {
-	return l.indexed().covers(verdict, format, func(ends Ends) bool { return number < ends.Held })
+	return l.indexed().covers(verdict, format, func(r reach) bool { return number < r.Held })
 }
 
-// covers tests the ends of the meter that a verdict names, or else those of the address that it shows.
-func (x *index) covers(verdict []byte, format *frame.Format, reach func(Ends) bool) bool {
+// covers tests the reaches of the meter that a verdict names, or else those of the address that it shows.
+func (x *index) covers(verdict []byte, format *frame.Format, test func(reach) bool) bool {
 	report, finding, _ := record.ParseVerdict(verdict) // whoever goes on to serve it meets any error
 	if finding.EUI != 0 || finding.Session != 0 {
-		return reach(x.byEUI[finding.EUI])
+		return x.byEUI[finding.EUI].any(HeardMs(report), test)
 	}
-	return ShowsAny(report, format, func(addr frame.NwkAddr) bool { return reach(x.byAddr[addr]) })
+	return ShowsAny(report, format, func(addr frame.NwkAddr) bool { return x.byAddr[addr].any(HeardMs(report), test) })
 }
 
 // ShowsAny reports whether a report's address passes a test. A frame of no known layout
@@ -282,30 +303,18 @@ func ShowsAny(report record.Report, format *frame.Format, test func(frame.NwkAdd
 	return slices.ContainsFunc(layouts[:], func(layout *frame.Layout) bool { return layout != nil && test(layout.NwkAddr(report.Frame())) })
 }
 
-// HasKept reports whether a kept frame, which has proved to be a meter's, must never be delivered.
-func (l *List) HasKept(eui, offset uint64) bool { return l.reaches(eui, l.origin(offset)) }
-
-func (l *List) reaches(eui uint64, origin mark) bool {
-	if len(l.erasures) == 0 {
-		return false
-	}
-	at, has := l.indexed().lastAt[eui]
-	return has && mark{l.indexed().byEUI[eui].Kept, at}.reaches(origin)
-}
+// HasKept reports whether an erasure of a meter may cover a kept frame.
+func (l *List) HasKept(eui, offset uint64) bool { return l.Heard(Whenever).HasKept(eui, offset) }
 
 // CoversKept returns a test of whether a meter's erasure may cover any kept frame from an offset on.
 func (l *List) CoversKept(floor uint64) func(eui uint64) bool {
 	oldest := l.oldestOrigin(floor)
-	return func(eui uint64) bool { return l.reaches(eui, oldest) }
+	return func(eui uint64) bool { return l.Heard(Whenever).reaches(eui, oldest) }
 }
 
 // HasSince reports whether a meter has been erased at or after some time.
 func (l *List) HasSince(eui uint64, clock time.Duration) bool {
-	if len(l.erasures) == 0 || l.erasures[len(l.erasures)-1].at < clock {
-		return false
-	}
-	at, has := l.indexed().lastAt[eui]
-	return has && at >= clock
+	return l.Heard(Whenever).HasSince(eui, clock)
 }
 
 // AppendHead appends the two floors, the count of purges, and counted lists of erasures and of moves, all in words (8):

@@ -2,7 +2,6 @@ package erased
 
 import (
 	"encoding/binary"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -28,14 +27,34 @@ type Mark struct {
 	Next   uint32
 	UnixMs int64
 	Clock  time.Duration
+	// SparesGuesses says that the session began after its meter had sent a reading since the erasure.
+	SparesGuesses bool
 }
 
 // Covers reports whether a report was heard before the erasure, or may have been.
 func (m Mark) Covers(r record.Report) bool {
-	return r.MayPrecedeErasure() && (r.TimeUncertain() || r.UnixMs() <= m.UnixMs)
+	if r.TimeUncertain() {
+		return r.MayPrecedeErasure() && !m.SparesGuesses
+	}
+	return r.MayPrecedeErasure() && r.UnixMs() <= m.UnixMs
 }
 
-// Marks is a table of them: | address (4) | print (8) | next (4) | Unix ms (8) | clock (8) | 1 (1) |.
+// Includes reports whether it covers all that another does, by both clocks.
+func (m Mark) Includes(other Mark) bool {
+	return m.Print == other.Print && m.UnixMs >= other.UnixMs && m.Clock >= other.Clock && (!m.SparesGuesses || other.SparesGuesses)
+}
+
+const usualMark, markThatSparesGuesses = 1, 2
+
+func (m Mark) row() []byte {
+	kind := byte(usualMark)
+	if m.SparesGuesses {
+		kind = markThatSparesGuesses
+	}
+	return append(codec.AppendWords(le.AppendUint32(le.AppendUint64(le.AppendUint32(nil, uint32(m.Addr)), m.Print), m.Next), uint64(m.UnixMs), uint64(m.Clock)), kind)
+}
+
+// Marks is a table of them: | address (4) | print (8) | next (4) | Unix ms (8) | clock (8) | 1, or 2 if it spares guesses (1) |.
 type Marks struct{ *table.Table }
 
 // NewMarks returns an empty one.
@@ -43,21 +62,21 @@ func NewMarks() Marks { return Marks{table.New(33, table.First4Bytes)} }
 
 func (ms Marks) at(r table.Row) Mark {
 	c := codec.Cursor{Data: ms.At(r)}
-	return Mark{frame.NwkAddr(c.U32()), c.U64(), c.U32(), int64(c.U64()), time.Duration(c.U64())}
+	return Mark{frame.NwkAddr(c.U32()), c.U64(), c.U32(), int64(c.U64()), time.Duration(c.U64()), c.U8() == markThatSparesGuesses}
 }
 
-// Add takes the place of an earlier one of the same address and key.
+// Add takes the place of those that it Includes, and of no other. So a key has several only if its clocks disagree on their order.
 func (ms Marks) Add(m Mark) {
-	row := append(codec.AppendWords(le.AppendUint32(le.AppendUint64(le.AppendUint32(nil, uint32(m.Addr)), m.Print), m.Next), uint64(m.UnixMs), uint64(m.Clock)), 1)
-	for r := range ms.Find(uint64(m.Addr)) {
-		if earlier := ms.at(r); earlier.Print == m.Print {
-			if earlier.Clock < m.Clock {
-				copy(ms.Edit(r), row)
-			}
-			return
+	if ms.Any(m.Addr, func(other Mark) bool { return other.Includes(m) }) {
+		return
+	}
+	for _, r := range slices.Sorted(ms.Find(uint64(m.Addr))) {
+		if other := ms.at(r); m.Includes(other) {
+			m.Next = max(m.Next, other.Next)
+			ms.Remove(r)
 		}
 	}
-	ms.Table.Add(row)
+	ms.Table.Add(m.row())
 }
 
 // Any reports whether one at an address passes a test. Their order differs between replicas.
@@ -68,13 +87,6 @@ func (ms Marks) Any(addr frame.NwkAddr, test func(Mark) bool) bool {
 		}
 	}
 	return false
-}
-
-// Times yields the UnixMs and the Clock of each one at an address.
-func (ms Marks) Times(addr frame.NwkAddr) iter.Seq2[int64, time.Duration] {
-	return func(yield func(int64, time.Duration) bool) {
-		ms.Any(addr, func(m Mark) bool { return !yield(m.UnixMs, m.Clock) })
-	}
 }
 
 // Split moves them into two new tables.
@@ -99,4 +111,27 @@ func WithheldVerdict(r record.Report) []byte {
 	r.FlagForErasure()
 	clear(r.Frame())
 	return Withheld.Append(r)
+}
+
+// inDoubt stands for the counter in the finding of an unexplained report that only its keys can tell from an erased one.
+// Its verdict is never served, but keeps its frame for a second pass.
+const inDoubt = math.MaxUint32
+
+func isInDoubt(verdict []byte) bool {
+	if len(verdict) < record.HeaderBytes || !record.Report(verdict).MayPrecedeErasure() {
+		return false
+	}
+	_, finding, _ := record.ParseVerdict(verdict) // whoever goes on to serve it meets any error
+	return finding.Session == 0 && finding.FCnt == inDoubt
+}
+
+// InDoubt returns what is stored of such a verdict.
+func InDoubt(verdict []byte) []byte {
+	r, finding, _ := record.ParseVerdict(verdict) // it was just written
+	finding.FCnt = inDoubt
+	stored := finding.Append(slices.Clone(r))
+	if record.FollowsErasures(verdict) {
+		return record.FollowingErasures(stored)
+	}
+	return stored
 }

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -88,13 +89,18 @@ type epochWatch struct {
 	seen     record.Epoch // in other shards, then
 }
 
-// tick leaves an erasure that is under way the time to come by itself.
+// tick leaves an erasure that is under way the time to come by itself. It does not wait at the start of a term, which is when a loss shows.
 func (w *epochWatch) tick(t *term, now time.Duration) {
-	if t.LatestEpoch == nil || now-w.lookedAt < timing.Execute {
+	if t.LatestEpoch == nil {
 		return
 	}
-	if own := t.shard.EpochAt(math.MaxInt64); own != record.NoEpoch && own < w.seen {
-		t.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: uint32(w.seen)}}))
+	own := t.shard.EpochAt(math.MaxInt64)
+	if own == record.NoEpoch || w.seen != record.NoEpoch && now-w.lookedAt < timing.Execute {
+		return
 	}
-	w.lookedAt, w.seen = now, t.LatestEpoch()
+	latest := max(t.LatestEpoch(), own)
+	if due := cmp.Or(w.seen, latest); own < due {
+		t.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_BeginEpoch{BeginEpoch: uint32(due)}, MissedEpoch: true}))
+	}
+	w.lookedAt, w.seen = now, latest
 }

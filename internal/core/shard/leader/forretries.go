@@ -37,10 +37,7 @@ func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, search
 }
 
 func (f forRetries) HasHadErasure(addr frame.DevAddr) bool {
-	for range f.t.shard.Marks(addr.NwkAddr()) {
-		return true
-	}
-	return false
+	return f.t.shard.AnyMark(addr.NwkAddr(), func(Mark) bool { return true })
 }
 
 func (f forRetries) Execute(command []byte) { f.t.execute(Nobody, command) }

@@ -10,7 +10,6 @@ package leader
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -67,8 +66,8 @@ type View struct {
 	ErasedSince func(eui uint64, clock time.Duration) bool
 	// EpochAt returns that of a copy which has been held since some time.
 	EpochAt func(since time.Duration) record.Epoch
-	// Marks yields the time of day and the clock of each erasure at an address.
-	Marks func(frame.NwkAddr) iter.Seq2[int64, time.Duration]
+	// AnyMark reports whether an erasure's mark at an address passes a test.
+	AnyMark func(frame.NwkAddr, func(Mark) bool) bool
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
 	Archived, ForkBase func() uint64
 }

@@ -96,7 +96,7 @@ func FingerprintOf(m record.Session) []byte {
 func hasKeyLeft(m record.Session) bool {
 	var allowed frame.Key
 	le.PutUint32(allowed[:], uint32(doubtOf(FingerprintOf(m))))
-	copy(allowed[claimAt-record.AppSKeyAt:], m[claimAt:claimEnd])
+	copy(allowed[claimAt-record.AppSKeyAt:], m[claimAt:handoverEnd])
 	return m.AppSKey() != allowed
 }
 

@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+)
+
+// erasedKeys says up to when an erasure covers each of its meters' keys. The shard that has their rows works that out once.
+// Its marks, its sealed ancestors and a restore all go by the result, and none derives a time of its own.
+type erasedKeys struct {
+	*lifecycle
+	erase     *control.Erase
+	told      map[erased.Place][]*control.ErasedKey
+	restoring bool
+}
+
+func newErasedKeys(l *lifecycle, e *control.Erase, restoring bool) erasedKeys {
+	k := erasedKeys{l, e, map[erased.Place][]*control.ErasedKey{}, restoring}
+	for _, key := range e.GetKeys() {
+		at := erased.Place{EUI: key.DevEui, Addr: frame.DevAddr(key.DevAddr)}
+		k.told[at] = append(k.told[at], key)
+	}
+	return k
+}
+
+// timeOf keeps a meter's later erasure whole, if those that a loss had undone are repeated out of order.
+func (k erasedKeys) timeOf(eui uint64) (unixMs int64) {
+	if k.erase.GetAtUnixMs() == 0 {
+		return k.nowMs
+	}
+	last, _, _ := k.cold.Erasure(eui)
+	return max(k.erase.AtUnixMs, last)
+}
+
+// at returns a meter's keys at an address.
+func (k erasedKeys) at(at erased.Place) []*control.ErasedKey {
+	told, unixMs := k.told[at], k.timeOf(at.EUI)
+	keys := slices.Clone(told)
+	add := func(keyPrint uint64, next uint32, untilMs int64, handedOver *int64) {
+		if !slices.ContainsFunc(told, func(key *control.ErasedKey) bool { return key.Print == keyPrint || keyPrint == 0 }) {
+			keys = append(keys, &control.ErasedKey{DevEui: at.EUI, DevAddr: uint32(at.Addr), Print: keyPrint, Next: next, UntilUnixMs: untilMs, HandedOver: handedOver})
+		}
+	}
+	for _, cold := range k.cold.Keys(at.Addr) {
+		if cold.Meter.DevEui == at.EUI {
+			add(pairOf(cold.Meter).Print, cold.Meter.NextFcnt, unixMs, nil)
+		}
+	}
+	for _, r := range slices.Sorted(k.sessions.Find(at.Addr)) {
+		if m := k.sessions.At(r); m.EUI() == at.EUI {
+			untilMs, handedOver := k.claimOf(m, unixMs)
+			add(sessions.PrintOf(m), m.Next(), untilMs, handedOver)
+		}
+	}
+	if len(keys) == 0 && !k.restoring && k.level.Has(levels.DatedErasures) {
+		return k.heirsKeys(at)
+	}
+	return keys
+}
+
+// heirsKeys is for a repeat that comes when the meter's rows have gone. The marks still say up to when the keys that others have had there were its own.
+func (k erasedKeys) heirsKeys(at erased.Place) (keys []*control.ErasedKey) {
+	for _, r := range slices.Sorted(k.sessions.Find(at.Addr)) {
+		m := k.sessions.At(r)
+		key := &control.ErasedKey{DevEui: at.EUI, DevAddr: uint32(at.Addr), Print: sessions.PrintOf(m), FromMark: true}
+		k.marks.Any(at.Addr.NwkAddr(), func(mark erased.Mark) bool {
+			if mark.Print == key.Print && !mark.SparesGuesses {
+				key.UntilUnixMs = max(key.UntilUnixMs, mark.UnixMs)
+			}
+			return false
+		})
+		if key.UntilUnixMs > 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// claimOf ends at a handover, since the later frames are the heir's.
+func (k erasedKeys) claimOf(m record.Session, erasedMs int64) (untilMs int64, handedOver *int64) {
+	until, has := sessions.ClaimOf(m)
+	if !has || m.Live() {
+		return erasedMs, nil
+	}
+	if until != sessions.StillClaimed {
+		handedOver = new(int64(until))
+	}
+	ago := max(0, k.clock-until).Milliseconds()
+	switch {
+	case !k.level.Has(levels.DatedErasures):
+		return erasedMs - ago, handedOver
+	case sessions.HandoverMs(m) != 0:
+		return min(erasedMs, sessions.HandoverMs(m)), handedOver
+	case handedOver != nil: // one from an earlier level. This is late by any time for which the shard's clock has stood still
+		return min(erasedMs, k.nowMs-ago), handedOver
+	}
+	return erasedMs, nil
+}
+
+// claimTo returns when the last of a meter's keys at an address passed to another meter, or StillClaimed unless all are known to have.
+func claimTo(keys []*control.ErasedKey) (last claim) {
+	if len(keys) == 0 || slices.ContainsFunc(keys, func(key *control.ErasedKey) bool { return key.HandedOver == nil }) {
+		return claim{until: sessions.StillClaimed}
+	}
+	for _, key := range keys {
+		last = claim{max(last.until, time.Duration(*key.HandedOver)), max(last.unixMs, key.UntilUnixMs)}
+	}
+	return last
+}
+
+// mark leaves what the reports need that reach the shard later.
+func (k erasedKeys) mark() {
+	if !k.level.Has(levels.ErasureMarks) || k.sealed() {
+		return
+	}
+	for _, eui := range k.erase.GetDevEuis() {
+		if last, _, has := k.cold.Erasure(eui); has && k.isRepeat() && last >= k.erase.AtUnixMs {
+			k.cold.NoteAnyErasure(k.clock)
+		} else {
+			k.cold.NoteErasure(eui, k.timeOf(eui), k.clock)
+		}
+		for _, addr := range k.cold.Addresses(eui) {
+			k.markAddress(erased.Place{EUI: eui, Addr: addr})
+		}
+	}
+	for _, ref := range k.erase.GetSessions() {
+		k.markAddress(erased.Place{EUI: ref.GetDevEui(), Addr: frame.DevAddr(ref.GetDevAddr())})
+	}
+}
+
+// isRepeat reports whether the erasure is from another history, and so has no time on the shard's clock. The fifth level's logs took no heed of that.
+func (k erasedKeys) isRepeat() bool {
+	return k.restoring || k.erase.GetAtUnixMs() != 0 && k.level.Has(levels.DatedErasures)
+}
+
+// markAddress marks each of a meter's keys there, or just the address if none is known.
+func (k erasedKeys) markAddress(at erased.Place) {
+	keys := k.at(at)
+	if len(keys) == 0 {
+		keys = []*control.ErasedKey{{UntilUnixMs: k.timeOf(at.EUI)}}
+	}
+	for _, key := range keys {
+		if key.FromMark {
+			continue
+		}
+		mark := erased.Mark{Addr: at.Addr.NwkAddr(), Print: key.Print, Next: key.Next, UnixMs: key.UntilUnixMs}
+		if k.isRepeat() && k.marks.Any(mark.Addr, func(other erased.Mark) bool { return other.Includes(mark) }) {
+			continue
+		}
+		if mark.Clock = k.clock; !k.isRepeat() {
+			mark.Clock = time.Duration(*cmp.Or(key.HandedOver, new(int64(k.clock))))
+		}
+		if k.level.Has(levels.DatedErasures) {
+			k.marks.Add(mark)
+		} else {
+			legacy{k.parts}.addMark(mark)
+		}
+	}
+	k.dateHandovers(at, keys)
+}
+
+// dateHandovers gives the rows the times that they lack, so that no repeat moves them.
+func (k erasedKeys) dateHandovers(at erased.Place, keys []*control.ErasedKey) {
+	if !k.level.Has(levels.DatedErasures) {
+		return
+	}
+	for _, r := range slices.Sorted(k.sessions.Find(at.Addr)) {
+		for _, key := range keys {
+			// A repeat's own time may be earlier than the handover.
+			if m := k.sessions.At(r); key.HandedOver != nil && key.UntilUnixMs < k.timeOf(at.EUI) && m.EUI() == at.EUI && sessions.PrintOf(m) == key.Print {
+				sessions.DateHandover(k.sessions, r, key.UntilUnixMs)
+			}
+		}
+	}
+}
