@@ -40,7 +40,7 @@ func (f *follower) checkUnderstood() error {
 		return nil
 	case f.server.hasSplit():
 		return errMissesSplits
-	case f.erasures().Len() > 0:
+	case f.erasures().Heard(erased.Whenever).HasAny():
 		return errMissesErasures
 	}
 	return nil

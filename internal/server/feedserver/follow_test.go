@@ -255,6 +255,14 @@ func TestAReaderFromBeforeErasuresIsStoppedByOne(t *testing.T) {
 	}
 }
 
+func TestAReaderFromBeforeErasuresIsNotStoppedByAHandover(t *testing.T) {
+	s := serving(t, new(erased.List).Epochs().Beginning(record.FirstEpoch+2, erased.Ends{Readings: 10}, 0))
+	var sent firstBatch
+	if err := s.read(&api.ReadRequest{ShardsFromOldest: []uint32{0}}, &sent, false); len(sent.from) == 0 {
+		t.Errorf("it was sent nothing but %v", err)
+	}
+}
+
 func TestAReaderGetsTheSoundRecordsBeforeOneThatFails(t *testing.T) {
 	records := feed.New(t.TempDir(), feed.Options{})
 	defer records.Close()
