@@ -45,6 +45,8 @@ type shape struct {
 	diskBytes     int64
 	// size is the number of replicas in each group, or of those that it is to have. zones is 0 if the nodes have none.
 	size, zones int
+	// datesEach has every other station give each report its own wait.
+	datesEach bool
 	// splits is how many shards may yet be split.
 	splits int
 	// level, if set, is the format level at which it starts.
@@ -378,7 +380,7 @@ func (c *cluster) begin() {
 	})
 	c.readVerdicts()
 	for i := range uint64(max(4, c.nodes/2)) {
-		s := &station{host: c.clients, eui: i + 1, unjudged: map[uint64]*offer{}}
+		s := &station{host: c.clients, eui: i + 1, datesEach: c.datesEach && i%2 == 0, unjudged: map[uint64]*offer{}}
 		c.stations = append(c.stations, s)
 		c.clients.Go(func() { s.run(c.ctx) })
 	}

@@ -71,6 +71,7 @@ func (c *cluster) shrinkShards() {
 
 // vary draws a random run's traffic and limits, and returns how long it runs before the first fault.
 func (c *cluster) vary() (warmUp time.Duration) {
+	c.datesEach = true
 	c.rate, c.damaged, c.noise = float64(c.about(15, 80)), pick(c, 0.05, 0.2, 0.2, 0.5), pick(c, 0, 0, 0.25)
 	if c.nodes <= 4 && c.chance(0.1) { // so that the feeds turn over
 		c.rate = 250 * float64(c.shards)

@@ -55,3 +55,39 @@ func TestACopyThatTheSearchStillHasUndoesNoErasure(t *testing.T) {
 		k.awaitReadings(len(k.sent) * 3 / 2)
 	})
 }
+
+// sendNext has each meter make another frame, of which two stations each hear half. guessed says whether they lose track of their waits.
+func (k *secondChance) sendNext(firstWaits, secondWaits time.Duration, guessed bool) {
+	for i, m := range k.meters {
+		k.sent[i] = k.encode(m.eui, &m.session, k.sent[i].fcnt+1, k.randomReading(), true)
+	}
+	k.hearHalves(firstWaits, secondWaits)
+	for _, s := range k.stations[:2] {
+		for _, o := range s.waiting[len(s.waiting)-len(k.sent):] {
+			o.guessed = guessed
+		}
+	}
+}
+
+// A backlog from both sides of an erasure comes in the same batches. A time that is a guess counts as earlier, unless it follows a reading.
+func TestAnErasureDividesABacklogWhoseReportsAreEachDatedOrGuessed(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		for _, m := range c.active() {
+			m.stepClock(-m.skew)
+		}
+		c.stations[0].datesEach, c.stations[1].datesEach = true, true
+		k, sendAt := c.newSecondChance(sim.AddrPrefix), c.Now()+time.Minute
+		k.importKeys()
+		k.sendNext(sendAt-c.Now(), sendAt-c.Now(), false)
+		k.sendNext(sendAt-c.Now(), sendAt-c.Now(), true)
+		c.wait(time.Second)
+		k.eraseHalf()
+		k.importKeys()
+		c.wait(time.Second)
+		k.sendNext(sendAt-c.Now(), sendAt-c.Now(), false)
+		k.awaitReadings(2 * len(k.sent))
+
+		k.sendNext(0, 45*time.Second, true)
+		k.awaitReadings(3 * len(k.sent))
+	})
+}

@@ -27,13 +27,22 @@ type erasures struct {
 	readings, verdicts map[place]uint64
 	// withheldFrom is when an erasure returned, for the verdicts that had been seen to name its meter before it began.
 	withheldFrom map[place]time.Duration
-	// The last one returned at lastAt on the calendar. running counts those that have yet to.
-	lastAt  time.Duration
-	running int
+	// lastAt is when each meter's last returned, on the calendar. running counts those that have yet to.
+	lastAt  map[uint64]time.Duration
+	running map[uint64]int
+}
+
+// covers reports whether a meter's erasure may cover what was heard at some time on the calendar.
+func (e *erasures) covers(eui uint64, heardOn time.Duration) bool {
+	last, returned := e.lastAt[eui]
+	return e.begun[eui] && (e.running[eui] > 0 || !returned || heardOn <= last)
 }
 
 func newErasures() erasures {
-	return erasures{begun: map[uint64]bool{}, readings: map[place]uint64{}, verdicts: map[place]uint64{}, withheldFrom: map[place]time.Duration{}}
+	return erasures{
+		begun: map[uint64]bool{}, readings: map[place]uint64{}, verdicts: map[place]uint64{}, withheldFrom: map[place]time.Duration{},
+		lastAt: map[uint64]time.Duration{}, running: map[uint64]int{},
+	}
 }
 
 // erase covers each EUI that a meter may have been listed under. The meter may be imported again.
@@ -60,7 +69,9 @@ func (k *cohort) erase(some []*resident) {
 			verdicts = append(verdicts, at)
 		}
 	}
-	k.erasures.running++
+	for _, eui := range request.DevEuis {
+		k.erasures.running[eui]++
+	}
 	k.removeBy(some, func() {
 		k.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
 			request.Ticket = ticket
@@ -68,7 +79,10 @@ func (k *cohort) erase(some []*resident) {
 			return err
 		})
 	})
-	k.erasures.lastAt, k.erasures.running = k.calendar(), k.erasures.running-1
+	for _, eui := range request.DevEuis {
+		k.erasures.lastAt[eui] = k.calendar()
+		k.erasures.running[eui]--
+	}
 	for _, at := range verdicts {
 		k.erasures.withheldFrom[at] = k.Now()
 	}
@@ -89,10 +103,10 @@ func (k *cohort) erase(some []*resident) {
 	k.pry(request.DevEuis)
 }
 
-// excuseIfBackdated takes a frame that a station sends with some wait, which may be that of an older one in its batch.
-// It is erased with its meter if that wait truly reaches back to an erasure.
-func (c *cluster) excuseIfBackdated(tx *transmission, wait time.Duration) {
-	if tx != nil && c.erasures.begun[tx.eui] && (c.erasures.running > 0 || c.calendar()-c.erasures.lastAt <= wait) {
+// excuseIfBackdated takes a report that a station sends with some wait, which may be that of an older one in its batch.
+// It is erased with its meter if that wait truly reaches back to one of that meter's erasures.
+func (c *cluster) excuseIfBackdated(o *offer) {
+	if tx := o.of; tx != nil && c.erasures.covers(tx.eui, o.datedOn) {
 		c.forgo("it was dated before its meter's erasure", tx)
 		c.history.Erased(tx.origin)
 	}

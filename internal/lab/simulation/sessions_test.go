@@ -345,7 +345,7 @@ func (c *cluster) lapse(s *session) {
 	s.disturbed, s.ended = true, true
 	c.forgoWhere("its session was replaced long ago", s, func(tx *transmission) bool {
 		const longestWait = 40 * 24 * time.Hour // that a batch can give
-		owed := c.startedAtFifth() && (!s.wide() || tx.profile != frame.Plain && !s.reflashed) && !c.erasures.begun[s.eui] && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
+		owed := c.startedAtFifth() && (!s.wide() || tx.profile != frame.Plain && !s.reflashed) && !c.erasures.covers(s.eui, tx.spooledOn) && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
 		tx.dated = tx.dated || owed
 		return !owed
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -23,11 +24,12 @@ const (
 // and leaves a node that is silent or asks it to.
 type station struct {
 	*host
-	eui     uint64
-	lastID  uint64
-	node    uint32
-	stream  *call
-	waiting []*offer // oldest first
+	eui       uint64
+	datesEach bool
+	lastID    uint64
+	node      uint32
+	stream    *call
+	waiting   []*offer // oldest first
 	// unjudged has the reports of which no verdict has been read.
 	unjudged map[uint64]*offer
 }
@@ -35,8 +37,8 @@ type station struct {
 type offer struct {
 	*api.Report
 	heardAt, notBefore, sentAt time.Duration // sentAt is 0 unless an answer is owed
-	heardOn                    time.Duration // on the calendar
-	acked                      bool
+	heardOn, datedOn           time.Duration // on the calendar. The second is the earliest that a batch has said
+	acked, guessed             bool
 	sent, resent               bool
 	of, clean                  *transmission // of which it is a copy, and a clean one, if any
 }
@@ -49,7 +51,7 @@ func (o *offer) noteResent() {
 
 // hear takes a copy of a transmission, or noise if that is nil.
 func (s *station) hear(report *api.Report, of *transmission) {
-	o, origin := &offer{Report: report, of: of, heardAt: s.Now(), heardOn: s.c.calendar()}, audit.Noise
+	o, origin := &offer{Report: report, of: of, heardAt: s.Now(), heardOn: s.c.calendar(), datedOn: s.c.calendar()}, audit.Noise
 	if of != nil {
 		origin, of.heardAt = of.origin, cmp.Or(of.heardAt, s.c.calendar())
 		if bytes.Equal(report.Frame, of.frame) {
@@ -132,35 +134,50 @@ func (s *station) use(stream *call) {
 func (s *station) sendDue(stream *call, room int) (sent int) {
 	now := s.Now()
 	s.waiting = slices.DeleteFunc(s.waiting, func(o *offer) bool { return o.acked })
-	var live, backlog api.ReportBatch
+	var live, backlog, guessed []*offer
 	for _, o := range s.waiting {
-		waitedMs, batch := uint32((now - o.heardAt).Milliseconds()), &live
-		if waitedMs > api.BacklogAfterMs {
+		batch := &live
+		if o.guessed {
+			batch = &guessed
+		} else if (now - o.heardAt).Milliseconds() > api.BacklogAfterMs {
 			batch = &backlog
 		}
-		if o.sentAt == 0 && o.notBefore <= now && sent < room && len(batch.Reports) < api.MaxBatchReports {
-			batch.Reports, batch.WaitedMs = append(batch.Reports, o.Report), max(batch.WaitedMs, waitedMs)
-			if o.sent {
+		if o.sentAt == 0 && o.notBefore <= now && sent < room && len(*batch) < api.MaxBatchReports {
+			if *batch = append(*batch, o); o.sent {
 				o.noteResent()
 			}
 			o.sentAt, o.sent = now, true
 			sent++
 		}
 	}
-	for _, o := range s.waiting {
-		if wait := time.Duration(live.WaitedMs) * ms; o.sentAt == now {
-			if now-o.heardAt > wait+ms {
-				wait = time.Duration(backlog.WaitedMs) * ms
-			}
-			s.c.excuseIfBackdated(o.of, wait)
-		}
-	}
-	for _, batch := range []*api.ReportBatch{&live, &backlog} {
-		if len(batch.Reports) > 0 {
-			s.c.check(stream.SendMsg(batch))
+	for _, offers := range [][]*offer{live, backlog, guessed} {
+		if len(offers) > 0 {
+			s.c.check(stream.SendMsg(s.batchOf(offers)))
 		}
 	}
 	return sent
+}
+
+// batchOf dates each report by itself if the station does. Otherwise it dates them by the oldest, as those of release 0.5 did.
+func (s *station) batchOf(offers []*offer) *api.ReportBatch {
+	waitMs := func(o *offer) int64 { return (s.Now() - o.heardAt).Milliseconds() }
+	oldest := slices.MinFunc(offers, func(a, b *offer) int { return cmp.Compare(a.heardAt, b.heardAt) })
+	datesEach := s.datesEach && waitMs(oldest) < math.MaxInt32
+	batch := &api.ReportBatch{WaitedMs: uint32(waitMs(oldest)), WaitUncertain: oldest.guessed}
+	for i, o := range offers {
+		datedBy := oldest
+		if batch.Reports = append(batch.Reports, o.Report); datesEach && i == 0 {
+			datedBy, batch.WaitedMs = o, uint32(waitMs(o))
+		} else if datesEach {
+			datedBy, batch.GapsMs = o, append(batch.GapsMs, int32(waitMs(offers[i-1])-waitMs(o)))
+		}
+		o.datedOn = min(o.datedOn, s.c.calendar()-(s.Now()-datedBy.heardAt))
+		s.c.excuseIfBackdated(o)
+	}
+	if oldest.guessed { // a station that has rebooted knows only of the time since
+		batch.WaitedMs, batch.GapsMs = 0, nil
+	}
+	return batch
 }
 
 // settle returns how many reports the receipt answers.

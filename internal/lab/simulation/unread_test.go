@@ -12,17 +12,21 @@ func (c *cluster) unreadVerdicts() int64 {
 }
 
 // mayBeUnread reports whether a report's verdict can be one of those: the report was older than
-// the history when the reader last had to skip, or it is from an address of an erased meter.
+// the history when the reader last had to skip, or it is from an address of a meter that was erased later.
 func (c *cluster) mayBeUnread(o *offer) bool {
 	if c.skippedOn > 0 && c.skippedOn+clockSlack >= o.heardOn+c.keepHistory && c.skippedOn >= o.heardOn {
 		return true
 	}
-	if c.erasedAt >= o.heardAt && o.of != nil && c.erasures.begun[o.of.eui] {
+	datedOn := o.datedOn
+	if !c.startedAtFifth() { // an erasure then also takes the verdicts that come while earlier copies are held
+		datedOn = 0
+	}
+	if c.erasedAt >= o.heardAt && o.of != nil && c.erasures.covers(o.of.eui, datedOn) {
 		return true
 	}
 	return c.erasedAt >= o.heardAt && slices.ContainsFunc(c.sessions, func(s *session) bool {
 		byChance := o.clean == nil || o.clean.addr.NwkAddr() != s.Addr.NwkAddr()
-		return c.erasures.begun[s.eui] && (o.of != nil && s.Addr == o.of.addr || byChance && o.shows(s.Addr))
+		return c.erasures.covers(s.eui, datedOn) && (o.of != nil && s.Addr == o.of.addr || byChance && o.shows(s.Addr))
 	})
 }
 
