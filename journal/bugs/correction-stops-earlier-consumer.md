@@ -1,13 +1,13 @@
 # Correcting an EUI stops the consumers of release 0.3
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
 **What it takes.** Plain use.
 
 **How it showed.** `tail` of 0.3 exits with "a meter has been erased", though none was, and does so at each start. docs/upgrade.md warns only of erasures and splits.
 
-**Cause, mostly from reading.** `checkUnderstood` in `internal/server/feedserver/erasures.go` counts the entries that only end an epoch.
+**Cause.** `checkUnderstood` counted the entries that only end an epoch.
 
-**What would be right.** Only a meter's erasure stops such a reader.
+**Fix.** Only a meter's erasure stops such a reader. [The design](../dated-erasures.md) has the costs.
 
-**Test.** `experiments/finds`: `TestFinds/correction-stops-earlier-consumer`, which is expected to fail.
+**Tests.** `feedserver.TestAReaderFromBeforeErasuresIsNotStoppedByAHandover`. The tester's script is `TestFinds/correction-stops-earlier-consumer` in `experiments/finds`.

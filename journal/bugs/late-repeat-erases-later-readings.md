@@ -1,13 +1,13 @@
 # In an open cluster, `meters erase --at` also erases what was heard after that time
 
-**Found** by a model, as a tester of release 0.6. It is open, and no fix has been tried yet.
+**Found** by a model, as a tester of release 0.6.
 
 **What it takes.** Rarer. After the restore of a manual backup, the operator repeats an erasure only once the cluster is open. The manual puts it earlier, but the command accepts the time, and warns of nothing.
 
 **How it showed.** The returned meter's readings from after the given time are erased too, before any consumer has read them. Their counters stay closed, so a new import brings none back.
 
-**Cause, mostly from reading.** `withhold` in `shard/erase.go` covers the feeds up to their present ends, and uses the time only for marks. `settleTime` in `internal/server/admin/repeated.go` allows a time for as long as the cluster remembers the restore.
+**Cause.** An erasure covered the feeds up to their ends, whatever its time.
 
-**What would be right.** The erasure spares the readings that were heard after its time, or the command refuses and says what it would take.
+**Fix.** Unless a restored cluster is still shut, an erasure with a time covers only what was heard by then. It stands beside any earlier erasure of the meter, and so never covers less. Below level 6 it is refused. [The design](../dated-erasures.md) has the costs.
 
-**Test.** `experiments/finds`: `TestFinds/late-repeat-erases-later-readings`, which is expected to fail.
+**Tests.** `registry.TestTheModelOfErasureHoldsInTheStoriesThatBrokeIt`, which has its story, and `admin.TestARepeatedErasureSparesWhatIsLaterUnlessARestoredClusterIsShut`. The tester's script is `TestFinds/late-repeat-erases-later-readings` in `experiments/finds`.
