@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestARoundConfirmsOnlyTheDeliveredAndGivesBackOnlyTheUnsent(t *testing.T) {
@@ -47,6 +49,20 @@ func TestARoundConfirmsOnlyTheDeliveredAndGivesBackOnlyTheUnsent(t *testing.T) {
 		if from != uint64(wantFrom) || confirmed > uint64(wantConfirmed) || wantConfirmed == wantFrom && confirmed != from {
 			t.Fatalf("it gave back from %d and confirmed to %d, not %d and %d", from, confirmed, wantFrom, wantConfirmed)
 		}
+	})
+}
+
+func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
+	book, began := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64)), time.Now()
+	items := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}, {Offset: 1}}, NextOffset: 2}, began)
+	items[0].SetFate(Unsure)
+	items[1].SetFate(Delivered)
+	book.confirmDelivered()
+	knownbug.Expect(t, "ignored-gateway-widens-a-kills-doubts", func() error {
+		if !book.isBlocked(began.Add(500 * time.Millisecond)) {
+			return errors.New("the round goes on, so a kill would leave the delivered reading in doubt")
+		}
+		return nil
 	})
 }
 

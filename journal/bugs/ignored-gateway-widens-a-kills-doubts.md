@@ -8,6 +8,11 @@
 
 **Cause.** A reading that is set aside or late holds up its shard's confirmations for `blockedFor`, which is 5 s, or for 2,048 readings.
 
-**Right behaviour.** The manual gives that bound too, or such rounds end sooner.
+**Tried.** With `blockedFor` at 400 ms, the script's kill left 0.3 s in doubt. Beside a waiting shard, the slowest reading then took 0.5 s, against 0.3 s. Both are single runs on loopback.
+It was not kept. No shard is read while a round ends, which takes several round trips to the cluster and up to 200 ms for the server's answers. One ignored gateway would bring that pause twelve times as often, at the expense of meters' answers. That was not measured on a slow link or under load.
+
+**It is open.** The manual gives the bound. A fix with no such pause needs a way to confirm past a reading and list it as in doubt, without ending the stream.
+
+**Test.** `TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost` is expected to fail.
 
 **Script.** `experiments/finds/testdata/edge/ignored-gateway-widens-a-kills-doubts`.
