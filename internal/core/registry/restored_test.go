@@ -104,6 +104,23 @@ func TestTheBackupsAppSKeyServesItsReadingsThoughNoStoreHasSeenTheNext(t *testin
 	})
 }
 
+// Such a restore could not note which key each stored reading had, so the backup's must not be assumed.
+func TestARestoreOfTheFifthLevelThatIsMadeFinalDecryptsWithTheImportedKey(t *testing.T) {
+	for _, restoredAgain := range []bool{false, true} {
+		d := newDepot(t, levels.Fifth, 0)
+		d.enabled(lean(1, 1, 1))
+		changed, sendChanged := d.hearLater(lean(1, 1, 2))
+		d.restore(lean(1, 1, 2), changed...) // which ends at the newest level
+		if restoredAgain {
+			d.restoreWith(nil)
+		}
+		d.confirmed(lean(1, 1, 2))
+		d.restart()
+		sendChanged()
+		d.expect("after the import", changed)
+	}
+}
+
 func TestAFrameThatNoStoreHasKeepsTheAppSKeyOfItsTime(t *testing.T) {
 	knownbug.Expect(t, "unstored-frame-takes-later-key", func() error {
 		d := newDepot(t, levels.Newest, 0)

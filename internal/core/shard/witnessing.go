@@ -27,6 +27,9 @@ type Witnessing struct {
 func (s Restoring) Witness(untilMs int64, stores map[string]record.Stores) *Witnessing {
 	const perSession, least = 8, 1 << 20 // two hours of meters that send every 15 minutes
 	w := &Witnessing{s: s, mostOpen: max(perSession*int(s.sessions.Live()), least)}
+	if s.level.Has(levels.WitnessedFrames) {
+		s.repeats.BeginAppKeys()
+	}
 	if w.Recalls() {
 		s.repeats.Begin(untilMs, s.clock)
 	}

@@ -20,6 +20,9 @@ func (reading Witnessed) listing() listing {
 	return listing{keyOf(reading.Addr, reading.FCnt), reading.Session}
 }
 
+// BeginAppKeys comes before Begin, in a restore that calls NoteAppKey. One of an earlier level could not, so while its readings are listed, no note means nothing.
+func (w *Watch) BeginAppKeys() { w.allNoted = w.allNoted || !w.Awaits() }
+
 // NoteAppKey is for a listed reading that was not decrypted with the backup's AppSKey. It reports false if there is no room.
 func (w *Watch) NoteAppKey(reading Witnessed, appKey frame.Fingerprint) bool {
 	if _, has := w.appKeys[reading.listing()]; !has && len(w.appKeys) >= mostAppKeys {
@@ -32,7 +35,7 @@ func (w *Watch) NoteAppKey(reading Witnessed, appKey frame.Fingerprint) bool {
 // Awaits reports whether any listed reading may still come.
 func (w *Watch) Awaits() bool { return w.closesAt != 0 && w.rows.Used() > 0 }
 
-// Lists reports whether some store has a session's reading. appKey is nil unless it has been noted.
+// Lists reports whether some store has a session's reading. appKey is nil if that had the backup's, and is the session's own if nothing says which it had.
 func (w *Watch) Lists(m record.Session, fcnt uint32) (appKey *frame.Fingerprint, listed bool) {
 	if !w.Awaits() {
 		return nil, false
@@ -48,11 +51,20 @@ func (w *Watch) Lists(m record.Session, fcnt uint32) (appKey *frame.Fingerprint,
 			appKey, least = &noted, reading.Session
 		}
 	}
+	if listed && appKey == nil && !w.allNoted {
+		appKey = new(new(m.AppSKey()).Fingerprint())
+	}
 	return appKey, listed
 }
 
-// AppendAppKeys appends each as | address (4) | counter (4) | session (8) | fingerprint (3) |.
+// AppendAppKeys appends | all noted (1) |, and then each as | address (4) | counter (4) | session (8) | fingerprint (3) |.
 func (w *Watch) AppendAppKeys(head []byte) []byte {
+	switch {
+	case w.allNoted:
+		head = append(head, 1)
+	case len(w.appKeys) > 0:
+		head = append(head, 0)
+	}
 	inOrder := func(a, b listing) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.session, b.session)) }
 	for _, l := range slices.SortedFunc(maps.Keys(w.appKeys), inOrder) {
 		appKey := w.appKeys[l]
@@ -63,6 +75,7 @@ func (w *Watch) AppendAppKeys(head []byte) []byte {
 
 // ReadAppKeys reads what AppendAppKeys wrote.
 func (w *Watch) ReadAppKeys(c *codec.Cursor) {
+	w.allNoted = len(c.Data) > 0 && c.U8() != 0
 	for len(c.Data) > 0 {
 		l, appKey := listing{c.U64(), c.U64()}, frame.Fingerprint{}
 		copy(appKey[:], c.Take(len(appKey)))

@@ -40,6 +40,8 @@ type Watch struct {
 	rows *table.Table
 	// appKeys has the fingerprints of the listed readings that the backup's AppSKeys may not decrypt.
 	appKeys map[listing]frame.Fingerprint
+	// allNoted says that every other listed reading had the backup's.
+	allNoted bool
 	// untilMs is the last time of day at which a lost cluster may have heard anything, or 0 if there has been none.
 	untilMs uint64
 	// From closesAt on, the rows from swept on are closed. It is on the shard's clock, and 0 after the sweep.
@@ -138,7 +140,7 @@ func (w *Watch) Sweep(clock time.Duration, shut func(Witnessed) bool) (ended boo
 		}
 	}
 	if w.swept >= uint64(w.rows.Rows()) {
-		w.closesAt, w.swept = 0, 0
+		w.closesAt, w.swept, w.allNoted = 0, 0, false
 		clear(w.appKeys)
 		w.Shrink()
 	}
@@ -157,6 +159,7 @@ func (w *Watch) Split(whole codec.Range, lower, upper *Watch) {
 		[2]*Watch{lower, upper}[whole.SideOf(uint64(frame.DevAddr(l.key).NwkAddr()))].appKeys[l] = appKey
 	}
 	clear(w.appKeys)
+	lower.allNoted, upper.allNoted = w.allNoted, w.allNoted
 	lower.untilMs, lower.closesAt, upper.untilMs, upper.closesAt = w.untilMs, w.closesAt, w.untilMs, w.closesAt
 }
 
