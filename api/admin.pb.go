@@ -142,9 +142,12 @@ type Meter struct {
 	// With no_app_s_key: that key's fingerprint, as in a Reading. Without it, no frame of version 2 is delivered.
 	AppSKeyFingerprint []byte `protobuf:"bytes,203,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// With no_app_s_key: a live session that is not suspended keeps the key or the fingerprint that it has. Below format level 6 it loses that.
-	KeepAppSKey   bool `protobuf:"varint,210,opt,name=keep_app_s_key,json=keepAppSKey,proto3" json:"keep_app_s_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepAppSKey bool `protobuf:"varint,210,opt,name=keep_app_s_key,json=keepAppSKey,proto3" json:"keep_app_s_key,omitempty"`
+	// If the session is disabled and has another AppSKey, the meter really used that, so the frames from before its server last had it keep it.
+	// Without this, that key counts as a mistake, and all frames that have yet to be delivered get this one. It needs format level 6.
+	AppSKeyReplaced bool `protobuf:"varint,211,opt,name=app_s_key_replaced,json=appSKeyReplaced,proto3" json:"app_s_key_replaced,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -376,6 +379,13 @@ func (x *Meter) GetAppSKeyFingerprint() []byte {
 func (x *Meter) GetKeepAppSKey() bool {
 	if x != nil {
 		return x.KeepAppSKey
+	}
+	return false
+}
+
+func (x *Meter) GetAppSKeyReplaced() bool {
+	if x != nil {
+		return x.AppSKeyReplaced
 	}
 	return false
 }
@@ -5024,7 +5034,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x98\b\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xc6\b\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5058,7 +5068,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fkeep_profile\x18\xc9\x01 \x01(\bR\vkeepProfile\x12 \n" +
 	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
 	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprint\x12$\n" +
-	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKeyB\a\n" +
+	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKey\x12,\n" +
+	"\x12app_s_key_replaced\x18\xd3\x01 \x01(\bR\x0fappSKeyReplacedB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_sB\x0e\n" +
 	"\f_external_id\"c\n" +

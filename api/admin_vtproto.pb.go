@@ -50,6 +50,18 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppSKeyReplaced {
+		i--
+		if m.AppSKeyReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.KeepAppSKey {
 		i--
 		if m.KeepAppSKey {
@@ -4848,6 +4860,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.KeepAppSKey {
 		n += 3
 	}
+	if m.AppSKeyReplaced {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7256,6 +7271,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepAppSKey = bool(v != 0)
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppSKeyReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AppSKeyReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

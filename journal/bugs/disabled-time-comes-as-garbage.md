@@ -12,7 +12,7 @@ A frame that was heard before then is decrypted with it. A frame of version 2 is
 but no command could then say which key each has. They get the confirmed key, as the frames of any suspension do.
 
 **What remains.** `backlog-takes-later-key`: an enabled device's frames get the confirmed key if a station holds them through the whole change. The same fix needs a time in every live session's row, which each round would rewrite.
-The time of the suspension cannot stand in for it. It would give the old key to the frames since the change, and to all frames of a meter whose imported key was simply wrong.
+The time of the suspension cannot stand in for it. That was built, and passed the issue's test, but was taken out: after an outage or a restore the suspension comes hours after the change, and all the backlog in between would get the old key, where it now gets the right one.
 
 **Cost.** Each reading takes a look-up in a map that is nearly always empty. A former key takes 28 bytes in section 32 of its shard's head, and one more trial for its session's frames of version 2.
 Repair still predicts readings with the present key, so it may rebuild fewer damaged copies from before the change.

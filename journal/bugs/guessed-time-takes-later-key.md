@@ -12,3 +12,6 @@ All 16 `plain` frames and frames of version 1 came as garbage, labelled `clean`.
 **Right.** Such a frame goes by its counter, as an erasure has it do, or is kept as `key_in_doubt`.
 
 **Script.** `experiments/finds/testdata/core3/guessed-time-takes-later-key`.
+
+**Tried.** A guess no longer selects an old key, since one that is too early could do so for the rest of the session. So only frames from before the change can be wrong. To hold those back, a former key needs the first counter that is known to have the new one, which is not built.
+`TestATimeThatIsAGuessSelectsNoFormerAppSKey` shows the part that is mended.

@@ -10,17 +10,19 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // confirmed is a put of a pair in which only one key is new.
-func (d *depot) confirmed(m *api.Meter) {
+func (d *depot) confirmed(m *api.Meter) { d.settled(m, true) }
+
+func (d *depot) settled(m *api.Meter, replaced bool) {
 	d.t.Helper()
 	if r := d.enabled(m); len(r.MixedKeys) != 1 {
 		d.t.Fatalf("the change of one key gave %v", r)
 	}
-	m.KeysChangeTogether = false
+	m.KeysChangeTogether, m.AppSKeyReplaced = false, replaced
 	d.enabled(m)
 }
 
@@ -118,22 +120,22 @@ func TestARemovalErasesFormerAppSKeys(t *testing.T) {
 
 // Its server had a mistyped AppSKey. A round's answers are those of TestWhatADisabledDeviceSentKeepsItsAppSKey.
 func TestAMistypedAppSKeyIsCorrectedWhileItsDeviceIsDisabled(t *testing.T) {
-	correct := func(removed bool) *depot {
-		d, mistyped, right := newDepot(t, levels.Newest, 0), lean(1, 1, 1), lean(1, 1, 2)
-		d.enabled(mistyped)
-		d.disabled(mistyped)
-		d.send(right)
-		if d.disabled(mistyped); removed {
-			d.remove(&api.RemoveMetersRequest{DevEuis: []uint64{1}})
-		}
-		d.confirmed(right)
-		return d
-	}
-	correct(true).expect("after a removal", []uint32{0, 1, 2})
-	knownbug.Expect(t, "mistyped-key-outlives-correction", func() error {
-		if d := correct(false); len(d.right) != 3 {
-			return fmt.Errorf("%v came right, and %v as garbage", d.right, d.garbled)
-		}
-		return nil
+	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+		d.enabled(withAppKey(1))
+		d.disabled(withAppKey(1))
+		sent := d.send(withAppKey(2))
+		d.disabled(withAppKey(1))
+		d.settled(withAppKey(2), false)
+		d.expect("once the key is put right", sent)
 	})
+}
+
+func TestATimeThatIsAGuessSelectsNoFormerAppSKey(t *testing.T) {
+	formers := sessions.FormerKeys{1: {{UntilMs: 2000}}}
+	heard := record.Report(record.AppendReport(nil, &api.Report{Frame: make([]byte, 20)}, 1, 1000))
+	_, exact := formers.At(1, heard)
+	heard.DoubtTime()
+	if _, guessed := formers.At(1, heard); !exact || guessed {
+		t.Errorf("an exact time selects it: %t, and a guess: %t", exact, guessed)
+	}
 }

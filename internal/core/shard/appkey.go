@@ -57,6 +57,20 @@ func (c chill) keysBefore(r table.Row, m *api.Meter) *control.ColdKeys {
 	return nil
 }
 
+// oldKeyUntil returns the UntilMs of the AppSKey that a put may replace, or 0 if that key is to be forgotten. A network
+// server's answers are the same whether a meter has got a new key or a wrong one has been put right, so only the put can say.
+func (c chill) oldKeyUntil(r table.Row, put *api.Meter) int64 {
+	switch seenMs := c.dormant.SeenMs(r); {
+	case seenMs != 0 && put.AppSKeyReplaced:
+		return seenMs
+	case seenMs != 0:
+		return sessions.Mistaken
+	case c.losesBackedUpKey(r, put):
+		return sessions.BackedUp
+	}
+	return 0
+}
+
 // losesBackedUpKey reports whether a put replaces an AppSKey that stations' remembered reports may still need.
 func (p *parts) losesBackedUpKey(r table.Row, put *api.Meter) bool {
 	const mostSessions = 1 << 16 // since every checkpoint has their keys

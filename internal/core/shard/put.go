@@ -156,10 +156,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 			counters.NoteHandover(l.counters, r)
 		}
 	}
-	before, seenMs := chill{l}.keysBefore(r, m), l.dormant.SeenMs(r)
-	if seenMs == 0 && l.losesBackedUpKey(r, m) {
-		seenMs = sessions.BackedUp
-	}
+	before, untilMs := chill{l}.keysBefore(r, m), chill{l}.oldKeyUntil(r, m)
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
@@ -184,7 +181,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 		noteStart(l, l.sessions.At(r), next, p.resumed)
 	}
 	if before != nil {
-		sessions.ChillOf(l.sessions).CarryFormerKeys(r, before, seenMs)
+		sessions.ChillOf(l.sessions).CarryFormerKeys(r, before, untilMs)
 	}
 	switch passed := l.sessions.At(r).Next() - next; {
 	case p.mended:

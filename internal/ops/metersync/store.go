@@ -95,7 +95,8 @@ func noteRefusals(answers []answer, response *api.PutMetersResponse) {
 			answers[i].outcome, answers[i].err = bad, twinOf(other)
 		} else if key, has := changed[a.eui]; has {
 			answers[i].outcome, answers[i].err = mixedKeys, fmt.Errorf(
-				"only its %s has changed, so its frames wait for the other key; if that change is all that was meant, run sync with --confirm-keys %s", key, a.device)
+				"only its %s has changed, so its frames wait for the other key; if that change is all that was meant, run sync with --confirm-keys %s%s", key, a.device,
+				map[string]string{"AppSKey": " (and --old-key-wrong, if the meter never used the old one)"}[key])
 		} else if replaced[a.eui] && len(a.sessions) > 0 {
 			answers[i].outcome, answers[i].err = superseded, errSuperseded
 		}

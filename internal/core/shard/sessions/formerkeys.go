@@ -19,6 +19,9 @@ type FormerKey struct {
 	UntilMs int64
 }
 
+// Mistaken is the UntilMs of a key that was put right. Only a tag of version 2 can show that the meter used it after all.
+const Mistaken = -2
+
 // mostFormerKeys bounds a session's cold record, and the trials of its frames.
 const mostFormerKeys = 8
 
@@ -28,11 +31,11 @@ type FormerKeys map[table.Row][]FormerKey
 // FormerKeys returns them.
 func (v *View) FormerKeys() FormerKeys { return v.formerKeys }
 
-// At returns the one that a session had when any of a frame's reports was heard.
+// At returns the one that a session had when any of a frame's reports was heard. A guess may be years too early, so it does not count.
 func (fs FormerKeys) At(r table.Row, reports []byte) (_ frame.Key, has bool) {
 	for _, former := range fs[r] {
 		for report := range record.Reports(reports) {
-			if report.UnixMs() < former.UntilMs {
+			if report.UnixMs() < former.UntilMs && !report.TimeUncertain() {
 				return former.AppSKey, true
 			}
 		}
