@@ -12,6 +12,8 @@ The reports then leave the history. When the node returns the passes end, and th
 A held pass keeps its place among the `mostBegun` of internal/core/shard/passes, which is two for keys and one for sweeps. So after one import no sweep begins in a shard, and after two no pass for its keys, until the node is back.
 By the code, any placed replica that is not current does the same, as on a full disk or behind a cut link. The held passes also search their last pages again in every round.
 
-**Right.** A held pass leaves its place to the next, or is merged with it. And it is not held for history that every replica would have deleted by now.
+**Fix.** A held pass whose place another waits for is merged into that one, so both are read and the absent replica's part stays owed. Below level 6 no step can say so, and the held pass ends, as it did at once in release 0.6. A held page's intact frames are now offered too.
 
-**Script.** `experiments/finds/testdata/core3/held-passes-block-later-keys`.
+**Cost.** While a replica is absent, each new pass for keys reads again for the addresses of those that it has taken over.
+
+**Test.** `TestAPassThatGivesWayIsReadWithTheNext`, and the script of this name.

@@ -43,6 +43,7 @@ var lackedBelow = [Newest + 1][]string{
 	},
 	Sixth: {
 		"A session that sync first sees on a disabled device is not stored, so its readings can be lost, and a mixed pair of keys can follow it.",
+		"A second pass that waits for an absent replica is given up when another needs its place.",
 		"Once a subscription has 1,024 spans in doubt in a shard, each further one takes in confirmed readings.",
 		"What a disabled device sent is decrypted with the AppSKey that it has when it returns, even if that came later.",
 		"An erasure can take later readings of a meter that has returned, or of its keys' next holder, and cannot be repeated with its time in an open cluster.",

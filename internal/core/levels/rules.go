@@ -74,6 +74,7 @@ const (
 const (
 	DisabledSessions  Rule = Sixth // a disabled device's new session is stored
 	FormerAppSKeys    Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
+	MergedPasses      Rule = Sixth // a second pass that waits for an absent replica is merged with the next
 	SeparateDoubts    Rule = Sixth // spans in doubt are never joined across confirmed readings, and a subscription with too many waits
 	DatedErasures     Rule = Sixth // a handover keeps its time of day, no mark shrinks, and a repeated erasure spares what was heard later
 	Corrections       Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out

@@ -59,10 +59,10 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	if !slices.ContainsFunc(r.owed, func(o *owed) bool { return o.moved || !o.held }) {
-		return errHeld
+		err = errHeld
 	}
 	for _, o := range r.owed {
-		if o.moved {
+		if o.moved || o.held {
 			err = errors.Join(err, r.advance(ctx, o))
 		}
 	}
@@ -297,12 +297,15 @@ func (r *round) advance(ctx context.Context, o *owed) error {
 			return err
 		}
 	}
-	id, cursor, done := o.ID, o.Cursor, o.done
+	pass, moved, done, held := o.Pass, o.moved, o.done, o.held
 	_, err := o.shard.SecondPass.Lead(ctx, o.term, func(l leader.SecondPass) {
 		if done {
-			l.Finish(id)
-		} else {
-			l.Advance(id, cursor)
+			l.Finish(pass.ID)
+		} else if moved {
+			l.Advance(pass.ID, pass.Cursor)
+		}
+		if held {
+			l.GiveWay(pass)
 		}
 	})
 	return err

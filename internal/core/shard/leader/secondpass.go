@@ -71,6 +71,17 @@ func (s SecondPass) Advance(id uint64, to passes.Cursor) {
 	s.l.step(entry.Step{Code: entry.AdvancePass, Number: id, Data: to.Append(nil)})
 }
 
+// GiveWay is for a pass that waits for an absent replica. The next must not wait with it, since its reports may leave the history meanwhile.
+func (s SecondPass) GiveWay(p passes.Pass) {
+	switch {
+	case !s.l.shard.Passes.HoldsUpNext(p):
+	case s.l.level().Has(levels.MergedPasses):
+		s.Advance(p.ID, passes.Again)
+	default:
+		s.Finish(p.ID)
+	}
+}
+
 // Finish says that it has none left.
 func (s SecondPass) Finish(id uint64) { s.l.step(entry.Step{Code: entry.FinishPass, Number: id}) }
 

@@ -235,12 +235,37 @@ func (q *Queue) begin(cause Cause) {
 	q.begun, q.open[cause] = append(q.begun, p), Pass{}
 }
 
+// HoldsUpNext reports whether a pass that has begun takes a place that another waits for, and could go Again with that one.
+func (v *View) HoldsUpNext(p Pass) bool {
+	return v.open[p.Cause].owed() && !v.mayBegin(p.Cause) && (p.Cause != LateCopies || p.Up == 0)
+}
+
+// Again is the cursor of a pass that gives up its place, and is read afresh as part of the next.
+var Again = Cursor{Up: End}
+
 // Advance moves a pass on.
 func (q *Queue) Advance(id uint64, to Cursor) {
-	if at := slices.IndexFunc(q.begun, func(p Pass) bool { return p.ID == id }); at >= 0 {
+	switch at := slices.IndexFunc(q.begun, func(p Pass) bool { return p.ID == id }); {
+	case at < 0:
+	case to == Again:
+		q.merge(q.begun[at])
+		q.Finish(id)
+	default:
 		q.begun[at].Cursor = to
 		q.begun[at].Advances++
 	}
+}
+
+// merge makes the pass that has yet to begin cover one that has.
+func (q *Queue) merge(p Pass) {
+	next := &q.open[p.Cause]
+	next.ForAll = next.ForAll || p.ForAll
+	if p.Cause == LateCopies {
+		q.NoteLate(p.From)
+		next.From = min(next.From, p.From)
+		return
+	}
+	next.reopen(p.Cause, slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Addrs, p.Addrs)))))
 }
 
 // Finish removes one.

@@ -124,3 +124,28 @@ func TestAPassRemembersThatItHasHadARound(t *testing.T) {
 		t.Errorf("%+v", q.begun)
 	}
 }
+
+func TestAPassThatGivesWayIsReadWithTheNext(t *testing.T) {
+	var q Queue
+	for n := range 3 {
+		q.NoteKeys(frame.NwkAddr(n))
+		q.NoteSweep([]frame.NwkAddr{frame.NwkAddr(n)})
+		q.NoteLate(uint64(10 * (n + 1)))
+		q.Begin(100)
+		q.BeginSweep()
+	}
+	for _, p := range q.Ready(End) {
+		if q.HoldsUpNext(p) {
+			q.Advance(p.ID, Again)
+		}
+	}
+	q.Begin(100)
+	q.BeginSweep()
+	newest := map[Cause]Pass{}
+	for _, p := range q.Ready(End) {
+		newest[p.Cause] = p
+	}
+	if !slices.Equal(newest[NewKeys].Addrs, []frame.NwkAddr{0, 2}) || !slices.Equal(newest[Sweep].Addrs, []frame.NwkAddr{0, 1, 2}) || newest[LateCopies].From != 10 || q.Owed() != 5 {
+		t.Errorf("%d are owed, and the newest are %+v", q.Owed(), newest)
+	}
+}
