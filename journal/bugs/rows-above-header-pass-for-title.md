@@ -1,6 +1,6 @@
 # Meters above a list's header pass for its title
 
-**Found** by a model, as a tester. It is open.
+**Found** by a model, as a tester.
 
 **How it shows.** Two makers' lists are merged with `sort -u`, which puts the header after the EUIs that begin with 7, and before those that begin with f. The import says "Found 20 meters" of 60, names no bad row, and exits with 0. The other 40 deliver nothing. Sorting a sheet with its header, or putting rows in front of a list, does the same. By the code it takes fewer than 100 rows above the header, since the file is otherwise refused, and `meters set --list` and the rules are read alike.
 
@@ -8,6 +8,6 @@
 
 **The cause.** `headerSearch.in`, in `internal/ops/meterlist/heading.go`, stops at a line with an EUI only once it has a candidate for the header, or if the list may have none. `findHeader` then discards all that lies above, even lines with an EUI, an address and two keys.
 
-**The right behaviour.** A line above the header that would be a good row under it refuses the file.
+**Fix.** A line above the header refuses the file if it has an EUI in that column, or in a file of rules a type and a profile.
 
-**The script.** `experiments/finds/testdata/upgrades/rows-above-header-pass-for-title`.
+**Test.** `TestARowAboveTheHeaderIsNoTitle`, and the script of this name.

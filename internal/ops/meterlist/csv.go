@@ -69,8 +69,22 @@ func findHeader(r *bufio.Reader, key column) (*table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("line %d: %w", top.line, err)
 	}
+	for at, line := range strings.Split(text[:size], "\n") {
+		if cells, _ := newCSV(strings.NewReader(line), top.separator).Read(); h.isRow(cells, key) {
+			return nil, fmt.Errorf("line %d is a row, and the header comes only on line %d: put that first", at+1, top.line)
+		}
+	}
 	_, err = r.Discard(size)
 	return &table{h, r, top.line, top.separator, key}, err
+}
+
+// isRow tells a row of meters or of rules from a title.
+func (h *header) isRow(cells []string, key column) bool {
+	if key == devEUI {
+		return len(cells) > 1 && decodeHex(make([]byte, 8), h.cell(cells, devEUI)) == nil
+	}
+	_, err := ParseProfile(h.cell(cells, profile))
+	return err == nil && h.cell(cells, profile) != "" && h.cell(cells, key) != ""
 }
 
 var bareReturn = regexp.MustCompile(`\r[^\r\n]`)

@@ -17,3 +17,14 @@ func TestAStrayQuoteHidesNoRules(t *testing.T) {
 		}
 	}
 }
+
+func TestARowAboveTheHeaderIsNoTitle(t *testing.T) {
+	const row = "0004A30B001C0530,0x00123456," + nwk + "," + app + "\n"
+	_, ofMeters := Check(strings.NewReader("Meters\n"+row+"dev_eui,dev_addr,nwk_s_key,app_s_key\n"+strings.ReplaceAll(row, "4", "5")), Defaults{})
+	_, ofRules := ReadRules(strings.NewReader("Rules\ng4,strong\ntype,profile\nw2,full\n"), Defaults{FPort: 1})
+	for _, err := range []error{ofMeters, ofRules} {
+		if err == nil || !strings.Contains(err.Error(), "line 2 is a row") {
+			t.Errorf("it gives %v", err)
+		}
+	}
+}
