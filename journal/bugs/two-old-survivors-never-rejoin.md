@@ -11,6 +11,6 @@ With one copy put back, that node catches up. Stopping one of the two for 8 s en
 **Cause.** By the logs and by reading. From a handshake the two learn the new history, whose recovery admits only the survivors. That the others were admitted since is in the topology, which they lack, so `undoubted` in internal/server/gate.go refuses all three.
 `Layout.Seek` would fetch the topology, but only on a node that hears no peer at all (internal/server/node/node.go). By the same code, [old-disk-knows-no-peer](old-disk-knows-no-peer.md) remains for two nodes that return together.
 
-**Right.** A node seeks the topology whenever it hears no leader of the metadata group.
+**Fix.** A node asks for the topology every 3 s while it knows no leader of the metadata group, and not only while it hears nobody.
 
-**Script.** `experiments/finds/testdata/core3/two-old-survivors-never-rejoin`.
+**Test.** `TestTwoNodesWhoseOtherPeersHaveAllLeftRejoin`, and the script of this name.

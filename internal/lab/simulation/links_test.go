@@ -96,6 +96,37 @@ func TestANodeWhosePeersHaveAllLeftRejoins(t *testing.T) {
 	})
 }
 
+func TestTwoNodesWhoseOtherPeersHaveAllLeftRejoin(t *testing.T) {
+	scenario(t, 100, threeNodes, func(c *cluster) {
+		drain := func(m *machine) {
+			c.drainNode(m)
+			c.await("the drain", 2*patience, func() bool { s := c.statusOf(m); return s != nil && len(s.Replicas) == 0 })
+		}
+		for range 2 {
+			c.addNode()
+		}
+		away := c.machines[3:5]
+		for _, m := range away {
+			drain(m)
+		}
+		for _, m := range away {
+			m.kill()
+		}
+		for range 3 {
+			c.addNode()
+		}
+		for _, m := range c.machines[:3] {
+			drain(m)
+			c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Remove{Remove: m.id}})
+			m.kill()
+		}
+		for _, m := range away {
+			m.start()
+		}
+		c.await("both to hear the newcomers", patience, func() bool { s := c.statusOf(c.machine(6)); return s != nil && len(s.Unheard) == 0 })
+	})
+}
+
 func TestStatusCountsAChokedLinkAsCut(t *testing.T) {
 	scenario(t, 100, func(s *shape) { s.nodes, s.shards = 3, 3 }, func(c *cluster) {
 		slow := c.anyMachine()

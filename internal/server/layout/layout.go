@@ -202,11 +202,11 @@ func (l *Layout) Run(ctx context.Context) {
 	})
 }
 
-// Seek asks for the topology whenever this node hears no peer. All that its own lists may have left the cluster
-// while it was away, and it would refuse their successors.
-func (l *Layout) Seek(ctx context.Context, alone func() bool) {
+// Seek asks for the topology whenever this node hears no peer, or no leader of the metadata group. The others that its own lists may
+// have left the cluster while it was away, and it would refuse their successors.
+func (l *Layout) Seek(ctx context.Context, astray func() bool) {
 	for loop.Sleep(ctx, l.cfg.Process, seekEvery) {
-		if !alone() {
+		if !astray() {
 			continue
 		}
 		top := l.cfg.Ask(ctx)

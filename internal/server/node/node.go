@@ -150,7 +150,9 @@ func (n *Node) Open() (err error) {
 	n.tasks = append(n.tasks, n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats, steered.RemindOfRecovery,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys, admin.Service{Node: n.admin}.LeaveOldLevels, again.Run, again.MeasureReach, n.layout.Run, func(ctx context.Context) {
-		n.layout.Seek(ctx, func() bool { return len(n.router.Alive()) == 0 })
+		n.layout.Seek(ctx, func() bool {
+			return len(n.router.Alive()) == 0 || n.router.Leader(topology.MetadataGroup(n.layout.Get())).Node == 0
+		})
 	})
 	for range n.searchWorkers() {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Help)
