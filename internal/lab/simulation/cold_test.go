@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,32 @@ func coldFiles(m *machine) (all []byte) {
 		all = append(all, content...)
 	}
 	return all
+}
+
+func TestAHungReadOfAnArchiveRaisesAnAlert(t *testing.T) {
+	scenario(t, 100, func(s *shape) {
+		threeNodes(s)
+		s.logSizedFor, s.sweeping = 128<<10, leader.Sweeping{Sweep: 300 * ms, ArchiveAt: 4}
+	}, func(c *cluster) {
+		sleepers := c.replaceWithBacklog(8, 1)
+		c.goCold()
+		m := c.leader()
+		c.await("a file of cold sessions", patience, func() bool { return len(coldFiles(m)) > 0 })
+		mended := c.Now() + 25*time.Second
+		m.disk.Fault = func(op fake.Op, path string) error {
+			if op == fake.Read && strings.HasPrefix(path, dataDir+"/cold") && c.Now() < mended {
+				loop.Sleep(c.ctx, m.life, mended-c.Now())
+			}
+			return nil
+		}
+		stranger := c.newSession() // whose frame has the leader look for cold sessions at its address
+		stranger.Addr, stranger.Profile = sleepers[0].session.Addr, frame.Lean
+		sent, _, err := frame.Default().Encode(nil, &stranger, frame.Uplink{Header: stranger.Usual, Payload: make([]byte, frame.DefaultReadingLen)})
+		c.check(err)
+		pick(c, c.stations...).hear(newReport(sent), nil)
+		c.await("an alert", 24*time.Second, func() bool { return c.alerts(m, "A read from the disk") })
+		c.await("the end of the alert", patience, func() bool { return !c.alerts(m, "A read from the disk") })
+	})
 }
 
 func TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard(t *testing.T) {

@@ -21,10 +21,12 @@ func Alerts(set *Set) []string {
 	return slices.Concat(diskAlerts(set), damageAlerts(set), keptAlerts(set), twinAlerts(set), strayAlerts(set))
 }
 
-// ReadsHang reports whether the disk has left a read of the log or of some feed unanswered. Such a node should lead no more than an Unreadable one.
+// ReadsHang reports whether the disk has left a read of the log, a feed or an archive unanswered. Such a node should lead no more than an Unreadable one.
 func ReadsHang(set *Set) bool {
 	return set.env.Host.Health().ReadingFor >= timing.DiskHung ||
-		slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Readings.Hung() || s.Verdicts.Hung() || s.kept.Hung() })
+		slices.ContainsFunc(set.Shards(), func(s *Shard) bool {
+			return s.Readings.Hung() || s.Verdicts.Hung() || s.kept.Hung() || s.reads.Longest(set.env.Process) >= timing.DiskHung
+		})
 }
 
 // aboutBytes estimates the room that some of a feed's readings take.

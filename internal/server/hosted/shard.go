@@ -53,7 +53,8 @@ type Shard struct {
 	tables *tablefile.File
 	archives
 	copier *vfs.Borrower
-	purges uint64 // erased.List.Purges, as of the tables' file
+	reads  vfs.Reads // of its archives
+	purges uint64    // erased.List.Purges, as of the tables' file
 
 	state     *shard.State
 	lessons   *historian.Queue // safe for concurrent use
@@ -86,7 +87,8 @@ func newShard(h *Group) *Shard {
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()
-	s.tables, s.archives = tablefile.New(s.copier, env.tablesDir(h.number)), newArchives(s.copier, env.Dir, h.number)
+	timed := vfs.Timed{FS: s.copier, Process: env.Process, Reads: &s.reads}
+	s.tables, s.archives = tablefile.New(s.copier, env.tablesDir(h.number)), newArchives(timed, env.Dir, h.number)
 	s.tables.Keys = env.Keys
 	s.tables.Filling = func() bool { return env.disk.Load().Filling }
 	s.state = s.newState()

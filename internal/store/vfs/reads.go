@@ -39,3 +39,29 @@ func (r *Reads) Longest(p loop.Process) time.Duration {
 	}
 	return p.Awake() - r.began[0]
 }
+
+// Timed is a file system whose files' reads count in Reads.
+type Timed struct {
+	FS
+	Process loop.Process
+	Reads   *Reads
+}
+
+// Open implements FS.
+func (t Timed) Open(path string, flag int) (File, error) {
+	file, err := t.FS.Open(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{file, t}, nil
+}
+
+type timedFile struct {
+	File
+	on Timed
+}
+
+func (f timedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.on.Reads.End(f.on.Reads.Begin(f.on.Process))
+	return f.File.ReadAt(p, offset)
+}
