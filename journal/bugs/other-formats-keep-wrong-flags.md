@@ -8,6 +8,8 @@
 
 **The cause.** The registry stores each format's flags as values, and forgets that they were the usual ones. `fillHeader` in `internal/core/registry/omitted.go` copies the stored formats as they are.
 
-**Fix.** A kept format's flag follows a change of the usual one, if the two were equal.
+**Tried.** A kept format's flag followed the usual one if the two had been equal. That [broke a format which had named its own](formats-own-flag-follows-the-usual.md).
 
-**Test.** `TestAKeptFormatFollowsAFlagThatWasTheUsualOne`, and the script of this name.
+**Fix.** Such a change is refused unless it gives the formats too. To store which flags were named would change a shard's kinds, and could not help the meters that earlier releases stored. `sync` is not refused, since its meters would have no keys meanwhile.
+
+**Test.** `TestAFlagThatAKeptFormatSharesIsChangedOnlyWithTheFormats`. The script of this name now does as a refusal says.

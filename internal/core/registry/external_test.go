@@ -205,9 +205,10 @@ func TestSettingsWithoutKeysAreThoseThatAPutGives(t *testing.T) {
 		}
 		for _, m := range rapid.SliceOfN(settings, 1, 4).Draw(r, "changes") {
 			now = now.Add(3 * time.Hour)
-			mustPut(t, at(byPut), with(joined(1, 1), m))
-			if _, err := at(bySet).ConfigureMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{with(&api.Meter{DevEui: 1}, m)}}); err != nil {
-				r.Fatal(err)
+			_, ofPut := put(t, at(byPut), with(joined(1, 1), m))
+			_, ofSet := at(bySet).ConfigureMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{with(&api.Meter{DevEui: 1}, m)}})
+			if fmt.Sprint(ofPut) != fmt.Sprint(ofSet) || ofPut != nil && !strings.Contains(ofPut.Error(), errFlagOfFormats.Error()) {
+				r.Fatalf("a put ends with %v, and this with %v", ofPut, ofSet)
 			}
 			want, got := sessionsOf(t, at(byPut), 1), sessionsOf(t, at(bySet), 1)
 			if !slices.EqualFunc(want, got, func(a, b *api.SessionInfo) bool { return proto.Equal(a, b) }) {

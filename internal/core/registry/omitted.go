@@ -3,9 +3,8 @@ package registry
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -114,7 +113,9 @@ func fill(m *api.Meter, all []*api.SessionInfo) error {
 		m.Profile = was.Profile
 	}
 	if hasProfile(m) {
-		fillHeader(m, was)
+		if fillHeader(m, was); leavesFlagInDoubt(m, was) {
+			return errFlagOfFormats
+		}
 	}
 	if !isLive(was) { // no later step looks at the sessions of a meter that was removed
 		complete(m, was)
@@ -137,12 +138,7 @@ func fillHeader(m *api.Meter, was *api.SessionInfo) {
 		m.Adr = was.Adr
 	}
 	if m.KeepOtherFormats {
-		m.OtherFormats = nil
-		for _, f := range was.OtherFormats { // a flag that was the usual one stays so
-			f = proto.CloneOf(f)
-			f.UsualConfirmed, f.UsualAdr = f.Confirmed == was.Confirmed, f.Adr == was.Adr
-			m.OtherFormats = append(m.OtherFormats, f)
-		}
+		m.OtherFormats = was.OtherFormats
 	}
 	for _, f := range m.OtherFormats {
 		if f.UsualConfirmed {
@@ -151,6 +147,15 @@ func fillHeader(m *api.Meter, was *api.SessionInfo) {
 		if f.UsualAdr {
 			f.Adr = m.Adr
 		}
-		f.UsualConfirmed, f.UsualAdr = false, false
 	}
+}
+
+var errFlagOfFormats = errors.New("its confirmed or adr would change, and it is not known whether its other formats change too: give other_formats as well")
+
+// leavesFlagInDoubt reports whether a flag changes that some kept format shares. Only its value is stored, and not whether
+// the format named it. A network server's session is not refused for that, since its meter would have no keys meanwhile.
+func leavesFlagInDoubt(m *api.Meter, was *api.SessionInfo) bool {
+	return m.KeepOtherFormats && !m.InUse && slices.ContainsFunc(was.OtherFormats, func(f *api.UplinkFormat) bool {
+		return f.Confirmed == was.Confirmed && m.Confirmed != was.Confirmed || f.Adr == was.Adr && m.Adr != was.Adr
+	})
 }

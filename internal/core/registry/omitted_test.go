@@ -234,13 +234,15 @@ func TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings(t *testing.T) {
 	knownbug.Expect(t, "removed-meter-takes-offers-settings", func() error { return story(9, true) })
 }
 
-func TestAKeptFormatFollowsAFlagThatWasTheUsualOne(t *testing.T) {
-	_, g := newCluster(3)
-	wrong := fullMeter()
-	wrong.OtherFormats = []*api.UplinkFormat{{ReadingBytes: 96, Fport: 3, Confirmed: true}, {ReadingBytes: 12, Fport: 4}}
-	mustPut(t, g, wrong)
-	mustPut(t, g, with(joined(1, 1), &api.Meter{KeepProfile: true, KeepFport: true, KeepAdr: true, KeepOtherFormats: true}))
-	if got := newestSettings(t, g); got != "PROFILE_FULL 2 false true 32 900 w2 96@3 false 12@4 false" {
-		t.Errorf("the meter has %s", got)
+func TestAFlagThatAKeptFormatSharesIsChangedOnlyWithTheFormats(t *testing.T) {
+	for shared, want := range map[bool]codes.Code{true: codes.InvalidArgument, false: codes.OK} {
+		_, g := newCluster(3)
+		wrong := fullMeter()
+		wrong.OtherFormats[0].Confirmed = shared
+		mustPut(t, g, wrong)
+		_, err := put(t, g, with(joined(1, 1), &api.Meter{KeepProfile: true, KeepFport: true, KeepAdr: true, KeepOtherFormats: true}))
+		if got := newestSettings(t, g); status.Code(err) != want || got != fmt.Sprintf("PROFILE_FULL 2 %t true 32 900 w2 96@3 %[1]t", shared) {
+			t.Errorf("the put gives %v, and the meter has %s", err, got)
+		}
 	}
 }
