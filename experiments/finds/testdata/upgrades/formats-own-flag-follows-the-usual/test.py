@@ -9,7 +9,11 @@ def test(rig):
     rig.stations(1)
     meters, whole = rig.add_meters(10, profiles=("lean",), load=False), lib.payload_of
     rig.load_list(meters, "--other-formats", "24@1+unconfirmed", *(["--confirmed"] if CONTROL else []))
-    rig.ok("meters", "set", *[m.eui for m in meters], "--confirmed")
+    change = "meters", "set", *[m.eui for m in meters], "--confirmed"
+    done = rig.run(*change)
+    if done.returncode:
+        need("give other_formats" in done.stderr, done.stderr)
+        rig.ok(*change, "--other-formats", "24@1+unconfirmed")
     time.sleep(3)
     lib.payload_of = lambda name: whole(name)[:24]
     for m in meters * 2:

@@ -9,7 +9,11 @@ def test(rig):
     rig.stations(1)
     meters, whole = rig.add_meters(10, profiles=("lean",), load=False), lib.payload_of
     rig.load_list(meters, "--confirmed", "--other-formats", "24@1")
-    rig.ok("meters", "set", *[m.eui for m in meters], "--confirmed=false", *(["--other-formats", "24@1"] if CONTROL else []))
+    change = "meters", "set", *[m.eui for m in meters], "--confirmed=false"
+    done = rig.run(*change, *(["--other-formats", "24@1"] if CONTROL else []))
+    if done.returncode:
+        need("give other_formats" in done.stderr, done.stderr)
+        rig.ok(*change, "--other-formats", "24@1")
     time.sleep(3)
     for length in 40, 24, 40, 24:
         lib.payload_of = lambda name: whole(name)[:length]
