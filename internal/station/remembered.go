@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/internal/recall"
 	"fernmoor.example/reweave/internal/station/spool"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -37,6 +38,7 @@ func mayBeRecalled(spoolDir string) bool {
 type remembered struct {
 	memory  *recall.Memory
 	shelf   *recall.Shelf
+	disk    vfs.FS
 	dueAt   time.Time
 	log     *slog.Logger
 	sending bool // as last logged
@@ -47,7 +49,7 @@ func newRemembered(m *recall.Memory, spoolDir string, log *slog.Logger) *remembe
 		return nil
 	}
 	boot := func() recall.Boot { return recall.Boot(spool.ThisBoot()) }
-	return &remembered{memory: m, log: log, shelf: recall.NewShelf(m, filepath.Join(spoolDir, rememberedDir), boot)}
+	return &remembered{memory: m, log: log, disk: vfs.System, shelf: recall.NewShelf(m, filepath.Join(spoolDir, rememberedDir), boot)}
 }
 
 // open follows each attempt to open the spool, whose lock covers the shelf too.
@@ -62,7 +64,14 @@ func (r *remembered) open(locked bool, now time.Time) error {
 }
 
 // shelfRoom is all that the spool has not taken. The shelf gives way as that fills, since an unacknowledged report has no other copy.
-func shelfRoom(s *spool.Spool) int64 { return s.Limit() - s.Used() }
+// A limit that was given may be more than the disk has.
+func (r *remembered) shelfRoom(s *spool.Spool) int64 {
+	limit := s.Limit()
+	if free, _, err := r.disk.Space(s.Dir()); err == nil { // or else its writes fail too
+		limit = min(limit, lessReserve(int64(free)+s.Used()+r.shelf.Bytes()))
+	}
+	return limit - s.Used()
+}
 
 // bytes is how much of the disk they take.
 func (r *remembered) bytes() int64 {
@@ -82,9 +91,9 @@ func (r *remembered) tidy(beside *spool.Spool, waiting bool, now time.Time) (err
 	r.logProgress()
 	var more bool
 	if quiet := r.memory.QuietFor(now); waiting && quiet >= liveFor || quiet >= quietFor || r.shelf.LacksOwed() {
-		more, err = r.shelf.Save(shelfRoom(beside))
+		more, err = r.shelf.Save(r.shelfRoom(beside))
 	} else {
-		err = r.shelf.Tidy(shelfRoom(beside))
+		err = r.shelf.Tidy(r.shelfRoom(beside))
 	}
 	if err != nil {
 		r.dueAt = now.Add(shelfRest)
@@ -112,7 +121,7 @@ func (r *remembered) close(beside *spool.Spool) (err error) {
 		return nil
 	}
 	for more := true; more && err == nil; {
-		more, err = r.shelf.Save(shelfRoom(beside))
+		more, err = r.shelf.Save(r.shelfRoom(beside))
 	}
 	if reports := r.shelf.LeftOut(); reports > 0 {
 		r.log.Warn("the disk has no room for the oldest acknowledged reports, so a restore cannot ask for them", "reports", reports)

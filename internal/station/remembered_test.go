@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/recall"
 	"fernmoor.example/reweave/internal/station/spool"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // An outage may end before the agent has stored anything, and acknowledgements then come all through the resending.
@@ -105,5 +106,33 @@ func TestAcknowledgedReportsGiveWayToTheSpoolLittleByLittle(t *testing.T) {
 		if both := beside.Used() + r.bytes(); both > beside.Limit()*5/4 || both < beside.Limit()*3/4 {
 			t.Fatalf("the spool has %d bytes, and they %d", beside.Used(), r.bytes())
 		}
+	}
+}
+
+type smallDisk struct {
+	vfs.FS
+	free func() int64
+}
+
+func (d smallDisk) Space(string) (free, total uint64, _ error) {
+	return uint64(max(d.free(), 0)), 0, nil
+}
+
+func TestRememberedReportsLeaveRoomOnADiskThatIsSmallerThanTheSpool(t *testing.T) {
+	t.Parallel()
+	dir, now, room := t.TempDir(), time.Now(), int64(1<<20)
+	beside, err := spool.Open(dir, 64<<20, now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer beside.Close(now)
+	r := newRemembered(recall.NewMemory(recall.NewBudget(8<<20)), dir, slog.New(slog.DiscardHandler))
+	r.disk = smallDisk{free: func() int64 { return room - r.bytes() }}
+	err = r.open(true, now)
+	for id := range uint64(20_000) {
+		r.memory.Remember(recall.Report{ID: id, Wire: make([]byte, 100), Heard: now}, recall.Stamp{ClockS: 200}, now)
+	}
+	if err := errors.Join(err, r.close(beside)); err != nil || r.bytes() < room/2 || r.bytes() > room*7/8 {
+		t.Errorf("they take %d of %d bytes: %v", r.bytes(), room, err)
 	}
 }

@@ -9,6 +9,6 @@ Without the flag it lost none. Nor did release 0.6, whose remembered reports too
 
 **Cause.** `shelfRoom` goes only by the spool's limit, and a limit that is given is never compared with the disk. So 10 s into an outage the shelf fills the disk, and it does not give way when the spool's writes fail.
 
-**Right behaviour.** The shelf also heeds the free space, or gives way when a write finds the disk full.
+**Fix.** The shelf leaves the same reserve of the disk's free space that a spool of the default size does, whatever limit was given. It gives way each second as the spool takes that.
 
-**Script.** `experiments/finds/testdata/edge/remembered-reports-crowd-out-the-spool`.
+**Test.** `TestRememberedReportsLeaveRoomOnADiskThatIsSmallerThanTheSpool`, and the script of this name.
