@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -434,4 +435,19 @@ func TestReportsThatAreLostClearNoBacklog(t *testing.T) {
 	}
 	b.pass(t, time.Minute, time.Hour)
 	requireLogged(t, b.log.String(), "the backlog is cleared")
+}
+
+func TestADeletedSpoolFileTakesNoLaterReportsAndItsOwnAreCounted(t *testing.T) {
+	b := newBench(t, 64<<20)
+	b.pass(t, 2*time.Second, 0)
+	files, _ := filepath.Glob(filepath.Join(b.dir, "*.spool2"))
+	if err := os.Remove(files[0]); err != nil {
+		t.Fatal(err)
+	}
+	before := len(b.heard)
+	b.pass(t, time.Minute, 0)
+	b.pass(t, time.Minute, time.Hour)
+	if lost := len(b.heard) - len(b.acked); lost > 3*before || int(b.counts.turnedAway.Load()) != lost {
+		t.Errorf("%d were heard before the deletion, %d are lost, and %d counted", before, lost, b.counts.turnedAway.Load())
+	}
 }

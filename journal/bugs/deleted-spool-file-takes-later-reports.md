@@ -8,6 +8,6 @@
 
 **Cause.** The spool goes on appending to its open file, even after `Spool.read` has found it gone. `countVanished` leaves out the reports that are still held, and then writes the whole segment off, so later losses are not counted.
 
-**Right behaviour.** A segment that has vanished is sealed, and each report that is parked in it afterwards is written again or counted.
+**Fix.** Each second, and at a read, the spool looks for the file that it appends to. If it has gone the segment is sealed, so it takes a second more of reports. Those that memory still holds are counted if they are never acknowledged.
 
-**Script.** `experiments/finds/testdata/edge/deleted-spool-file-takes-later-reports`.
+**Test.** `TestADeletedSpoolFileTakesNoLaterReportsAndItsOwnAreCounted`, and the script of this name.

@@ -21,7 +21,9 @@ func (s *Spool) Park(e Handle) bool {
 	if e.seg == nil {
 		return false
 	}
-	e.release()
+	if e.release(); e.seg.vanished {
+		return false
+	}
 	e.seg.due, e.seg.cursor = e.seg.due|e.within(), min(e.seg.cursor, e.within().from(0))
 	return true
 }

@@ -52,7 +52,9 @@ func (s *Spool) countVanished(g *segment) {
 	if g.writtenOff != allChunks {
 		s.destroyed += uint64(max(had-g.settledCount-g.heldCount, 0))
 	}
-	g.counted, g.writtenOff = allChunks, allChunks
+	if g.counted, g.writtenOff, g.vanished = allChunks, allChunks, true; s.appendsTo(g) {
+		s.seal()
+	}
 }
 
 // reportsIn estimates how many there were in so many bytes, which is at least one.

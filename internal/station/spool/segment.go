@@ -81,6 +81,7 @@ type segment struct {
 	counted chunks
 	// writtenOff are those whose damage has been counted as lost.
 	writtenOff chunks
+	vanished   bool // someone has deleted its file
 
 	reading, rewriting backoff
 

@@ -59,6 +59,7 @@ type Spool struct {
 	dir         string
 	limit, used int64
 	lock        *flock.Flock
+	lookedAt    time.Time // for the file that it appends to
 	opened      time.Time
 	jumped      time.Duration // the wall clock, since then
 	segments    []*segment    // oldest first
@@ -263,6 +264,12 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 	// With no uplink a segment grows to its full size, to waste no blocks.
 	if last := len(s.segments) - 1; s.active != nil && s.segments[last].progress && now.Sub(s.segments[last].made) >= segmentLife {
 		s.seal()
+	}
+	if last := len(s.segments) - 1; s.active != nil && now.Sub(s.lookedAt).Abs() >= time.Second {
+		s.lookedAt = now
+		if _, gone := os.Stat(s.segments[last].path); errors.Is(gone, os.ErrNotExist) { // writes to the open file would go on succeeding
+			s.countVanished(s.segments[last])
+		}
 	}
 	kept := s.segments[:0]
 	for _, g := range s.segments {
