@@ -81,6 +81,9 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 			return nil, nil
 		}
 		state.UsedBytes, state.LimitBytes, reportBytes = uint64(s.Used()), uint64(s.Limit()), cmp.Or(s.BytesPerReport(), reportBytes)
+		if counts.noSpool.Store(s.Failing()); s.Failing() {
+			holds = 0
+		}
 	}
 	if c.reports > 0 {
 		holds = min(holds, float64(state.LimitBytes)/reportBytes*c.seconds/c.reports)

@@ -107,3 +107,17 @@ func TestTheClusterIsToldOfASilentPacketForwarderAndOfItsReturn(t *testing.T) {
 		}
 	}
 }
+
+func TestASpoolThatCannotBeWrittenHoldsNoHours(t *testing.T) {
+	b := newBench(t, 64<<20)
+	for _, failing := range []bool{true, false} {
+		err := os.RemoveAll(b.dir)
+		if failing {
+			err = errors.Join(err, os.WriteFile(b.dir, nil, 0o600))
+		}
+		b.pass(t, 2*tellEvery, 0)
+		if err != nil || (b.link.spool.GetHoldsS() == 0) != failing || b.counts.noSpool.Load() != failing {
+			t.Errorf("it is failing: %t. The cluster is told %v: %v", failing, b.link.spool, err)
+		}
+	}
+}

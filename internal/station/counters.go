@@ -30,7 +30,7 @@ type outboxCounters struct {
 	shelfBytes atomic.Int64 // of acknowledged reports, which give way to the spool
 	opened     atomic.Bool  // so those three are known
 	stalled    atomic.Bool  // some reports have not been answered in time
-	noSpool    atomic.Bool  // it cannot be opened
+	noSpool    atomic.Bool  // it cannot be opened, or written
 	stuck      holdup       // the outbox takes nothing from its inlet
 }
 

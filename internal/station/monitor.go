@@ -62,7 +62,7 @@ func problemOf(all ...*counters) (err error) {
 		err = errors.New("reports wait in the spool for the cluster")
 	}
 	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.noSpool.Load() || c.server.noSpool.Load() }) {
-		err = errors.Join(err, errors.New("the spool cannot be opened"))
+		err = errors.Join(err, errors.New("the spool cannot be opened, or written"))
 	}
 	if !slices.ContainsFunc(all, func(c *counters) bool { return !c.cluster.forwarderIsSilent(time.Now()) }) {
 		err = errors.Join(err, errors.New("the packet forwarder is silent"))

@@ -9,6 +9,6 @@ An agent that starts on such a disk is listed with 0.0 hours and a warning.
 
 **Cause.** `capacity.update` goes by the free space alone, and `noSpool` is set only when the spool cannot be opened. Failed writes count for neither.
 
-**Right behaviour.** A spool whose writes fail holds no hours, and fails `/readyz`.
+**Fix.** A spool whose last write has failed holds no hours, and fails `/readyz`, until one succeeds.
 
-**Script.** `experiments/finds/testdata/edge/read-only-spool-looks-roomy`.
+**Test.** `TestASpoolThatCannotBeWrittenHoldsNoHours`, and the script of this name.

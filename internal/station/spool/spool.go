@@ -77,6 +77,7 @@ type Spool struct {
 	boot              Boot
 	firstOfBoot       uint64 // the first segment that was made in it
 	clock             clockState
+	failing           bool
 }
 
 // Open takes over dir, which is to hold at most limit bytes.
@@ -190,7 +191,7 @@ func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 			g, err = s.write(report, now)
 		}
 	}
-	if err != nil {
+	if s.failing = err != nil && !errors.Is(err, ErrFull); err != nil {
 		s.seal()
 		return Handle{}, err
 	}
@@ -245,6 +246,9 @@ func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
 	}
 	return g, err
 }
+
+// Failing reports whether the disk has refused the last report that was appended.
+func (s *Spool) Failing() bool { return s.failing }
 
 func (s *Spool) appendsTo(g *segment) bool {
 	return s.active != nil && g == s.segments[len(s.segments)-1]
