@@ -97,6 +97,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [five-replicas](five-replicas.md) | Sizes, zones, and what had assumed three voters. |
 | [three-sites](three-sites.md) | What failed across sites, and why there is no synchronous archive. |
 | [keepers](keepers.md) | Every replica still applies, since a survivor must be able to lead every shard. |
+| [order-of-changes](order-of-changes.md) | The order of a group's changes, and why none has less margin than the layouts before and after it. |
+| [dated-erasures](dated-erasures.md) | An erasure's times and keys are stored once, and one function decides by them. |
 | [who-may-vote](who-may-vote.md) | Why no stale disk or process elects a leader after a growth or a thaw, and where no rule can help. |
 
 ## Storage and formats
