@@ -2,11 +2,13 @@ package forward
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -27,4 +29,20 @@ func TestEveryBlockBetweenTwoLossesIsFound(t *testing.T) {
 			t.Errorf("a block at %d was found at %d", sound, got)
 		}
 	}
+}
+
+func TestAShortBlockBetweenTwoLossesIsFound(t *testing.T) {
+	const sound, soundEnd, end = 100, 120, 200
+	got := firstSound(0, end, func(offset uint64) error {
+		if sound <= offset && offset < soundEnd {
+			return nil
+		}
+		return context.DeadlineExceeded
+	}, func() bool { return true })
+	knownbug.Expect(t, "skip-overlooks-short-block", func() error {
+		if got >= soundEnd {
+			return fmt.Errorf("it would skip to %d, though %d-%d can be read", got, sound, soundEnd)
+		}
+		return nil
+	})
 }
