@@ -1,13 +1,16 @@
-# A second restore into a new PostgreSQL instance lets readings pass the owner's trigger
+# A second restore into a new PostgreSQL instance let readings pass the owner's trigger
 
 **Found** by a tester, which was a model, on ec14d8fc.
 
-**How it shows.** While the forwarder runs, `pg_restore` puts a dump into a newly made instance, and later into another. After the first, the owner's trigger had seen all 1,500 readings. After the second it had seen 500. The table itself was whole.
+**How it showed.** While the forwarder ran, `pg_restore` put a dump into a newly made instance, and later into another. After the first, the owner's trigger had seen all 1,500 readings. After the second it had seen 500. The table itself was whole.
 
-**Promise.** docs/forward.md, "Backups": a forwarder stores nothing in tables that are new to it while `pg_restore` is connected, and waits for their triggers.
+**Cause.** `checkRestored` knew its tables by the oids of the cursor table, its key and its file. New instances give out the same oids in the same order. So once the key was back, the tables passed for the old ones, while the triggers were yet to come.
 
-**Cause.** `checkRestored` knows its tables by the oids of the cursor table, its key and its file. New instances give out the same oids in the same order. So once the key is back, the tables pass for the old ones, while the indexes are still being built and the triggers are yet to come.
+**Fix.** Tables in an instance with another system identifier are new. A server that has started since the last look is also searched for `pg_restore`, which covers instances that were copied from one image, and roles that may not call `pg_control_system`.
+Remembering that the tables had been gone was rejected, since a forwarder that is backing off may never see that. So was taking every restart for a restore, since a trigger that is dropped during maintenance would then stop the readings.
 
-**Right behaviour.** The identity also has the instance's, or the forwarder remembers that it has seen the tables gone.
+**Limit.** A restore by `psql`, with the same oids, is still overlooked where the identifier is the same or hidden.
 
-**Script.** `experiments/finds/testdata/edge/same-oids-hide-a-restore`.
+**Cost.** After a restart of the server, readings also wait for a `pg_restore` of other tables, as they do after the forwarder's own start.
+
+**Test.** `forward.TestTablesWithTheSameOidsInAnotherInstanceAreNew`, `TestARestartAwaitsPgRestoreButNoDroppedTrigger`, and `TestFinds/same-oids-hide-a-restore`.

@@ -21,6 +21,9 @@ import (
 type setup struct {
 	identity string // changes when the cursor table or its key is made again
 	file     string // changes also when it is truncated or rewritten, which takes no hook away
+	// New instances give out the same oids. One that was copied from an image has the same identifier too, but not the same start.
+	instance int64 // 0 if this role may not see it
+	started  time.Time
 	hooks    hooks
 }
 
@@ -46,7 +49,7 @@ func (h hooks) with(found []string, now time.Time) hooks {
 
 const (
 	setupQuery = basesQuery + `
-SELECT concat(to_regclass($2)::oid, '/', (SELECT min(oid) FROM pg_constraint WHERE conrelid = to_regclass($2) AND contype = 'p')), concat(pg_relation_filenode(to_regclass($2))),
+SELECT concat(to_regclass($2)::oid, '/', (SELECT min(oid) FROM pg_constraint WHERE conrelid = to_regclass($2) AND contype = 'p')), concat(pg_relation_filenode(to_regclass($2))), pg_postmaster_start_time(),
 ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base WHERE NOT tgisinternal
 	UNION SELECT 'rule ' || rulename FROM bases JOIN pg_rewrite ON ev_class = base WHERE ev_type <> '1'
 	UNION SELECT 'policy ' || polname FROM bases JOIN pg_policy ON polrelid = base)`
@@ -71,12 +74,19 @@ func (t *Table) Watch(ctx context.Context) {
 
 // checkRestored fails while tables that are new to this forwarder may be only partly restored. In those that it knows, the owner may drop what they like.
 func (t *Table) checkRestored(ctx context.Context, tx pgx.Tx) error {
-	var found setup
+	found := setup{instance: t.setup.instance}
 	var names []string
-	if err := tx.QueryRow(ctx, setupQuery, t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&found.identity, &found.file, &names); err != nil {
+	if err := tx.QueryRow(ctx, setupQuery, t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&found.identity, &found.file, &found.started, &names); err != nil {
 		return err
 	}
-	if remade := found.identity != t.setup.identity; remade || found.file != t.setup.file {
+	restarted := !found.started.Equal(t.setup.started)
+	if restarted {
+		if err := readInstance(ctx, tx, &found.instance); err != nil {
+			return err
+		}
+	}
+	moved := t.setup.instance != 0 && found.instance != t.setup.instance
+	if remade := moved || found.identity != t.setup.identity; remade || restarted || found.file != t.setup.file {
 		var restoring bool
 		if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
 			return err
@@ -94,4 +104,13 @@ func (t *Table) checkRestored(ctx context.Context, tx pgx.Tx) error {
 	found.hooks = t.setup.hooks.with(names, time.Now())
 	t.setup = found
 	return nil
+}
+
+// readInstance leaves the identifier as it is where the server lacks the function, or withholds it.
+func readInstance(ctx context.Context, tx pgx.Tx, identifier *int64) error {
+	var allowed bool
+	if err := tx.QueryRow(ctx, "SELECT has_function_privilege(to_regprocedure('pg_control_system()'), 'EXECUTE') IS TRUE").Scan(&allowed); err != nil || !allowed {
+		return err
+	}
+	return tx.QueryRow(ctx, "SELECT system_identifier FROM pg_control_system()").Scan(identifier)
 }
