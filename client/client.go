@@ -98,6 +98,15 @@ func newWithin(ctx context.Context, credential *Credential, options Options) *Cl
 	return c
 }
 
+// Apart returns a client with connections of its own, whose answers do not queue behind this one's streams on a slow link. It ends with this one, or when it is closed.
+func (c *Client) Apart() *Client {
+	apart := newWithin(c.ctx, c.credential, c.options)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	apart.topology = c.topology
+	return apart
+}
+
 // Close ends all calls and connections.
 func (c *Client) Close() {
 	c.hearing.Lock() // so that nothing is written beside the credential afterwards

@@ -51,6 +51,8 @@ func (b *budget) note(last []*api.ReadingBatch, took time.Duration, failure erro
 	switch half := b.readings / 2; {
 	case errors.Is(failure, ErrTimedOut) && size > 0:
 		next, b.smallerUntil = max(1, min(next, half, size/2)), time.Now().Add(smallerFor)
+	case errors.Is(failure, errUnchecked): // the link to the cluster may be too slow to read so many again, and each further try drops all that was read ahead
+		next, b.smallerUntil = min(b.readings, leastCommit), time.Now().Add(smallerFor)
 	case failure != nil && size > half:
 		next, b.smallerUntil = min(next, b.readings, max(half, leastCommit)), time.Now().Add(smallerFor)
 	case failure != nil, time.Now().Before(b.smallerUntil):

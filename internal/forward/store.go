@@ -162,7 +162,7 @@ type storer struct {
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
 // for a failed store without end. If the store waits at a span of lost readings, which may be nil, it is moved past them.
 func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) error {
-	f := &storer{Source: from, store: store, lost: lost, budget: newBudget(), feed: from.Client.Replay, rereadNote: rate.Sometimes{Interval: time.Minute}}
+	f := &storer{Source: from, store: store, lost: lost, budget: newBudget(), rereadNote: rate.Sometimes{Interval: time.Minute}}
 	if err := f.CheckNew(ctx, func() error {
 		f.unused = true
 		conn, _, err := f.open(ctx, nil)
@@ -272,6 +272,9 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	f.unconfirmed = client.Place{} // the first batches bring them again
 	f.Post.begin(f.holder)
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
+	checker := f.Client.Apart() // since the backlog that is read ahead may fill the link
+	defer checker.Close()
+	f.feed = checker.Replay
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
 	place := client.Place{Cursors: cursors, Eras: conn.Eras()}.Clone()
@@ -333,7 +336,9 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		err = filter.apply(ctx, group)
 		held := rereader{f.feed, f.Log, &f.rereadNote}.hold(group, waiting.drainedAt)
 		if err == nil {
-			_, err = held.blankErased(ctx)
+			if _, err = held.blankErased(ctx); err != nil {
+				f.budget.note(group, 0, err)
+			}
 		}
 		if err != nil {
 			f.Counts.due.Store(0)

@@ -74,3 +74,34 @@ func TestAStoreGetsNoReadingThatWasErasedWhileItStalled(t *testing.T) {
 		})
 	}
 }
+
+// A store's budget may be far above what a thin link has brought, and that above what it can bring again in time.
+func TestATransactionShrinksUntilItsReadingsCanBeChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readings, perReading = 1000, 5 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		f, conn := &storer{Source: Source{Counts: new(Counts)}, budget: newBudget()}, new(stallingConn)
+		f.feed = func(ctx context.Context, span *api.Span, _ func(*api.ReadingBatch) error) error {
+			select {
+			case <-time.After(time.Duration(span.To-span.From) * perReading):
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		}
+		for ctx.Err() == nil {
+			backlog, received := new(api.ReadingBatch), make(chan *api.ReadingBatch, readings)
+			for offset := len(conn.stored); offset < readings; offset++ {
+				backlog.Readings = append(backlog.Readings, &api.Reading{Offset: uint64(offset)})
+			}
+			for _, piece := range piecesOf(backlog, leastCommit) {
+				received <- piece
+			}
+			conn.stall = TrustedFor
+			_ = f.write(ctx, conn, client.Cursors{}, received) // until it fails
+		}
+		if len(conn.stored) != readings {
+			t.Errorf("it stored %d of %d readings", len(conn.stored), readings)
+		}
+	})
+}
