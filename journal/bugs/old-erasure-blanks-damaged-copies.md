@@ -8,6 +8,6 @@
 
 **Cause.** `blank` cleared the frame of each unexplained report that a mark covered, and a mark covers every guess.
 
-**Fix.** While a live session has that address, such a report keeps its frame for second passes, and the marks judge it when it is rebuilt. Its own verdict is still not served: damage scrambles a tagged frame's counter, so nothing shows that it is not the erased customer's. [The design](../dated-erasures.md) has the costs.
+**Fix.** While a session has had that address since the erasure, such a report keeps its frame for second passes, and the marks judge it when it is rebuilt. Its own verdict is still not served: damage scrambles a tagged frame's counter, so nothing shows that it is not the erased customer's. [The design](../dated-erasures.md) has the costs.
 
 **Tests.** `registry.TestTheModelOfErasureHoldsInTheStoriesThatBrokeIt`, which has its story, and `shard.TestASecondPassRepairsAGuessAtTheAddressOfAMeterThatHasReturned`. The tester's script is `TestFinds/old-erasure-blanks-damaged-copies` in `experiments/finds`.

@@ -62,7 +62,9 @@ type deviceModel struct {
 	// These say how far the lists went at the backup.
 	backedUpTenures, backedUpErasures int
 	backedUpFrames                    map[*heardFrame]bool
-	backedUpMeter                     uint64
+	// claimants still seem to hold the keys since a restore, until they are put again: see restore-forgets-a-handover.
+	claimants      []uint64
+	backedUpMeters []uint64
 }
 
 func newDeviceModel(t rapid.TB) *deviceModel {
@@ -76,7 +78,7 @@ func (d *deviceModel) current() *tenure { return d.tenures[len(d.tenures)-1] }
 
 func (d *deviceModel) register() {
 	d.put(d.current().Meter)
-	d.registered, d.current().forgotten = true, false
+	d.registered, d.current().forgotten, d.claimants = true, false, nil
 }
 
 func (d *deviceModel) join() {
@@ -103,7 +105,7 @@ func (d *deviceModel) correctEUI() {
 func (d *deviceModel) hear(damaged, guess bool) *heardFrame {
 	d.wait(time.Second)
 	f := &heardFrame{tenure: d.current(), fcnt: uint32(len(d.frames) + 1), heardMs: d.timeOfDay().UnixMilli(), damaged: damaged, guess: guess}
-	d.frames = append(d.frames, f)
+	f.others, d.frames = slices.Clone(d.claimants), append(d.frames, f)
 	d.wait(time.Second)
 	return f
 }
@@ -138,7 +140,8 @@ func (d *deviceModel) eraseNow(eui uint64) {
 	for _, f := range d.frames {
 		got := d.outcomeOf(f.fcnt).storedFor
 		lent := got != 0 && got != f.DevEui || f.guess && len(f.others) > 0 || f.forgotten
-		f.eitherVerdict = f.eitherVerdict || (f.guess || f.forgotten) && f.DevEui > eui // it may count as the former meter's
+		f.eitherVerdict = f.eitherVerdict || (f.guess || f.forgotten) && f.DevEui > eui                    // it may count as the former meter's
+		f.eitherReading = f.eitherReading || f.guess && f.damaged && f.DevEui > eui && d.wasForgotten(eui) // only times can divide them then
 		if !f.withheld && (f.DevEui == eui && lent || slices.Contains(f.others, eui)) {
 			f.eitherReading, f.eitherVerdict = true, true
 		}
@@ -146,6 +149,10 @@ func (d *deviceModel) eraseNow(eui uint64) {
 	}
 	d.erase(eui, 0, false)
 	d.noteErasure(eui)
+}
+
+func (d *deviceModel) wasForgotten(eui uint64) bool {
+	return slices.ContainsFunc(d.tenures, func(one *tenure) bool { return one.DevEui == eui && one.forgotten })
 }
 
 func (d *deviceModel) noteErasure(eui uint64) {
@@ -175,7 +182,7 @@ func (d *deviceModel) takeBackup() {
 	for _, f := range d.frames {
 		d.backedUpFrames[f] = f.arrived
 	}
-	d.backedUpMeter = d.current().DevEui
+	d.backedUpMeters = append(slices.Clone(d.claimants), d.current().DevEui)
 }
 
 // loseSite takes the manual's steps. byHand says in what order the erasures since a backup that was taken by hand are repeated.
@@ -191,11 +198,12 @@ func (d *deviceModel) loseSite(byHand []erasureOf) {
 	for i, one := range d.tenures {
 		one.forgotten, one.followsReading = one.forgotten || i >= d.backedUpTenures, false
 	}
-	if d.backedUpMeter != now.DevEui {
-		d.remove(d.backedUpMeter)
+	d.claimants = slices.DeleteFunc(slices.Clone(d.backedUpMeters), func(eui uint64) bool { return eui == now.DevEui })
+	for _, eui := range d.claimants {
+		d.remove(eui)
 		for _, f := range d.frames {
-			if f.DevEui > d.backedUpMeter { // restore-forgets-a-handover
-				f.others = append(f.others, d.backedUpMeter)
+			if f.DevEui > eui {
+				f.others = append(f.others, eui)
 			}
 		}
 	}
@@ -350,6 +358,12 @@ func TestTheModelOfErasureHoldsInTheStoriesThatBrokeIt(t *testing.T) {
 			d.loseSite(nil)
 			d.arrive(f)
 			d.eraseNow(2)
+		},
+		"a verdict between a removal and an import": func(d *deviceModel) {
+			erasedAndBack(d)
+			d.arrive(d.hear(true, true))
+			d.remove(1)
+			d.wait(time.Minute)
 		},
 		"a record that its backup has had": func(d *deviceModel) {
 			erasedAndBack(d)

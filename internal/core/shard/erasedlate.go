@@ -97,10 +97,15 @@ func (e lateErasure) blank(verdict []byte) []byte {
 	return erased.WithheldVerdict(r)
 }
 
+// isInUse counts a session that has ended since its last erasure, since its meter may be about to return under another EUI.
 func (e lateErasure) isInUse(addr frame.NwkAddr) bool {
-	for r := range e.sessions.FindNwkAddr(addr) {
-		if e.sessions.At(r).Live() {
-			return true
+	for prefix := range 1 << frame.PrefixBits { // its own may have no live session
+		for r := range e.sessions.Find(addr.WithPrefix(prefix)) {
+			if m := e.sessions.At(r); m.Live() || !e.marks.Any(addr, func(mark erased.Mark) bool {
+				return mark.Print == sessions.PrintOf(m) && sessions.MayBeFreed(m, mark.Clock+sessions.KeepEnded)
+			}) {
+				return true
+			}
 		}
 	}
 	return false
