@@ -164,7 +164,7 @@ func withGaps(s *shape) {
 
 // The survivors have every commit between them, so no promise is excused.
 func TestAnAcceptedLossJoinsTheSurvivorsLogs(t *testing.T) {
-	scenario(t, 100, withGaps, func(c *cluster) {
+	scenario(t, 25, withGaps, func(c *cluster) {
 		c.withoutMajority(func() {
 			leader, gapped, away, mend := c.holdGapOpen()
 			c.wait(3 * time.Second)

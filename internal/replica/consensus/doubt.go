@@ -53,7 +53,7 @@ func (c *Core) outvotable() bool {
 	others := quorum.Every(m.Voters, func(id NodeID) bool { return id != c.opts.ID })
 	strayed := len(quorum.Every(others, func(id NodeID) bool {
 		p := c.peer(id) // a log that ends sooner may be on an old disk
-		return p.greeted < c.forceBegan || p.last.Index < c.commit || !c.log.holds(p.last)
+		return c.reached[id] != last && (p.greeted < c.forceBegan || p.last.Index < c.commit || !c.log.holds(p.last))
 	}))
 	followed := c.Term == last.Term && c.Vote != c.opts.ID || c.ledTerm == last.Term && c.lastLeader != c.opts.ID
 	if followed { // its leader had those entries too, and votes for no log without them

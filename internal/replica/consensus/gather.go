@@ -40,6 +40,8 @@ type gathering struct {
 	// slack is added to fetchAgainAfter. It grows with the time that replies take, or their copies would fill a slow link.
 	slack     ticks
 	exhausted []NodeID
+	// reached has the last entry that each of those has shown. One with a gap greets with the last before that.
+	reached map[NodeID]EntryID
 	// yields says that this replica was damaged when a Force began. It stays so, or the survivors might disagree on who is to go on.
 	yields bool
 	lentAt ticks
@@ -169,6 +171,10 @@ func (c *Core) onFetchReply(from NodeID, m *Message) {
 		c.shared, c.askedAt, c.answeredAt = m.Log.Index+uint64(len(m.Entries)), nil, c.now
 	} else {
 		c.source, c.exhausted = 0, append(c.exhausted, from)
+		if c.reached == nil {
+			c.reached = map[NodeID]EntryID{}
+		}
+		c.reached[from] = m.Log
 	}
 }
 
