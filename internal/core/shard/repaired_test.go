@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
@@ -60,6 +61,30 @@ func TestNoKeptFrameIsTriedWhileTheShardIsShut(t *testing.T) {
 	r.leader.Shut = func() bool { return shut }
 	if r.run(time.Minute); len(r.readings) > 0 {
 		t.Fatal("it was delivered before the operator could repeat an erasure")
+	}
+	shut = false
+	if r.run(time.Minute); len(r.readings) != 1 {
+		t.Errorf("the open shard delivered %v", r.delivered())
+	}
+}
+
+func TestAShutShardSortsItsKeptFramesForASplit(t *testing.T) {
+	r, m, shut := newRig(t), newMeter(1, frame.Lean, 0), true
+	r.put(m)
+	w := r.witness("broker")
+	w.Add(r.repairedDelivery(m, 1), table1)
+	w.Finish()
+	r.elect()
+	r.leader.Shut = func() bool { return shut }
+	if r.run(time.Second); r.leader.Retrying() {
+		t.Error("it asks for ticks that it will not use")
+	}
+	if r.ask(splitOf(codec.Range{Of: 1}, 2, 3)) != Unready {
+		t.Fatal("it was split before it knew its kept frames' sides")
+	}
+	r.run(time.Minute)
+	if _, from, to := r.state.kept.Unsorted(); from < to || len(r.readings) > 0 {
+		t.Fatalf("the frames from %d to %d are not sorted, and it delivered %v", from, to, r.delivered())
 	}
 	shut = false
 	if r.run(time.Minute); len(r.readings) != 1 {

@@ -206,7 +206,13 @@ func (t *term) hadRoomForAny() bool {
 }
 
 func (k *keeper) tick(now time.Duration) {
-	if k.KeptRoom == 0 || k.Shut != nil && k.Shut() {
+	if k.KeptRoom == 0 {
+		return
+	}
+	if k.Shut != nil && k.Shut() {
+		if round := k.queue.TickShut(now); round != nil {
+			k.out.Retry = round
+		}
 		return
 	}
 	if now-k.tendedAt >= time.Second {

@@ -96,6 +96,7 @@ type Queue struct {
 	work              float64 // trials that it may still make
 	tendedAt, wroteAt time.Duration
 	soughtAt          time.Duration // the last seekSilent, on the shard's clock
+	shut              bool          // the last tick was a TickShut
 	told              uint64        // the last position of a due address that the log was told of
 }
 
@@ -131,6 +132,9 @@ func (q *Queue) Unread() int { return q.rounds.unread.count }
 // Busy reports whether Tick should be called soon. It leaves out the Rounds for savings, which can wait for the usual ticks.
 func (q *Queue) Busy() bool {
 	r := &q.rounds
+	if q.shut {
+		return r.unsorted()
+	}
 	return r.current != nil && !r.current.isForSavings() || r.taken < q.dueEnd() || r.unsorted() || len(q.far.turns) > 0 || q.savings.canStep()
 }
 
@@ -147,7 +151,7 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 		mostWaiting = 2 * entry.UsualBytes
 	)
 	before := q.rounds.current
-	q.work, q.now = min(q.work+rate*(now-q.now).Seconds(), mostWork), now
+	q.work, q.now, q.shut = min(q.work+rate*(now-q.now).Seconds(), mostWork), now, false
 	if written, applied := q.leader.Steps(); q.work > 0 && written-applied <= mostWaiting {
 		share := int(q.work) + 1
 		if q.far.ofRounds > q.limits.MostFarFrames/8 { // it would only outrun them
@@ -176,6 +180,24 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 		return nil
 	}
 	return q.rounds.current
+}
+
+// TickShut is Tick for a shard that must try no frame. It only sorts them for a split, which would otherwise wait until the shard is open.
+func (q *Queue) TickShut(now time.Duration) *Round {
+	const work = 1000
+	q.now, q.shut = now, true
+	r, before := &q.rounds, q.rounds.current
+	switch {
+	case !r.unsorted():
+	case before != nil:
+		r.step(work)
+	case now >= r.nextAt:
+		r.gather(&Round{covers: r.retried})
+	}
+	if r.current == before {
+		return nil
+	}
+	return r.current
 }
 
 // sayHowFar removes the due addresses that are done. That step also lets frames
