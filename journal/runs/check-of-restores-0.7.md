@@ -1,32 +1,21 @@
-# Check of 0.7's fixes of restores
+# A test of what a restored cluster delivers, before release 0.7
 
-A model that wrote none of the ten fixes, from f4d40df2 to cbe7f5d7, read them and ran them on real processes. It found no lost or repeated reading.
+A model that had written none of the fixes tested them on real processes, beside release 0.6.
 
-## What held
+**What it found.** It mended [finalized-restore-takes-old-key](../bugs/finalized-restore-takes-old-key.md) and [shut-shard-never-splits](../bugs/shut-shard-never-splits.md).
+It left [disabled-in-outage-loses-readings](../bugs/disabled-in-outage-loses-readings.md) and [restore-keeps-mistyped-key](../bugs/restore-keeps-mistyped-key.md) open. The fixes had caused all four.
 
-| run | result |
-|---|---|
-| Sixteen earlier scripts on restores and backups, and the six of the operator's tools | All passed. The two that were adapted still show their bugs on 0.6. |
-| A cluster of 0.6 is split, backed up by 0.6, lost, and restored by 0.7. It is then backed up by 0.7, lost and restored again. Three tables in two databases and a topic are named, and one table had stopped before the split. | No restore was refused. Each store had every reading once, both on 0.6's nodes alone and with one node of 0.7. The level stayed 5. |
-| In those runs, `tail` of each release reads and replays with the other's cursors file | It printed every reading once. |
-| In those runs, three backups by hand follow a restore | Only the first moved a file aside. |
-| The only backup is newer than a promoted standby | `restore` refused the table. Left out, as the refusal says, the table's forwarder stopped at the gap. Once its cursors were deleted, it stored every reading since the backup once. |
+**What held.** In each of these, a table that had lagged ended with every reading that the lost cluster had delivered, once.
 
-The first form of the second run registered no name for `tail`, which then missed 13 readings that every store had. The manual says that it may.
+- 6,000 meters sent 36,000 frames, of which 8,671 were repaired.
+- Six meters sent 400 frames each after the backup, a quarter of them damaged. Release 0.6 lost 96 repaired readings of such a run.
+- Only a Kafka topic had 808 repaired readings, with joins and new AppSKeys among them. No station returned, and every node was killed while the cluster was shut. The broker was franz-go's.
+- All five profiles were repaired at three lengths, and no station returned. That also held across a split, and across a second restore, before the cluster was open.
+- An AppSKey changed five times, and each was imported while the cluster was shut. A key in between was also imported after it was open.
 
-## What was mended
+`meters remove --at` before the round delivered a disabled device's readings, as the manual says.
+`TestAcceptLoss`, 14 earlier scripts about backups and restores, the fixes' own scripts and `restore-beside-0.6` passed. So did the seeded disasters, with seeds 1 to 7, on a machine with a load of about 100.
 
-- [A refusal named no database](../bugs/refusal-names-no-database.md).
-- [A test of skipped readings failed by chance](../bugs/skip-test-shares-a-span.md).
+**What was not tried.** No cluster stayed shut for days. By a reading of the code it renews no kept frame meanwhile, so a suspended session's can expire after about two days. Nor were the limits of 250,000 repairs and 65,536 keys reached, or erasures tested.
 
-## Changed tests, by reading
-
-No existing test changed with these fixes. The simulation's narrower excuses, the split test's router and the reworked expected failures forgive nothing that their earlier forms caught.
-The slow disks' expected failure now tries syncs of 6 s where it tried 8 s, so a partial fix would end it sooner. Its new control at 1 s must pass.
-
-## Not tried
-
-- Replicas' states were not compared byte for byte. Only `restore` runs the changed code of the shards, and it writes one image for all replicas.
-- The end of a split shard's hold on 0.6's nodes was only read.
-- A real Kafka broker, large tables, and restores after an accepted loss.
-- By reading, a topic that falls back to an anchor from before a split has no cursors for the children, so those do not move past the readings that survived. If the backup is from after that split, its forwarder may still exit.
+**One test depends on timing.** The seeded disasters wait 300 ms for a damaged frame to be repaired before its meter's AppSKey may change. That has not been seen to fail.
