@@ -18,7 +18,8 @@ All three came with the fixes, and are mended. Each script passes in its control
 | 12,000 meters were handed over too high, and corrected after a split and restarts. All nodes were killed after their readings, and a third handover and a replay followed. | Each reading came once. |
 | A backlog of 10,000 forged `plain` frames, beside closed counters a wrap back, and across an import. | None was delivered. The failed trials stopped at 4,253, and with 0.6 at 3,555, where the buckets open with 11,520. Later real frames came at once. |
 | All of `test/commands` with `-tags integration`, and eleven tests of `test/faults` on counters, late keys, backlogs and rejoins. These ran before the mends. | They pass. |
-| `TestUpgrade` from 0.6, the simulation's tests of this area, and the testers' earlier scripts on it. | They pass, but for `reboot-strands-a-cold-backlog`. |
+| The simulation's tests of this area, and the testers' earlier scripts on it. | They pass, but for `reboot-strands-a-cold-backlog`. |
+| `TestUpgrade` from 0.6. | Two of its three cases pass. The run's ten minutes ended during `every-disk-rebuilt`. |
 
 ## What it did not try
 
