@@ -8,9 +8,8 @@
 
 **Cause.** `Layout.join` took a corrupt `history` for none, and so the node's data for that of the cluster before the restore.
 
-**Fix.** A restore makes all its nodes anew, so a node that is not removed has no data from before the last. With a corrupt `history` it joins if it survived every loss since.
-Any other [still exits](corrupt-latecomer-exits.md), and now says that the file is corrupt.
+**Fix.** The name of a further file, `history-NAME`, repeats the history's. A node that has neither still exits, and now says that `history` is corrupt.
 
-**Cost.** A rehearsal's directory, with both files corrupt and beside the real cluster's credential, is no longer refused.
+**Tried.** To take a restored node's data for that of the last restore [let a rehearsal's directory in](corrupt-rehearsal-overrules.md).
 
-**Test.** `TestANodeWithACorruptHistoryJoinsIfItsDataCannotHaveBeenGivenUp`, and `TestFinds/corrupt-node-called-given-up`.
+**Test.** `TestANodeWithACorruptHistoryJoinsOnlyWithDataOfThatHistory`, and `TestFinds/corrupt-node-called-given-up`.

@@ -6,11 +6,14 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/protofile"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // ErrGivenUp stops a node whose cluster has gone on without its data. Nothing of that is stored,
@@ -86,11 +89,44 @@ func (l *Layout) saveName(name uint64) error {
 	if name == l.savedName {
 		return nil
 	}
-	err := protofile.Write(l.cfg.FS, l.namePath(), nameVersion, &api.History{Name: name})
+	err := errors.Join(protofile.Write(l.cfg.FS, l.namePath(), nameVersion, &api.History{Name: name}), l.saveLabel(name))
 	if err == nil {
 		l.savedName = name
 	}
 	return err
+}
+
+// A label is a file whose own name has the history's, so that it outlasts damage to what is in every file.
+// Nothing else then tells a restored node's data from a rehearsal's, which has the same ids and could overrule it.
+const labelPrefix = "history-"
+
+func (l *Layout) labels() ([]string, error) {
+	files, err := l.cfg.FS.List(l.cfg.Dir)
+	return slices.DeleteFunc(files, func(file string) bool { return !strings.HasPrefix(file, labelPrefix) }), err
+}
+
+func (l *Layout) saveLabel(name uint64) error {
+	earlier, err := l.labels()
+	for _, file := range earlier {
+		err = errors.Join(err, l.cfg.FS.RemoveAll(filepath.Join(l.cfg.Dir, file)))
+	}
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(l.cfg.FS, filepath.Join(l.cfg.Dir, labelPrefix+strconv.FormatUint(name, 16)), []byte("Only this file's name is read.\n"))
+}
+
+// labelledName returns 0 unless there is exactly one label, which release 0.6 did not write.
+func (l *Layout) labelledName() (uint64, error) {
+	labels, err := l.labels()
+	if len(labels) != 1 {
+		return 0, err
+	}
+	name, malformed := strconv.ParseUint(strings.TrimPrefix(labels[0], labelPrefix), 16, 64)
+	if malformed != nil {
+		name = 0
+	}
+	return name, err
 }
 
 // join stores a topology that other nodes have given, before the node can have any data of its history.
@@ -106,26 +142,17 @@ func (l *Layout) join(top *api.Topology) error {
 	err = protofile.Read(l.cfg.FS, l.namePath(), nameVersion, &own)
 	corrupt := errors.Is(err, protofile.ErrCorrupt)
 	if corrupt {
-		own.Name = earliestHistory(top, l.cfg.Node)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		own.Name, err = l.labelledName()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	later := top.Histories[1+slices.IndexFunc(top.Histories, func(h *api.History) bool { return h.Name == own.Name }):]
 	if len(replicas) > 0 && (!top.Descends(own.Name) || !topology.SurvivedAll(l.cfg.Node, later)) {
-		if corrupt {
-			return fmt.Errorf("%s is corrupt, so this node cannot tell whether its data is from before its cluster accepted a loss. %s", l.namePath(), l.startEmpty())
+		if corrupt && own.Name == 0 {
+			return fmt.Errorf("%s is corrupt, so this node cannot tell whether its data is from before its cluster accepted a loss or was restored. %s", l.namePath(), l.startEmpty())
 		}
 		return l.errGivenUp()
 	}
 	return l.save(top)
-}
-
-// earliestHistory returns the name of the first that a node's data can be of, or 0. A restore has no survivors, and makes all its nodes anew.
-func earliestHistory(top *api.Topology, node uint32) uint64 {
-	for _, h := range slices.Backward(top.Histories) {
-		if len(h.Survivors) == 0 && topology.Find(top, node).GetState() != api.NodeState_NODE_STATE_REMOVED {
-			return h.Name
-		}
-	}
-	return 0
 }
