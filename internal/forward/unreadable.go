@@ -46,7 +46,7 @@ func (s Source) UnreadablePart(ctx context.Context, span *api.Span) (*api.Span, 
 	// A search finds the end of some loss, which need not be the first.
 	end := endOfLoss(span.From, span.To, comes)
 	if sound := firstSound(span.From, end, fetch, answers); sound < end && failure == nil {
-		end = endOfLoss(max(span.From+probeEvery, sound)-probeEvery, sound, comes)
+		end = startOfSound(span.From, sound, comes)
 	}
 	return &api.Span{Shard: span.Shard, From: span.From, To: end}, failure
 }
@@ -57,6 +57,16 @@ func endOfLoss(from, to uint64, comes func(offset uint64) bool) uint64 {
 		to = from + uint64(sort.Search(int(to-1-from), func(i int) bool { return comes(from + uint64(i)) }))
 	}
 	return to
+}
+
+// startOfSound goes back from a reading that comes to the first of its run. Probes that were made together may have failed only for being slow.
+func startOfSound(from, sound uint64, comes func(offset uint64) bool) uint64 {
+	for {
+		earlier := max(from+probeEvery, sound) - probeEvery
+		if sound = endOfLoss(earlier, sound, comes); sound > earlier || earlier == from {
+			return sound
+		}
+	}
 }
 
 // firstSound tries a reading of every block, and returns the first that comes, or to. It gives up once the shard no longer answers.

@@ -46,3 +46,11 @@ func TestAShortBlockBetweenTwoLossesIsFound(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSlowProbesGiveUpNoSoundReadings(t *testing.T) {
+	for _, sound := range []uint64{1, 32, 100, 199} {
+		if got := startOfSound(0, 200, func(offset uint64) bool { return offset >= sound }); got != sound {
+			t.Errorf("readings come from %d on, and it would skip to %d", sound, got)
+		}
+	}
+}
