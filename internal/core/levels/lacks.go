@@ -51,7 +51,6 @@ var lackedBelow = [Newest + 1][]string{
 		"After a restore, readings can come again under a later AppSKey, and those of a device that was disabled after the backup are delivered.",
 		"A restored cluster only counts the sessions that it is given, so lists that overlap can open it, and joins can keep it shut.",
 		"A consumer that a restore has lost is not told what it has missed in a shard that was split before the backup.",
-		"A disabled device's last readings, and those of a cold session, are not delivered if their gateway has rebooted while it held them.",
 		"Other networks' frames can leave no room for those of a range whose first meter has yet to be registered.",
 		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days.",
 		"An election while a list with wrong keys is being put right can leave first plain frames waiting for their second.",

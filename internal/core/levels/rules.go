@@ -81,7 +81,6 @@ const (
 	WitnessedFrames   Rule = Sixth // a frame that a station sends again is treated as a store shows that the lost cluster did
 	Reimports         Rule = Sixth // a shard knows which sessions have been put since a restore or an accepted loss
 	SealedHolds       Rule = Sixth // a sealed shard that was restored can say what a lost name has missed
-	GuessedBacklogs   Rule = Sixth // a session that has lapsed goes by a time that is a guess, unless its meter was removed
 	RoomForNewRanges  Rule = Sixth // the kept frames are counted by their address ranges
 	LeapsAwaitRenewal Rule = Sixth // no frame that waits for the operator expires in a leap of the clock
 	StoredSecondLooks Rule = Sixth // a shard has the addresses to try again once a station is no longer shut out
