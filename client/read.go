@@ -176,6 +176,7 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	began := r.knownTopology().History()
 	first := withoutDescendants(shards, r.Shards)
 	if len(first) == 0 {
 		if first, err = r.Share.firstShards(shards); err != nil {
@@ -193,7 +194,10 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 			return l.handOverFirst(shardmap.Numbers(shards.Children(int(l.shard))), func() error { return nil })
 		}
 		at := &position{shard: l.shard, next: next, history: history, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0 || r.Selection != nil}
-		return r.follow(ctx, l, at, int(l.shard) >= shards.First())
+		if int(l.shard) < shards.First() {
+			return r.follow(ctx, l, at, false)
+		}
+		return r.inHistory(ctx, began, func(ctx context.Context) error { return r.follow(ctx, l, at, true) })
 	}}
 	ctx, result := w.untilCaughtUp(ctx, r.ToEnd)
 	return result(w.run(ctx, first))

@@ -87,6 +87,9 @@ type holding struct {
 	first, lapsedTo uint64
 	lapses, settled int // how often that has happened, and been seen to
 	news, urgent    chan struct{}
+
+	at     *position // only the shard's leg uses what it points to
+	parent *uint32   // if the holder has come from one
 }
 
 // NewSubscription prepares a subscription.
@@ -129,7 +132,9 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 	var failed atomic.Pointer[error] // the handler's first, which reaching the end must not hide
 	deliver := func(b *api.ReadingBatch) error {
 		s.mu.Lock()
-		s.shards[b.Shard].given, s.shards[b.Shard].history = b.NextOffset, b.History
+		if h := s.shards[b.Shard]; h != nil {
+			h.given, h.history = b.NextOffset, b.History
+		}
 		s.mu.Unlock()
 		err := handle(b)
 		if err != nil {
@@ -150,22 +155,66 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 	if err != nil {
 		return err
 	}
-	w := &walk{read: func(ctx context.Context, l *leg) error {
-		h, err := s.hold(ctx, l.shard, holder)
+	for {
+		err = asFenced(s.walk(ctx, first, holder, deliver))
+		undone := errors.Is(err, errUndone)
+		if hidden := failed.Load(); hidden != nil && (err == nil || undone) {
+			return s.stop(ctx, *hidden)
+		} else if !undone {
+			return s.stop(ctx, err)
+		}
+		sleep(ctx, confirmEvery)
+		_, _ = s.client.Topology(ctx) // without it, the next walk waits for a node as any does
+	}
+}
+
+// walk reads from the first shards down. It ends with errUndone if a child finds itself in a history that
+// its parent was not asked in. The next walk then goes on in each shard where this one stopped.
+func (s *Subscription) walk(ctx context.Context, first []uint32, holder uint64, deliver func(*api.ReadingBatch) error) error {
+	began := s.client.knownTopology()
+	read := func(ctx context.Context, l *leg) error {
+		h, err := s.holdingFor(ctx, l, holder)
 		if err != nil {
 			return err
 		}
 		both, ctx := errgroup.WithContext(ctx)
-		both.Go(func() error { return s.receive(ctx, l, h, deliver) })
+		both.Go(func() error { return s.receive(ctx, l, h, began, deliver) })
 		both.Go(func() error { return s.keepConfirming(ctx, l.shard, h) })
 		return both.Wait()
-	}}
-	walking, result := w.untilCaughtUp(ctx, s.options.ToEnd)
-	err = asFenced(result(w.run(walking, first)))
-	if hidden := failed.Load(); err == nil && hidden != nil {
-		err = *hidden
 	}
-	return s.stop(ctx, err)
+	w := &walk{read: func(ctx context.Context, l *leg) error {
+		if !l.placed {
+			return read(ctx, l)
+		}
+		err := s.client.inHistory(ctx, began.History(), func(ctx context.Context) error { return read(ctx, l) })
+		if status.Code(err) == codes.InvalidArgument { // the child may have gone
+			if now, failed := s.client.Topology(ctx); failed == nil && now.History() != began.History() {
+				return errUndone
+			}
+		}
+		return err
+	}}
+	ctx, result := w.untilCaughtUp(ctx, s.options.ToEnd)
+	return result(w.run(ctx, first))
+}
+
+// holdingFor returns the one that an earlier walk of the same Run has begun, or else a new one.
+func (s *Subscription) holdingFor(ctx context.Context, l *leg, holder uint64) (*holding, error) {
+	s.mu.Lock()
+	h := s.shards[l.shard]
+	goesOn := h != nil && h.begun && h.holder == holder && (!l.placed || *h.parent == l.parent)
+	s.mu.Unlock()
+	if goesOn {
+		nudge(h.news) // the last walk may have ended amid a confirmation
+		return h, nil
+	}
+	h, err := s.hold(ctx, l.shard, holder)
+	if err == nil && l.placed {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		h.parent = &l.parent
+	}
+	return h, err
 }
 
 func asFenced(err error) error {
@@ -187,7 +236,7 @@ func (s *Subscription) hold(ctx context.Context, shard uint32, holder uint64) (*
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	h := &holding{holder: holder, news: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
+	h := &holding{holder: holder, at: &position{shard: shard}, news: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[shard] = h
@@ -200,6 +249,9 @@ func (s *Subscription) Confirm(b *api.ReadingBatch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.shards[b.Shard]
+	if h == nil || !h.begun { // the batch is of a split that has been undone
+		return
+	}
 	h.handled = max(h.handled, b.NextOffset)
 	if h.handled > h.confirmed {
 		nudge(h.news)
@@ -259,34 +311,48 @@ func (s *Subscription) claim(ctx context.Context, shard uint32, request *api.Sub
 	return answer, unlessComplete(err)
 }
 
-// receive returns nil after a shard's last batch, whose confirmations may be yet to come.
-func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver func(*api.ReadingBatch) error) error {
-	shard := l.shard
-	// No reading is asked for until the holder knows where it begins. Otherwise it could
-	// not tell those that were lost on their way to it from an earlier holder's.
-	opening, err := s.claim(ctx, shard, &api.SubscribeRequest{Holder: h.holder, Take: []uint32{shard}})
-	if err != nil {
-		return err
-	}
-	s.mu.Lock()
-	h.begun, h.first, h.given, h.handled, h.confirmed = true, opening.NextOffset, opening.NextOffset, opening.NextOffset, opening.NextOffset
-	s.mu.Unlock()
-	at, resumed := position{shard: shard}, false // until a resumed stream's first batch
+// receive takes the topology as of the walk's start. It returns nil after a shard's last batch, whose confirmations may be yet to come.
+func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, began *api.Topology, deliver func(*api.ReadingBatch) error) error {
+	shard, at, resumed := l.shard, h.at, false // until a resumed stream's first batch
+	claimed := false                           // a claim has been answered, which says whether the shard is sealed
 	take := func(b *api.ReadingBatch) error {
-		if at.begun {
-			b.InDoubt = nil // the handler has seen the old, and the new is ours to clear
+		if l.placed && !began.Descends(b.History) {
+			return errUndone
 		}
 		e := readingsExtent(b)
-		if news, err := at.advance(e); !news {
-			return err
+		s.mu.Lock()
+		if !h.begun {
+			h.begun, h.first, h.given, h.handled, h.confirmed = true, e.next, e.next, e.next, e.next
+		} else {
+			b.InDoubt = nil // the handler has seen the old, and the new is ours to clear
 		}
-		if err := deliver(b); err != nil {
+		if !claimed && !b.Replay && !b.Sealed {
+			s.forgetUndone(shard)
+		}
+		claimed = claimed || !b.Replay
+		s.mu.Unlock()
+		switch news, err := at.advance(e); {
+		case err != nil, !news && l.goal != nil:
 			return err
+		case !news: // an earlier walk has handed it over
+			e.next = at.next
+		default:
+			if err := deliver(b); err != nil {
+				return err
+			}
 		}
 		return l.passed(e)
 	}
-	if err := take(opening); err != nil {
-		return err
+	if !at.begun {
+		// No reading is asked for until the holder knows where it begins. Otherwise it could
+		// not tell those that were lost on their way to it from an earlier holder's.
+		opening, err := s.claim(ctx, shard, &api.SubscribeRequest{Holder: h.holder, Take: []uint32{shard}})
+		if err == nil {
+			err = take(opening)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return unlessComplete(stream[api.ReadingBatch]{
 		shard: shard,

@@ -2,18 +2,17 @@
 
 **Found** by a model, as a tester who read the Go client beside the rules of an accepted loss.
 
-**How it shows.** A follower crashes or is cut off just as a shard is split, so it knows of the children and lacks the sealing entry. The other two nodes serve the children, and are then lost.
-After `accept-loss` the parent is live again, and takes reports until it has all its replicas and is split anew. A `tail --subscription` that runs throughout gets none of those readings: 0 of 60, where plain `tail` gets all.
-It says only that it waits for the children, and then goes on in them with no error. The readings stay unconfirmed in the parent until its holder is restarted, and then come after their meters' later ones.
-`forward mqtt`, `http` and `network-server` read through the same `Subscription`, and were not run.
+**How it showed.** A follower crashed just as a shard was split, and the other two nodes served the children and were then lost. After `accept-loss` the parent was live again, and took reports until it was split anew.
+A `tail --subscription` that ran throughout got none of those 60 readings, and no error. A running plain `tail` got them only after the second split.
 
-A running plain `tail` loses nothing, but also gets none of those readings until the shard is split again, which waits for the last lost node. It had none after 30 s, when a new one got all at once.
+**Cause.** A walk never began a shard twice. The children were still in the survivor's topology, so their streams got `UNAVAILABLE` and waited.
 
-**The promise.** docs/api.md, "After an accepted loss": consumers "miss none of the later records", and a subscription's holder either goes on or ends with an error. docs/splitting.md: each meter's readings stay in order.
+**Fix.** Whoever reads a child begins its walk anew when the client learns of another history (client/undone.go). A subscription does so too before it hands over a child's batch of a history that it did not know, or when a child has gone.
+It stays the same holder and resumes each shard where it was, so `Run` goes on, nothing falls into doubt, and the forwarders need no step of their own.
+Once a parent answers that it is not sealed, the holdings in its descendants are dropped, and a `Confirm` of their batches does nothing.
 
-**Cause.** `ReadReadings` begins its walk again when a child's offsets jump (`errUndone` in client/read.go). `Subscription.receive` in client/subscription.go has no such step, and a walk never begins a shard twice.
-The children are still in the survivor's topology, as pending, so their streams get `UNAVAILABLE` and not an error that would end the holder.
+**Also tried.** Dropping them whenever the parent has new records. If it had been split again already, the new children's first batches then fell into doubt.
 
-**Right.** Every reader that is in a child goes back to the parent as soon as the cluster's history changes, as docs/api.md asks of programs in other languages.
+**Cost.** After such a loss the handler may get a sealed parent's last, empty batch again.
 
-**Script.** `experiments/finds/testdata/core3/subscription-misses-reopened-parent`.
+**Tests.** `client`: `TestASubscriptionGoesBackToAParentThatALossHasOpenedAgain` and `TestAReaderDoesNotWaitForTheChildrenOfASplitThatALossHasUndone`. The script is `experiments/finds/testdata/core3/subscription-misses-reopened-parent`.
