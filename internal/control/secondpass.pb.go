@@ -292,8 +292,10 @@ type SearchAgainRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*Unexplained         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	// These shards are owed a sweep for some NwkAddrs, or for all if none is given. The call fails unless their logs have that.
-	SweepShards   []uint32 `protobuf:"varint,2,rep,packed,name=sweep_shards,json=sweepShards,proto3" json:"sweep_shards,omitempty"`
-	SweepAddrs    []uint32 `protobuf:"fixed32,3,rep,packed,name=sweep_addrs,json=sweepAddrs,proto3" json:"sweep_addrs,omitempty"`
+	SweepShards []uint32 `protobuf:"varint,2,rep,packed,name=sweep_shards,json=sweepShards,proto3" json:"sweep_shards,omitempty"`
+	SweepAddrs  []uint32 `protobuf:"fixed32,3,rep,packed,name=sweep_addrs,json=sweepAddrs,proto3" json:"sweep_addrs,omitempty"`
+	// If set, the node that is called passes the request on to this one, round a cut link. Release 0.6 is never asked to.
+	ForNode       uint32 `protobuf:"varint,4,opt,name=for_node,json=forNode,proto3" json:"for_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *SearchAgainRequest) GetSweepAddrs() []uint32 {
 	return nil
 }
 
+func (x *SearchAgainRequest) GetForNode() uint32 {
+	if x != nil {
+		return x.ForNode
+	}
+	return 0
+}
+
 type SearchAgainReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that the node cannot take now.
@@ -358,7 +367,10 @@ type SearchAgainReply struct {
 	// The searches that it has left out since.
 	Dropped uint64 `protobuf:"varint,3,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// Its time of day, by which it dates the reports that it takes.
-	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The nodes among which it chooses gatherers, and the groups that it leads. Release 0.6 gives neither.
+	InReach       []uint32 `protobuf:"varint,5,rep,packed,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
+	Leads         []uint32 `protobuf:"varint,6,rep,packed,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +433,20 @@ func (x *SearchAgainReply) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *SearchAgainReply) GetInReach() []uint32 {
+	if x != nil {
+		return x.InReach
+	}
+	return nil
+}
+
+func (x *SearchAgainReply) GetLeads() []uint32 {
+	if x != nil {
+		return x.Leads
+	}
+	return nil
+}
+
 var File_secondpass_proto protoreflect.FileDescriptor
 
 const file_secondpass_proto_rawDesc = "" +
@@ -447,17 +473,20 @@ const file_secondpass_proto_rawDesc = "" +
 	"\vclear_until\x18\x02 \x01(\x03R\n" +
 	"clearUntil\x12\x19\n" +
 	"\bwaited_s\x18\x03 \x01(\rR\awaitedS\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\rR\x05epoch\"\x93\x01\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\"\xae\x01\n" +
 	"\x12SearchAgainRequest\x129\n" +
 	"\areports\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\areports\x12!\n" +
 	"\fsweep_shards\x18\x02 \x03(\rR\vsweepShards\x12\x1f\n" +
 	"\vsweep_addrs\x18\x03 \x03(\aR\n" +
-	"sweepAddrs\"\x96\x01\n" +
+	"sweepAddrs\x12\x19\n" +
+	"\bfor_node\x18\x04 \x01(\rR\aforNode\"\xc7\x01\n" +
 	"\x10SearchAgainReply\x129\n" +
 	"\arefused\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\arefused\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x18\n" +
 	"\adropped\x18\x03 \x01(\x04R\adropped\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMsB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x19\n" +
+	"\bin_reach\x18\x05 \x03(\rR\ainReach\x12\x14\n" +
+	"\x05leads\x18\x06 \x03(\rR\x05leadsB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_secondpass_proto_rawDescOnce sync.Once

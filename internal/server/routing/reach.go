@@ -1,9 +1,11 @@
 package routing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/fitness"
@@ -29,7 +31,18 @@ type reach struct {
 	changes uint32
 	// common says that every node among them has the same ones.
 	common bool
+	// links has those to peers that have lately needed a relay.
+	links map[uint32]link
 }
+
+// link counts the calls of findReach for which a peer has been heard only by others, and for which it has been heard since.
+type link struct{ down, up int }
+
+// Each change of a way may lose strays, and so makes a second pass repeat its search. So once a link has been down for
+// longer than beacons take to show a death or a start, its relay stays until the link has long been sound.
+const distrustAfter, trustAfter = 3, int(10 * time.Second / timing.Watch)
+
+func (l link) distrusted() bool { return l.down >= distrustAfter && l.up < trustAfter }
 
 // relays reports whether a node's release knows mesh.Relayed. That is no stored format, so it need not wait for the upgrade to be final.
 func relays(b *control.Beacon) bool { return b.GetLevel() >= levels.Sixth }
@@ -42,18 +55,23 @@ func Older(alive map[uint32]*control.Beacon) []uint32 {
 // findReach is for one goroutine.
 func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	was := v.reach.Load()
-	now := &reach{ways: map[uint32]route.Way{}, changes: was.changes, common: true}
+	now := &reach{ways: map[uint32]route.Way{}, links: map[uint32]link{}, changes: was.changes, common: true}
 	for _, peer := range peers {
-		hop := peer
-		if alive[peer] == nil {
+		hop, lately := peer, was.links[peer]
+		if heard := alive[peer] != nil; !heard || lately.distrusted() {
 			witnesses := slices.DeleteFunc(slices.Clone(peers), func(id uint32) bool { return !fitness.Hears(alive[id], peer) })
 			// Only a node that hears all the others knows that none lies beyond them.
-			now.common = now.common && len(witnesses) == 0
+			now.common = now.common && (heard || len(witnesses) == 0)
 			witnesses = slices.DeleteFunc(witnesses, func(id uint32) bool { return !relays(alive[id]) || slices.Contains(alive[id].HearsOlder, peer) })
-			if len(witnesses) == 0 {
+			switch {
+			case len(witnesses) == 0 && !heard:
 				continue
+			case len(witnesses) == 0:
+			case heard:
+				hop, now.links[peer] = pick(witnesses, uint64(peer)), link{lately.down, lately.up + 1}
+			default:
+				hop, now.links[peer] = pick(witnesses, uint64(peer)), link{min(lately.down+1, distrustAfter), 0}
 			}
-			hop = pick(witnesses, uint64(peer))
 		}
 		now.ways[peer] = route.Way{Node: hop, Epoch: v.mesh.Epoch(hop)}
 	}
@@ -72,6 +90,9 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 
 // InReach returns the nodes that this one or one of its peers hears, this one included, in order.
 func (v *View) InReach() []uint32 { return v.reach.Load().nodes }
+
+// HopTo returns the node that relays to one in reach, or else that one itself.
+func (v *View) HopTo(node uint32) uint32 { return cmp.Or(v.reach.Load().ways[node].Node, node) }
 
 // Gatherer picks a node in reach for a radio channel, taking them in turn. A death
 // moves most channels, and the strays that are still held follow.

@@ -99,3 +99,33 @@ func FuzzARelayedMessageKeepsItsSender(f *testing.F) {
 		}
 	})
 }
+
+func TestALinkThatKeepsBreakingChangesTheWayOnce(t *testing.T) {
+	v, peers := viewOver(1, nil), []uint32{2, 3}
+	third := &control.Beacon{Level: levels.Sixth, HearsFit: []uint32{1, 2}}
+	up := map[uint32]*control.Beacon{2: {Level: levels.Sixth, HearsFit: []uint32{1, 3}}, 3: third}
+	down := map[uint32]*control.Beacon{3: third}
+	watch := func(times int, alive map[uint32]*control.Beacon) (hop uint32) {
+		for range times {
+			v.findReach(peers, alive)
+		}
+		return v.HopTo(2)
+	}
+	if watch(distrustAfter-1, down); watch(1, up) != 2 {
+		t.Error("a moment's silence keeps the relay")
+	}
+	before := v.Reroutes()
+	for range 10 {
+		watch(20, down)
+		watch(20, up)
+	}
+	if changes := v.Reroutes() - before; changes != 1 || !v.GatherersAgreed() {
+		t.Errorf("the way changed %d times, and the gatherers are agreed: %t", changes, v.GatherersAgreed())
+	}
+	if watch(trustAfter, up) != 2 {
+		t.Error("a link that has long been sound is not used")
+	}
+	if watch(20, down); watch(1, map[uint32]*control.Beacon{2: up[2]}) != 2 {
+		t.Error("the way is by a relay that has gone")
+	}
+}

@@ -28,7 +28,6 @@ const (
 
 var (
 	errRefused = errors.New("a leader has had no time, room or risk budget for a minute")
-	errApart   = errors.New("a link is cut, so copies on different nodes may not meet")
 	errStale   = errors.New("the reports were read too long ago, and must be read again")
 )
 
@@ -60,37 +59,6 @@ func searchAll(ctx context.Context, groups []unexplained.Group, search func(cont
 		}
 	}
 	return nil
-}
-
-// epoch changes whenever a node's search may have lost a second pass's work.
-type epoch struct{ start, dropped uint64 }
-
-// survey is what the living nodes say of themselves.
-type survey struct {
-	epochs map[uint32]epoch
-	skew   time.Duration // the most that their times of day differ by
-}
-
-// survey fails while a shard has no leader, for which candidates may be waiting, and while the nodes may send strays to different gatherers.
-func (r *round) survey(ctx context.Context) (survey, error) {
-	all, nodes := survey{epochs: map[uint32]epoch{}}, slices.Clone(r.Router.Living())
-	if !r.Router.GatherersAgreed() {
-		return all, errApart
-	}
-	for _, shard := range r.Router.Map().Live() {
-		nodes = append(nodes, r.Router.Leader(shard).Node)
-	}
-	var slowest, fastest time.Duration
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
-		reply, err := peers.Ask(ctx, r.Peers, id, control.PeerClient.SearchAgain, &control.SearchAgainRequest{})
-		if err != nil {
-			return all, err
-		}
-		ahead := time.UnixMilli(reply.UnixMs).Sub(r.Process.Wall())
-		all.epochs[id], slowest, fastest = epoch{reply.Start, reply.Dropped}, min(slowest, ahead), max(fastest, ahead)
-	}
-	all.skew = fastest - slowest
-	return all, ctx.Err()
 }
 
 // offer gives the groups to the search, a few at a time.
@@ -162,12 +130,12 @@ func (r *round) send(ctx context.Context, reports []*control.Unexplained) (refus
 	byNode := map[uint32][]*control.Unexplained{}
 	for _, u := range reports {
 		_, addr := r.shownBy(u)
-		id := r.Router.Leader(r.Router.Map().OfAddr(addr)).Node
+		id := r.leaderOf(r.Router.Map().OfAddr(addr))
 		byNode[id] = append(byNode[id], &control.Unexplained{Report: u.Report, Epoch: u.Epoch, WaitedS: u.WaitedS + r.lastedS()})
 	}
 	refused = map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(byNode)) {
-		reply, err := peers.Ask(ctx, r.Peers, id, control.PeerClient.SearchAgain, &control.SearchAgainRequest{Reports: byNode[id]})
+		reply, err := r.ask(ctx, id, &control.SearchAgainRequest{Reports: byNode[id]})
 		if err != nil {
 			reply = &control.SearchAgainReply{Refused: byNode[id]}
 		}
@@ -180,10 +148,16 @@ func (r *round) send(ctx context.Context, reports []*control.Unexplained) (refus
 
 // SearchAgain gives this node's leaders the reports of any node's round.
 func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRequest) (*control.SearchAgainReply, error) {
+	if request.ForNode != 0 && request.ForNode != w.ID {
+		return peers.Ask(ctx, w.Peers, request.ForNode, control.PeerClient.SearchAgain, request)
+	}
 	if err := w.oweSweeps(ctx, request); err != nil {
 		return nil, err
 	}
-	reply, byShard := &control.SearchAgainReply{Start: w.start, Dropped: w.Dropped()}, map[int][]*control.Unexplained{}
+	reply, byShard := &control.SearchAgainReply{Start: w.start, Dropped: w.Dropped(), InReach: w.Router.InReach()}, map[int][]*control.Unexplained{}
+	for _, lead := range w.Router.Claims() {
+		reply.Leads = append(reply.Leads, lead.Group)
+	}
 	for _, u := range request.Reports {
 		for r := range record.Reports(u.GetReport()) {
 			if layout := r.Layout(w.Format); layout != nil {

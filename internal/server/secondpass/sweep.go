@@ -16,7 +16,6 @@ import (
 	"fernmoor.example/reweave/internal/core/unexplained"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
-	"fernmoor.example/reweave/internal/server/peers"
 )
 
 // A copy whose address is damaged may lie in any shard, and nothing but its repair ties it to new keys. So a pass for
@@ -55,6 +54,11 @@ func (r *round) callForSweeps(ctx context.Context) error {
 	} else if len(addrs) == 0 { // a split has given them to the other child
 		return nil
 	}
+	if slices.ContainsFunc(r.Router.Map().Live(), func(shard int) bool { return !r.Router.Reachable(shard) }) {
+		if _, err := r.survey(ctx); err != nil { // which finds the leaders behind a cut link
+			return err
+		}
+	}
 	var pause time.Duration
 	for shards := range slices.Chunk(r.Router.Map().Live(), max(1, notedPerSecond/max(1, len(addrs)))) {
 		if pause > 0 && !loop.Sleep(ctx, r.Process, pause) {
@@ -71,11 +75,11 @@ func (r *round) callForSweeps(ctx context.Context) error {
 func (r *round) tellLeaders(ctx context.Context, shards []int, addrs []uint32) error {
 	led := map[uint32][]uint32{}
 	for _, shard := range shards {
-		id := r.Router.Leader(shard).Node
+		id := r.leaderOf(shard)
 		led[id] = append(led[id], uint32(shard))
 	}
 	for _, id := range slices.Sorted(maps.Keys(led)) {
-		if _, err := peers.Ask(ctx, r.Peers, id, control.PeerClient.SearchAgain, &control.SearchAgainRequest{SweepShards: led[id], SweepAddrs: addrs}); err != nil {
+		if _, err := r.ask(ctx, id, &control.SearchAgainRequest{SweepShards: led[id], SweepAddrs: addrs}); err != nil {
 			return err
 		}
 	}

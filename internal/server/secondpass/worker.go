@@ -57,10 +57,11 @@ type Node struct {
 // Worker is one node's.
 type Worker struct {
 	Node
-	start    uint64        // tells this start of the node from others
-	turn     int           // counts the passes that have been read, so that each comes first in some round
-	sweepAt  time.Duration // no sweep begins before this
-	reach    atomic.Int64  // a time.Duration
+	start    uint64         // tells this start of the node from others
+	turn     int            // counts the passes that have been read, so that each comes first in some round
+	sweepAt  time.Duration  // no sweep begins before this
+	ledBy    map[int]uint32 // by group, as of the last survey. Only rounds use it
+	reach    atomic.Int64   // a time.Duration
 	searched atomic.Uint64
 }
 
