@@ -1,16 +1,17 @@
-# After a restart of all nodes, second passes ended without some readings that they otherwise give
+# A weak match with history hid the frame that two copies showed between them
 
-**Found** by a model, as a tester who checked recorded histories. Its cause is not traced.
+**Found** by a model, as a tester who checked recorded histories.
 
-**How it shows.** `full` meters send frames as two damaged copies, neither of which can be repaired alone, and a station holds the second for up to a minute. All three nodes are restarted in good order, twice.
-When no pass is owed any more, 26 to 75 of 1,500 meters lack a reading, in each of four runs with such restarts. In four runs with no faults, or with only splits or single kills, at most one of the same meters did.
-One restart of all nodes cost 7 meters a reading, and one wiped node at most 1. Partly the same frames are lost from run to run. With only one kind of damage, and few pairs that came together, a restart cost at most 1 in 1,600.
+**How it showed.** `full` meters sent frames as two damaged copies, and a station held the second for up to a minute. After two orderly restarts of all nodes, 26 to 86 of 1,500 meters lacked a reading when no pass was owed. With no restart at most one did.
 
-**The promise.** docs/promises.md: a restart "may cost time, but it never costs a right answer". docs/second-pass.md: a pass goes on after a restart, and "repeats any search that a busy or failed node has lost".
+**Cause.** The passes skipped nothing. A trace of every search showed that nearly all the lost pairs had been searched together, with a match that history had found and was not certain of.
+The decoder was then sure of a wrong frame, and that ended the search before blind repair, which finds such a pair at once. `Full` and `Deep` leave out what `Quick` would find, so no later search gave it either.
+The same can happen to a live copy. The restarts probably only put the searches off until history had models of these meters, which was not checked.
 
-**Where to look.** That the same frames are lost suggests a weaker search, and not a pass that skips reports. A node that has just started may lack what it had learnt of the damage, or the savings that pay for unlikely candidates.
-`round.search` in internal/server/secondpass/offer.go calls a search whole unless one was left out, so a pass that runs just then is not repeated.
+**Fix.** `infer.Searcher` skips blind repair only if the match is certain.
 
-**Right.** A pass waits until the search is as good as usual, or the manual says what a restart costs.
+**Also tried.** An endless risk budget, with every search `Deep`, lost 37 readings. With no restart and nothing learnt of the damage, none was lost. So neither is the cause.
 
-**Script.** `experiments/finds/testdata/core3/restart-spoils-second-pass`.
+**Cost.** A search with a weak match also pays for blind repair, which is about 40 µs for `Quick`, and may try more candidates from the same risk budget. That was not measured in a benchmark.
+
+**Tests.** `infer`: `TestAWeakMatchHidesNothingThatTwoCopiesShow`, in which the old rule hid 1,135 of 1,455 frames. The script is `experiments/finds/testdata/core3/restart-spoils-second-pass`.

@@ -87,7 +87,8 @@ func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints 
 	}
 	s.out = append(s.out[:0], s.decoder.candidates(copies, m, &hints, effort, len(plain) == 0)...)
 	s.expected = s.decoder.expected
-	if s.decoder.sure || m.Certain() && effort != repair.Quick && (hints.Brief || !s.needsBlind(m)) {
+	// The decoder's odds take the match and its model for granted. If the match is weak, being sure must not hide what the copies show.
+	if m.Certain() && (s.decoder.sure || effort != repair.Quick && (hints.Brief || !s.needsBlind(m))) {
 		return s.out
 	}
 	if m.Certain() {
