@@ -115,6 +115,7 @@ func (m *meter) join() {
 
 func (m *meter) entry(s *session) *api.Meter {
 	e := &api.Meter{DevEui: m.eui, DevAddr: uint32(s.Addr), NwkSKey: slices.Clone(s.NwkSKey[:]), AppSKey: slices.Clone(s.AppSKey[:]), Profile: api.Profile_PROFILE_LEAN, Fport: 1, NextFcnt: s.next, FrameVersion: uint32(s.Version)}
+	e.AppSKeyReplaced = s.keyChanged // or the cluster takes the earlier key for a mistake
 	if m.kind == '2' {
 		e.Profile = api.Profile_PROFILE_PLAIN
 	} else if m.kind > '2' {
