@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/knownbug"
@@ -402,4 +403,22 @@ func TestAHandoverThatARestoreHasUndoneStillSparesTheHeirsBacklog(t *testing.T) 
 		t.Error(err)
 	}
 	knownbug.Expect(t, "restore-forgets-a-handover", func() error { return eraseAfterRestore(false) })
+}
+
+func TestARestoreErasesKeysUpToTheLastOfTheirHoldersInOneCall(t *testing.T) {
+	for _, level := range []levels.Level{levels.Fifth, levels.Newest} {
+		d := &deviceModel{site: newSite(t, level), tenures: []*tenure{{Meter: with(lean(1, 1, 1), &api.Meter{DevEui: 1})}}}
+		d.register()
+		d.takeBackup()
+		d.correctEUI()
+		f := d.hear(false, false)
+		d.arrive(f)
+		g := d.registry()
+		g.Erasing.OnWithheld = func(r *control.ErasureRecord) { d.records = append(d.records, r) }
+		_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1, 2}})
+		d.must(err)
+		if d.loseSite(nil); d.outcomeOf(f.fcnt).reading {
+			t.Errorf("at level %d, the heir's erased reading is served again", level)
+		}
+	}
 }

@@ -158,7 +158,8 @@ func (k erasedKeys) markAddress(at erased.Place) {
 		if mark.Clock = k.clock; !k.isRepeat() {
 			mark.Clock = time.Duration(*cmp.Or(key.HandedOver, new(int64(k.clock))))
 		}
-		if k.level.Has(levels.DatedErasures) {
+		// A restore has no log to replay. Its mark includes any other of the key, so that still leaves the one that the fifth level expects.
+		if k.level.Has(levels.DatedErasures) || k.restoring {
 			k.marks.Add(mark)
 		} else {
 			legacy{k.parts}.addMark(mark)
