@@ -23,7 +23,7 @@ Several runs had such shards, but the metadata group then mostly had no leader e
 | 1,500 callers of the Go client that each put single meters | All 6,000 were added |
 | `TestUpgrade` from 0.6, `TestThreeSites`, `TestAnyTwoOfFive`, `TestReplicasChangeUnderLoad`, `TestDeadNodesAreRemade`, `TestAcceptLoss` | They pass. One case of each of the first two failed beside other tests, by a full disk and by 34 ms, and passed when run again |
 | The integration tests of `replica`, `commands`, `client` and `deploy` | They pass |
-| 26 scripts of earlier fixes | 25 pass. `last-good-copy-dropped` could not send its load in time |
+| 26 scripts of earlier fixes | They pass, `last-good-copy-dropped` only once it had the cores to send its load |
 
 ## By reading only
 
