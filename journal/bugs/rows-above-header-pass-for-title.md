@@ -9,5 +9,6 @@
 **The cause.** `headerSearch.in`, in `internal/ops/meterlist/heading.go`, stops at a line with an EUI only once it has a candidate for the header, or if the list may have none. `findHeader` then discards all that lies above, even lines with an EUI, an address and two keys.
 
 **Fix.** A line above the header refuses the file if it has an EUI in that column, or in a file of rules a type and a profile.
+At first that also refused a maker's title such as `JoinEUI,70B3D57ED0000001`, which release 0.6 takes. So in a list with addresses the line must have an address, a key or a setting too.
 
-**Test.** `TestARowAboveTheHeaderIsNoTitle`, and the script of this name.
+**Test.** `TestARowAboveTheHeaderIsNoTitle`, `TestATitleMayNameAnEUI`, and the script of this name.

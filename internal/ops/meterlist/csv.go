@@ -81,10 +81,20 @@ func findHeader(r *bufio.Reader, key column) (*table, error) {
 // isRow tells a row of meters or of rules from a title.
 func (h *header) isRow(cells []string, key column) bool {
 	if key == devEUI {
-		return len(cells) > 1 && decodeHex(make([]byte, 8), h.cell(cells, devEUI)) == nil
+		return len(cells) > 1 && decodeHex(make([]byte, 8), h.cell(cells, devEUI)) == nil && (!h.has(devAddr) || h.describesMeter(cells))
 	}
 	_, err := ParseProfile(h.cell(cells, profile))
 	return err == nil && h.cell(cells, profile) != "" && h.cell(cells, key) != ""
+}
+
+// describesMeter reports whether a line has an address, a key or a setting. A maker's title may have just an EUI, such as the JoinEUI.
+func (h *header) describesMeter(cells []string) bool {
+	for c := devAddr; c <= pendingNwkSKey; c++ {
+		if text := h.cell(cells, c); decodeHex(make([]byte, 4), text) == nil || decodeHex(make([]byte, 16), text) == nil {
+			return true
+		}
+	}
+	return h.anyOf(cells, profile, otherFormats)
 }
 
 var bareReturn = regexp.MustCompile(`\r[^\r\n]`)

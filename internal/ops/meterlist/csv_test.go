@@ -28,3 +28,16 @@ func TestARowAboveTheHeaderIsNoTitle(t *testing.T) {
 		}
 	}
 }
+
+func TestATitleMayNameAnEUI(t *testing.T) {
+	const header, eui = "serial,dev_eui,dev_addr,nwk_s_key,app_s_key,interval\n", "0004A30B001C0530"
+	for above, isRow := range map[string]bool{
+		"JoinEUI," + eui + ",,,,": false, "Order,2026110400004711": false, "From," + eui + ",to," + eui: false,
+		"7," + eui + ",26011B01,,,": true, "7," + eui + ",2.60E+05," + nwk + "," + app + ",": true, "7," + eui + ",,,,15m": true,
+	} {
+		_, err := Check(strings.NewReader(above+"\n"+header+"8,0004A30B001C0531,0x00123456,"+nwk+","+app+",\n"), Defaults{})
+		if (err != nil) != isRow || isRow && !strings.Contains(err.Error(), "line 1 is a row") {
+			t.Errorf("%s gives %v", above, err)
+		}
+	}
+}
