@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
@@ -61,4 +62,31 @@ func TestARotationCutsOffNoStationThatFirstConnectedAfterTheBackup(t *testing.T)
 	s.awaitHealthy()
 	s.refused("credential rotate", "forget holders that have not connected since")
 	s.run("credential rotate --force", "Step 2 of 3")
+}
+
+func TestARotationDoesNotWaitForTheAdminCredentialThatARestoreReplaced(t *testing.T) {
+	s := newSite(t)
+	s.run("backup site.backup" + withPassphrase)
+	s.admin.Close()
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run("restore site.backup new --accept-repeats" + withPassphrase)
+	nodes := s.startRestored("new")
+	const asNewAdmin = " --credential new/admin.pem"
+	awaitStatus := func(want string) {
+		await.Until(s, want, func() bool {
+			said, _ := s.command("status" + asNewAdmin).Output()
+			return strings.Contains(string(said), want)
+		})
+	}
+
+	awaitStatus("3 of 3 nodes answer")
+	s.run("credential rotate"+asNewAdmin, "Step 1 of 3")
+	s.run("credential renew new/node101/credential.pem new/node102/credential.pem new/node103/credential.pem new/admin.pem" + asNewAdmin)
+	for _, n := range nodes {
+		n.Kill()
+		s.check(n.Start())
+	}
+	awaitStatus("Nobody is behind")
 }

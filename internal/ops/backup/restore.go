@@ -85,7 +85,7 @@ func readHead(r *reader, keys []age.Identity) (*Backup, *control.BackupHead, err
 	if level := head.Topology.GetLevel(); level > levels.Newest {
 		return nil, nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, levels.Newest)
 	}
-	return &Backup{Taken: time.Unix(head.TakenUnix, 0), Topology: cmp.Or(head.Topology, &api.Topology{}), rest: r, hasDays: head.HasDays, roster: head.Roster, keys: keys}, head, nil
+	return &Backup{Taken: time.Unix(head.TakenUnix, 0), Topology: cmp.Or(head.Topology, &api.Topology{}), rest: r, hasDays: head.HasDays, roster: rosterToRestore(head.Roster), keys: keys}, head, nil
 }
 
 // nextShard returns a snapshot, and the erasures that it may lack.
@@ -198,7 +198,7 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 			return err
 		}
 		r.nodes[n.Id] = restorer
-		if err := roster.Restore(config.FS, config.Dir, cmp.Or(from.roster, &api.NodeStatus{})); err != nil {
+		if err := roster.Restore(config.FS, config.Dir, from.roster); err != nil {
 			return err
 		}
 	}

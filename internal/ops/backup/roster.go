@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/server/roster"
 )
 
@@ -27,4 +29,15 @@ func statusesOf(ctx context.Context, nodes map[uint32]node) ([]*api.NodeStatus, 
 func rosterOf(nodes []*api.NodeStatus) *api.NodeStatus {
 	now := time.Now()
 	return roster.Merged(nodes, health.ClusterReports(&api.ClusterStatus{Nodes: nodes}, now), now)
+}
+
+// rosterToRestore forgets the origins of the credentials that a restore issues afresh. The new ones then replace
+// them by name, or else a rotation would wait for files that were lost with their site.
+func rosterToRestore(backedUp *api.NodeStatus) *api.NodeStatus {
+	for _, h := range backedUp.GetCredentials().GetHolders() {
+		if h.Identity == provision.FirstAdmin.String() || h.Identity == schedulerIdentity.String() {
+			h.Origin = ""
+		}
+	}
+	return cmp.Or(backedUp, &api.NodeStatus{})
 }

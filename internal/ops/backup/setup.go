@@ -92,8 +92,10 @@ func setPlan(ctx context.Context, top *api.Topology, authority *pki.Authority, p
 // CredentialIn returns the path of the scheduler's credential, among a cluster's files.
 func CredentialIn(dir provision.Dir) string { return filepath.Join(string(dir), "backup.pem") }
 
+var schedulerIdentity = pki.Identity{Role: pki.Backup, Name: "scheduler"}
+
 // IssueCredential writes one for the scheduler.
 func IssueCredential(authority *pki.Authority, top *api.Topology, path string) error {
 	issuer := provision.Issuer{Authority: authority, Servers: topology.Addresses(top), ValidFor: pki.DefaultValidity}
-	return issuer.Issue(pki.Identity{Role: pki.Backup, Name: "scheduler"}, path)
+	return issuer.Issue(schedulerIdentity, path)
 }

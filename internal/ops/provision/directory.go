@@ -97,10 +97,13 @@ func (d Dir) CheckUnused() error {
 	return err
 }
 
+// FirstAdmin is the admin whose credential comes with a new or a restored cluster.
+var FirstAdmin = pki.Identity{Role: pki.Admin, Name: "admin"}
+
 // WriteCredentials writes the authority, and new credentials for an admin and the active nodes.
 func (d Dir) WriteCredentials(authority *pki.Authority, top *api.Topology) error {
 	issuer := issuerFor(authority, top)
-	err := issuer.Issue(pki.Identity{Role: pki.Admin, Name: "admin"}, d.Admin())
+	err := issuer.Issue(FirstAdmin, d.Admin())
 	for _, n := range topology.Active(top) {
 		err = errors.Join(err, issuer.IssueNode(n, d.NodeCredential(n.Id)))
 	}
