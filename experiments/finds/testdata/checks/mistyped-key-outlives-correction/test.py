@@ -27,7 +27,8 @@ def test(rig):
         rig.ok("meters", "remove", *server.meters)
     server.meters, server.disabled = {m.eui: m for m in meters}, set()
     rig.run(*server.sync, "--once")
-    rig.ok(*server.sync, "--old-key-wrong", *["--confirm-keys=%s/%s" % (server.APP, m.eui) for m in meters])
+    story = [] if os.environ.get("CONFIRM_ONLY") else ["--old-key-wrong"]
+    rig.ok(*server.sync, *story, *["--confirm-keys=%s/%s" % (server.APP, m.eui) for m in meters])
     until(lambda: len(rig.delivered()) == len(rig.sent), 30)
     got = rig.delivered()
     wrong = [name for name in got if name.startswith("garbage")]
