@@ -126,7 +126,7 @@ func (x Put_As) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Put_As.Descriptor instead.
 func (Put_As) EnumDescriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10, 0}
+	return file_command_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Command goes through a group's log. Applying one twice is harmless.
@@ -160,6 +160,9 @@ type Command struct {
 	//	*Command_DestroyKeys
 	//	*Command_InheritTrouble
 	//	*Command_TroublePassed
+	//	*Command_Hear
+	//	*Command_HearingsPassed
+	//	*Command_TellTime
 	//	*Command_ReadIds
 	//	*Command_WriteIds
 	//	*Command_CountLate
@@ -472,6 +475,33 @@ func (x *Command) GetTroublePassed() *SessionRefs {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetHear() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Hear); ok {
+			return x.Hear
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetHearingsPassed() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_HearingsPassed); ok {
+			return x.HearingsPassed
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTellTime() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_TellTime); ok {
+			return x.TellTime
+		}
+	}
+	return false
 }
 
 func (x *Command) GetReadIds() *ReadIDs {
@@ -857,6 +887,20 @@ type Command_TroublePassed struct {
 	TroublePassed *SessionRefs `protobuf:"bytes,181,opt,name=trouble_passed,json=troublePassed,proto3,oneof"`
 }
 
+type Command_Hear struct {
+	// From the sixth level on: these two tell a meter's current session when its others were heard.
+	Hear *SessionRefs `protobuf:"bytes,182,opt,name=hear,proto3,oneof"`
+}
+
+type Command_HearingsPassed struct {
+	HearingsPassed *SessionRefs `protobuf:"bytes,183,opt,name=hearings_passed,json=hearingsPassed,proto3,oneof"`
+}
+
+type Command_TellTime struct {
+	// From the sixth level on: the reports that follow came at about unix_ms.
+	TellTime bool `protobuf:"varint,184,opt,name=tell_time,json=tellTime,proto3,oneof"`
+}
+
 type Command_ReadIds struct {
 	// From the fifth level on: in a meter's home for its external id, and in the shard of an id's hash for its bearers.
 	ReadIds *ReadIDs `protobuf:"bytes,200,opt,name=read_ids,json=readIds,proto3,oneof"`
@@ -1011,6 +1055,12 @@ func (*Command_DestroyKeys) isCommand_Op() {}
 func (*Command_InheritTrouble) isCommand_Op() {}
 
 func (*Command_TroublePassed) isCommand_Op() {}
+
+func (*Command_Hear) isCommand_Op() {}
+
+func (*Command_HearingsPassed) isCommand_Op() {}
+
+func (*Command_TellTime) isCommand_Op() {}
 
 func (*Command_ReadIds) isCommand_Op() {}
 
@@ -1353,7 +1403,13 @@ type SessionRef struct {
 	// configure, from the fifth level on: those of an earlier session, which this one's readings may disprove.
 	Arrears *api.Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	// inherit_trouble: that of the session before it. supersede and trouble_passed: its own, as its successor has it.
-	Trouble       *api.MeterTrouble `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble *api.MeterTrouble `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// hear: those of its meter's other session. hearings_passed: its own. Oldest first.
+	Hearings []*Hearing `protobuf:"bytes,22,rep,name=hearings,proto3" json:"hearings,omitempty"`
+	// hear: the part of the current session's silence that this one's lower counters may fill.
+	EarlySilence *api.Silence `protobuf:"bytes,23,opt,name=early_silence,json=earlySilence,proto3" json:"early_silence,omitempty"`
+	// hearings_passed: another session has got them, and expects the meter's readings.
+	Told          bool `protobuf:"varint,24,opt,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1514,99 @@ func (x *SessionRef) GetTrouble() *api.MeterTrouble {
 	return nil
 }
 
+func (x *SessionRef) GetHearings() []*Hearing {
+	if x != nil {
+		return x.Hearings
+	}
+	return nil
+}
+
+func (x *SessionRef) GetEarlySilence() *api.Silence {
+	if x != nil {
+		return x.EarlySilence
+	}
+	return nil
+}
+
+func (x *SessionRef) GetTold() bool {
+	if x != nil {
+		return x.Told
+	}
+	return false
+}
+
+// Hearing is a run of readings in a session that is not its meter's current one.
+type Hearing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the last.
+	UnixMs  int64  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Station uint64 `protobuf:"fixed64,2,opt,name=station,proto3" json:"station,omitempty"`
+	// So many of the readings that were due up to it are delivered or lost, and have yet to be taken off what the meter owes.
+	Counters uint32 `protobuf:"varint,3,opt,name=counters,proto3" json:"counters,omitempty"`
+	// It is the last reading before a rejoin, for which all is accounted.
+	OnlyNews      bool `protobuf:"varint,4,opt,name=only_news,json=onlyNews,proto3" json:"only_news,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hearing) Reset() {
+	*x = Hearing{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hearing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hearing) ProtoMessage() {}
+
+func (x *Hearing) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
+func (*Hearing) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Hearing) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Hearing) GetStation() uint64 {
+	if x != nil {
+		return x.Station
+	}
+	return 0
+}
+
+func (x *Hearing) GetCounters() uint32 {
+	if x != nil {
+		return x.Counters
+	}
+	return 0
+}
+
+func (x *Hearing) GetOnlyNews() bool {
+	if x != nil {
+		return x.OnlyNews
+	}
+	return false
+}
+
 type SessionRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
@@ -1471,7 +1620,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1632,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1645,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -1531,7 +1680,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1692,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1705,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Census) GetHome() *api.HashRange {
@@ -1585,7 +1734,7 @@ type Regain struct {
 
 func (x *Regain) Reset() {
 	*x = Regain{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1746,7 @@ func (x *Regain) String() string {
 func (*Regain) ProtoMessage() {}
 
 func (x *Regain) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1759,7 @@ func (x *Regain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Regain.ProtoReflect.Descriptor instead.
 func (*Regain) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Regain) GetRefs() []*SessionRef {
@@ -1661,7 +1810,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1822,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1835,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -1797,7 +1946,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1958,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1971,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Configure) GetChanges() []*SettingsChange {
@@ -1850,7 +1999,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2011,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2024,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettingsChange) GetRef() *SessionRef {
@@ -1941,7 +2090,7 @@ type ExternalID struct {
 
 func (x *ExternalID) Reset() {
 	*x = ExternalID{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2102,7 @@ func (x *ExternalID) String() string {
 func (*ExternalID) ProtoMessage() {}
 
 func (x *ExternalID) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2115,7 @@ func (x *ExternalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalID.ProtoReflect.Descriptor instead.
 func (*ExternalID) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExternalID) GetDevEui() uint64 {
@@ -2010,7 +2159,7 @@ type ReadIDs struct {
 
 func (x *ReadIDs) Reset() {
 	*x = ReadIDs{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2171,7 @@ func (x *ReadIDs) String() string {
 func (*ReadIDs) ProtoMessage() {}
 
 func (x *ReadIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2184,7 @@ func (x *ReadIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIDs.ProtoReflect.Descriptor instead.
 func (*ReadIDs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadIDs) GetDevEuis() []uint64 {
@@ -2070,7 +2219,7 @@ type WriteIDs struct {
 
 func (x *WriteIDs) Reset() {
 	*x = WriteIDs{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2231,7 @@ func (x *WriteIDs) String() string {
 func (*WriteIDs) ProtoMessage() {}
 
 func (x *WriteIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2244,7 @@ func (x *WriteIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteIDs.ProtoReflect.Descriptor instead.
 func (*WriteIDs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteIDs) GetIds() []*ExternalID {
@@ -2132,7 +2281,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2293,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2306,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -2211,7 +2360,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2372,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2385,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -2316,7 +2465,7 @@ type ErasedKey struct {
 
 func (x *ErasedKey) Reset() {
 	*x = ErasedKey{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2477,7 @@ func (x *ErasedKey) String() string {
 func (*ErasedKey) ProtoMessage() {}
 
 func (x *ErasedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2490,7 @@ func (x *ErasedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedKey.ProtoReflect.Descriptor instead.
 func (*ErasedKey) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ErasedKey) GetDevEui() uint64 {
@@ -2404,7 +2553,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2565,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2578,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -2465,7 +2614,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2626,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2639,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -2549,7 +2698,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2710,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2723,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -2610,7 +2759,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2771,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2784,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recall) GetBatches() uint64 {
@@ -2675,7 +2824,7 @@ type ColdKeys struct {
 
 func (x *ColdKeys) Reset() {
 	*x = ColdKeys{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2836,7 @@ func (x *ColdKeys) String() string {
 func (*ColdKeys) ProtoMessage() {}
 
 func (x *ColdKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2849,7 @@ func (x *ColdKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdKeys.ProtoReflect.Descriptor instead.
 func (*ColdKeys) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ColdKeys) GetMeter() *api.Meter {
@@ -2791,7 +2940,7 @@ type FormerKey struct {
 
 func (x *FormerKey) Reset() {
 	*x = FormerKey{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2952,7 @@ func (x *FormerKey) String() string {
 func (*FormerKey) ProtoMessage() {}
 
 func (x *FormerKey) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2965,7 @@ func (x *FormerKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerKey.ProtoReflect.Descriptor instead.
 func (*FormerKey) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FormerKey) GetAppSKey() []byte {
@@ -2852,7 +3001,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3013,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3026,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Former) GetRef() *SessionRef {
@@ -2933,7 +3082,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3094,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3107,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -2987,7 +3136,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3148,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3161,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Position) GetName() string {
@@ -3052,7 +3201,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3213,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3226,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Claim) GetName() string {
@@ -3126,7 +3275,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3287,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3300,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Release) GetName() string {
@@ -3189,7 +3338,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3350,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3363,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Advance) GetName() string {
@@ -3262,7 +3411,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3423,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3436,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Settle) GetName() string {
@@ -3371,7 +3520,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3532,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3545,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -3640,7 +3789,7 @@ type LateAnswers struct {
 
 func (x *LateAnswers) Reset() {
 	*x = LateAnswers{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3801,7 @@ func (x *LateAnswers) String() string {
 func (*LateAnswers) ProtoMessage() {}
 
 func (x *LateAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3814,7 @@ func (x *LateAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
 func (*LateAnswers) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LateAnswers) GetAnswers() []*LateAnswer {
@@ -3685,7 +3834,7 @@ type LateAnswer struct {
 
 func (x *LateAnswer) Reset() {
 	*x = LateAnswer{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3846,7 @@ func (x *LateAnswer) String() string {
 func (*LateAnswer) ProtoMessage() {}
 
 func (x *LateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3859,7 @@ func (x *LateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
 func (*LateAnswer) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LateAnswer) GetStation() uint64 {
@@ -3732,7 +3881,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xaa\x17\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xcf\x18\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -3760,7 +3909,10 @@ const file_command_proto_rawDesc = "" +
 	"noteOffers\x12@\n" +
 	"\fdestroy_keys\x18\xa5\x01 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\vdestroyKeys\x12K\n" +
 	"\x0finherit_trouble\x18\xb4\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0einheritTrouble\x12I\n" +
-	"\x0etrouble_passed\x18\xb5\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\rtroublePassed\x129\n" +
+	"\x0etrouble_passed\x18\xb5\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\rtroublePassed\x126\n" +
+	"\x04hear\x18\xb6\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x04hear\x12K\n" +
+	"\x0fhearings_passed\x18\xb7\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0ehearingsPassed\x12\x1e\n" +
+	"\ttell_time\x18\xb8\x01 \x01(\bH\x00R\btellTime\x129\n" +
 	"\bread_ids\x18\xc8\x01 \x01(\v2\x1b.reweave.control.v1.ReadIDsH\x00R\areadIds\x12<\n" +
 	"\twrite_ids\x18\xc9\x01 \x01(\v2\x1c.reweave.control.v1.WriteIDsH\x00R\bwriteIds\x12A\n" +
 	"\n" +
@@ -3817,7 +3969,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfd\x03\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -3829,7 +3981,15 @@ const file_command_proto_rawDesc = "" +
 	"\tcontested\x18\x1e \x01(\bR\tcontested\x12\x16\n" +
 	"\x06beside\x18\x1f \x01(\aR\x06beside\x12-\n" +
 	"\aarrears\x18\x14 \x01(\v2\x13.reweave.v1.ArrearsR\aarrears\x122\n" +
-	"\atrouble\x18\x15 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"\x84\x01\n" +
+	"\atrouble\x18\x15 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x127\n" +
+	"\bhearings\x18\x16 \x03(\v2\x1b.reweave.control.v1.HearingR\bhearings\x128\n" +
+	"\rearly_silence\x18\x17 \x01(\v2\x13.reweave.v1.SilenceR\fearlySilence\x12\x12\n" +
+	"\x04told\x18\x18 \x01(\bR\x04told\"u\n" +
+	"\aHearing\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x18\n" +
+	"\astation\x18\x02 \x01(\x06R\astation\x12\x1a\n" +
+	"\bcounters\x18\x03 \x01(\rR\bcounters\x12\x1b\n" +
+	"\tonly_news\x18\x04 \x01(\bR\bonlyNews\"\x84\x01\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
 	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\x12\x1c\n" +
@@ -4048,7 +4208,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(Put_As)(0),                // 1: reweave.control.v1.Put.As
@@ -4059,137 +4219,142 @@ var file_command_proto_goTypes = []any{
 	(*Lengths)(nil),            // 6: reweave.control.v1.Lengths
 	(*Ticket)(nil),             // 7: reweave.control.v1.Ticket
 	(*SessionRef)(nil),         // 8: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 9: reweave.control.v1.SessionRefs
-	(*Census)(nil),             // 10: reweave.control.v1.Census
-	(*Regain)(nil),             // 11: reweave.control.v1.Regain
-	(*Put)(nil),                // 12: reweave.control.v1.Put
-	(*Configure)(nil),          // 13: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 14: reweave.control.v1.SettingsChange
-	(*ExternalID)(nil),         // 15: reweave.control.v1.ExternalID
-	(*ReadIDs)(nil),            // 16: reweave.control.v1.ReadIDs
-	(*WriteIDs)(nil),           // 17: reweave.control.v1.WriteIDs
-	(*AppKeyChange)(nil),       // 18: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 19: reweave.control.v1.Erase
-	(*ErasedKey)(nil),          // 20: reweave.control.v1.ErasedKey
-	(*Aged)(nil),               // 21: reweave.control.v1.Aged
-	(*Rows)(nil),               // 22: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 23: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 24: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 25: reweave.control.v1.ColdKeys
-	(*FormerKey)(nil),          // 26: reweave.control.v1.FormerKey
-	(*Former)(nil),             // 27: reweave.control.v1.Former
-	(*Meters)(nil),             // 28: reweave.control.v1.Meters
-	(*Position)(nil),           // 29: reweave.control.v1.Position
-	(*Claim)(nil),              // 30: reweave.control.v1.Claim
-	(*Release)(nil),            // 31: reweave.control.v1.Release
-	(*Advance)(nil),            // 32: reweave.control.v1.Advance
-	(*Settle)(nil),             // 33: reweave.control.v1.Settle
-	(*Result)(nil),             // 34: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 35: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 36: reweave.control.v1.LateAnswer
-	nil,                        // 37: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 38: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 39: reweave.v1.Node
-	(*api.HashRange)(nil),      // 40: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 41: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 42: reweave.v1.MeterTrouble
-	(*api.Meter)(nil),          // 43: reweave.v1.Meter
+	(*Hearing)(nil),            // 9: reweave.control.v1.Hearing
+	(*SessionRefs)(nil),        // 10: reweave.control.v1.SessionRefs
+	(*Census)(nil),             // 11: reweave.control.v1.Census
+	(*Regain)(nil),             // 12: reweave.control.v1.Regain
+	(*Put)(nil),                // 13: reweave.control.v1.Put
+	(*Configure)(nil),          // 14: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 15: reweave.control.v1.SettingsChange
+	(*ExternalID)(nil),         // 16: reweave.control.v1.ExternalID
+	(*ReadIDs)(nil),            // 17: reweave.control.v1.ReadIDs
+	(*WriteIDs)(nil),           // 18: reweave.control.v1.WriteIDs
+	(*AppKeyChange)(nil),       // 19: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 20: reweave.control.v1.Erase
+	(*ErasedKey)(nil),          // 21: reweave.control.v1.ErasedKey
+	(*Aged)(nil),               // 22: reweave.control.v1.Aged
+	(*Rows)(nil),               // 23: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 24: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 25: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 26: reweave.control.v1.ColdKeys
+	(*FormerKey)(nil),          // 27: reweave.control.v1.FormerKey
+	(*Former)(nil),             // 28: reweave.control.v1.Former
+	(*Meters)(nil),             // 29: reweave.control.v1.Meters
+	(*Position)(nil),           // 30: reweave.control.v1.Position
+	(*Claim)(nil),              // 31: reweave.control.v1.Claim
+	(*Release)(nil),            // 32: reweave.control.v1.Release
+	(*Advance)(nil),            // 33: reweave.control.v1.Advance
+	(*Settle)(nil),             // 34: reweave.control.v1.Settle
+	(*Result)(nil),             // 35: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 36: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 37: reweave.control.v1.LateAnswer
+	nil,                        // 38: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 39: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 40: reweave.v1.Node
+	(*api.HashRange)(nil),      // 41: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 42: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 43: reweave.v1.MeterTrouble
 	(*api.Silence)(nil),        // 44: reweave.v1.Silence
-	(api.Profile)(0),           // 45: reweave.v1.Profile
-	(*api.Span)(nil),           // 46: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 47: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 48: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 49: reweave.v1.KeyConflict
+	(*api.Meter)(nil),          // 45: reweave.v1.Meter
+	(api.Profile)(0),           // 46: reweave.v1.Profile
+	(*api.Span)(nil),           // 47: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 48: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 49: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 50: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	9,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	28, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	28, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	9,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	9,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	9,  // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	11, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
-	10, // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
-	12, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	9,  // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	9,  // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	9,  // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	13, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	9,  // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	9,  // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	10, // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	29, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	29, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	10, // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	10, // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	10, // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	12, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	11, // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	13, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	10, // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	10, // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	10, // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	14, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	10, // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	10, // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	3,  // 15: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
-	9,  // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	22, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	24, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	9,  // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
-	9,  // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
-	9,  // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
-	9,  // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	28, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	9,  // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
-	9,  // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
-	16, // 26: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
-	17, // 27: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	35, // 28: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	29, // 29: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	30, // 30: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	32, // 31: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	33, // 32: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	31, // 33: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	19, // 34: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	5,  // 35: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	21, // 36: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	38, // 37: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	39, // 38: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	6,  // 39: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	4,  // 40: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	7,  // 41: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	23, // 42: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	8,  // 43: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	40, // 44: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	37, // 45: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	41, // 46: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	42, // 47: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	8,  // 48: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	40, // 49: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	8,  // 50: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	43, // 51: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	44, // 52: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	41, // 53: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	42, // 54: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	1,  // 55: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
-	14, // 56: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	8,  // 57: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	43, // 58: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	15, // 59: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	15, // 60: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	15, // 61: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	8,  // 62: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	8,  // 63: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	20, // 64: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	43, // 65: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	45, // 66: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	26, // 67: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	8,  // 68: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	46, // 69: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 70: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 71: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	47, // 72: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	46, // 73: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	48, // 74: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	49, // 75: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 76: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 77: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	18, // 78: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	27, // 79: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	15, // 80: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	20, // 81: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	36, // 82: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	10, // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	23, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	25, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	10, // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
+	10, // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	10, // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	10, // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	29, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	10, // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	10, // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	10, // 26: reweave.control.v1.Command.hear:type_name -> reweave.control.v1.SessionRefs
+	10, // 27: reweave.control.v1.Command.hearings_passed:type_name -> reweave.control.v1.SessionRefs
+	17, // 28: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	18, // 29: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	36, // 30: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	30, // 31: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	31, // 32: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	33, // 33: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	34, // 34: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	32, // 35: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	20, // 36: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	5,  // 37: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	22, // 38: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	39, // 39: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	40, // 40: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	6,  // 41: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	4,  // 42: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	7,  // 43: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	24, // 44: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	8,  // 45: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
+	41, // 46: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	38, // 47: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	42, // 48: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	43, // 49: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	9,  // 50: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
+	44, // 51: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
+	8,  // 52: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	41, // 53: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	8,  // 54: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	45, // 55: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	44, // 56: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	42, // 57: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	43, // 58: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	1,  // 59: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	15, // 60: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	8,  // 61: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	45, // 62: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	16, // 63: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	16, // 64: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	16, // 65: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	8,  // 66: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	8,  // 67: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	21, // 68: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	45, // 69: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	46, // 70: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	27, // 71: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	8,  // 72: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	47, // 73: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 74: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 75: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	48, // 76: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	47, // 77: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	49, // 78: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	50, // 79: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 80: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 81: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	19, // 82: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	28, // 83: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	16, // 84: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	21, // 85: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	37, // 86: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4224,6 +4389,9 @@ func file_command_proto_init() {
 		(*Command_DestroyKeys)(nil),
 		(*Command_InheritTrouble)(nil),
 		(*Command_TroublePassed)(nil),
+		(*Command_Hear)(nil),
+		(*Command_HearingsPassed)(nil),
+		(*Command_TellTime)(nil),
 		(*Command_ReadIds)(nil),
 		(*Command_WriteIds)(nil),
 		(*Command_CountLate)(nil),
@@ -4247,20 +4415,20 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[18].OneofWrappers = []any{}
-	file_command_proto_msgTypes[23].OneofWrappers = []any{
+	file_command_proto_msgTypes[19].OneofWrappers = []any{}
+	file_command_proto_msgTypes[24].OneofWrappers = []any{
 		(*ColdKeys_UnixMs)(nil),
 		(*ColdKeys_Clock)(nil),
 	}
-	file_command_proto_msgTypes[27].OneofWrappers = []any{}
 	file_command_proto_msgTypes[28].OneofWrappers = []any{}
+	file_command_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,7 +64,7 @@ func (c *Command) Sorted() bool {
 		*Command_Put, *Command_Supersede, *Command_Suspend, *Command_End, *Command_Describe,
 		*Command_Configure, *Command_SupersedeSuspended, *Command_Wake, *Command_Relist,
 		*Command_Reprieve, *Command_DescribeFormer, *Command_NoteOffers, *Command_DestroyKeys, *Command_InheritTrouble, *Command_TroublePassed,
-		*Command_ReadIds, *Command_WriteIds, *Command_NoteReimports:
+		*Command_ReadIds, *Command_WriteIds, *Command_NoteReimports, *Command_Hear, *Command_HearingsPassed:
 		return true
 	}
 	return false

@@ -54,6 +54,8 @@ var lackedBelow = [Newest + 1][]string{
 		"Other networks' frames can leave no room for those of a range whose first meter has yet to be registered.",
 		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days.",
 		"An election while a list with wrong keys is being put right can leave first plain frames waiting for their second.",
+		"A meter that sends in a pending or replaced session counts as silent, and the list of silent meters can lack a last reading.",
+		"After a gateway's reboot, lost readings can count for days that have yet to come.",
 		"A session that goes cold or is removed forgets its unused counters past the last 2,000 runs.",
 	},
 }

@@ -84,5 +84,7 @@ const (
 	RoomForNewRanges  Rule = Sixth // the kept frames are counted by their address ranges
 	LeapsAwaitRenewal Rule = Sixth // no frame that waits for the operator expires in a leap of the clock
 	StoredSecondLooks Rule = Sixth // a shard has the addresses to try again once a station is no longer shut out
+	Hearings          Rule = Sixth // a meter's current session learns when its others were heard, and remembers its last reading
+	BoundedGuesses    Rule = Sixth // a report whose time is a guess is never dated after it came
 	WholeColdCounters Rule = Sixth // a session that ends keeps all of its unused counters
 )

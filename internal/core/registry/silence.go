@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -33,7 +35,7 @@ func (k kin) handOverSilences(sessions []completed, listed enrolment, known know
 				was.NextFcnt = c.NextFcnt
 			}
 		case !isLive(k.rows[own]) || k.rows[own].Silence == nil:
-			sessions[i].silence = was.Silence
+			sessions[i].silence = pastCounters(was.Silence, k.rows[own], c.NextFcnt)
 			expectedUntil[old], expectedUntil[own] = was.Silence.SinceUnixMs, was.Silence.SinceUnixMs // the call may replace it too
 		case !isLive(was): // this call is a repeat
 			expectedUntil[old] = was.Silence.SinceUnixMs
@@ -42,6 +44,16 @@ func (k kin) handOverSilences(sessions []completed, listed enrolment, known know
 		}
 	}
 	return expectedUntil
+}
+
+// pastCounters shortens a silence by the counters that a put passes in a session which was heard beside the current one. They count as lost.
+func pastCounters(whole *api.Silence, s *api.SessionInfo, next uint32) *api.Silence {
+	if !isLive(s) || s.LastDay == 0 || next <= s.NextFcnt {
+		return whole
+	}
+	rest := proto.CloneOf(whole)
+	rest.SinceUnixMs += intervalsOf(s, next-s.NextFcnt, whole.SinceUnixMs)
+	return rest
 }
 
 // silentBefore returns, by meter, the session whose silence a new one goes on with: one that it replaces, or else the last that was disabled.

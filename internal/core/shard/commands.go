@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
 var errNotFinal = control.Failure(codes.Unavailable, "this shard has yet to hear that the upgrade is final")
@@ -67,6 +68,20 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_TroublePassed:
 		if l.level.Has(levels.InheritedTrouble) {
 			return l.eachTrouble(op.TroublePassed, l.accounts.Bequests.Passed)
+		}
+	case *control.Command_Hear:
+		if l.level.Has(levels.Hearings) {
+			return hear(l, op.Hear.GetRefs())
+		}
+		return errNotFinal
+	case *control.Command_HearingsPassed:
+		if l.level.Has(levels.Hearings) {
+			return hearingsPassed(l, op.HearingsPassed.GetRefs())
+		}
+	case *control.Command_TellTime:
+		if l.level.Has(levels.BoundedGuesses) {
+			l.accounts.Schedule.Present = stats.Present(l.nowMs)
+			return &control.Result{}
 		}
 	case *control.Command_NoteReimports:
 		if l.level.Has(levels.Reimports) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -41,5 +42,25 @@ func TestAGuessedFirstReadingShowsNoSilenceBeforeItsImport(t *testing.T) {
 	r.hearAt(m, 1, newYear.Add(interval))
 	if missing := missingIn(newYear.Add(interval), r); missing != 0 {
 		t.Errorf("every reading came, and %d are missing", missing)
+	}
+}
+
+func TestAGuessedBacklogOfAMeterThatSendsOftenIsNotDatedInTheFuture(t *testing.T) {
+	r, m, now := newRig(t), newMeter(1, frame.Lean, 0), newYear.Add(60*time.Hour)
+	r.putEvery(m, 24*time.Hour, newYear)
+	r.hearAt(m, 0, newYear)
+	r.leader.UnixMs = now.UnixMilli
+	for fcnt := uint32(2); fcnt < 60; fcnt += 2 {
+		if r.guessAt(m, fcnt, newYear.Add(-30*24*time.Hour)); fcnt == 30 {
+			r.elect() // whose leader does not tell the time
+		}
+	}
+	for _, d := range r.state.Accounts(&api.AccountsRequest{}).Days {
+		if d.Day > api.DayOf(now.UnixMilli()) {
+			t.Errorf("a day that has yet to come has %v", d)
+		}
+	}
+	if got := missingIn(now.Add(50*time.Hour), r); got != 29+1 {
+		t.Errorf("29 readings were lost and one is overdue, but %d are missing", got)
 	}
 }

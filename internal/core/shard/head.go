@@ -27,6 +27,7 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 40, Append: p.counters.AppendPace, Read: p.counters.ReadPace},
 		{Tag: 41, Append: p.accounts.Bequests.AppendHead, Read: p.accounts.Bequests.ReadHead},
 		{Tag: 42, Append: p.accounts.Retries.AppendHead, Read: p.accounts.Retries.ReadHead},
+		{Tag: 43, Append: p.accounts.Schedule.Present.AppendHead, Read: p.accounts.Schedule.Present.ReadHead},
 		{Tag: 90, Append: p.consumers.Removed.AppendHead, Read: p.consumers.Removed.ReadHead},
 		{Tag: 91, Append: p.repeats.AppendHead, Read: p.repeats.ReadHead},
 		{Tag: 92, Append: p.consumers.Withheld.AppendHead, Read: p.consumers.Withheld.ReadHead},

@@ -38,6 +38,7 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 			legacy{l.parts}.supersede(r)
 			continue
 		}
+		l.accounts.Schedule.Hearings().Bequeath(r, l.nowMs)
 		l.accounts.Schedule.Retire(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs), l.nowMs)
 		l.explain(r, ref)
 		if sessions.IsCurrent(l.sessions.At(r)) {
@@ -114,6 +115,7 @@ func (e *ending) disable(r table.Row) {
 	if m := e.sessions.At(r); m.Live() && !m.Is(record.KeyConflict) && e.level.Has(levels.ColdSessions) {
 		chill{e.lifecycle}.saveDisabled(r, e.dormant.Has(r))
 	}
+	e.accounts.Schedule.Hearings().KeepLastReading(r, e.nowMs)
 	keepRow := sessions.Grace
 	if sessions.IsCurrent(e.sessions.At(r)) || e.dormant.Has(r) {
 		keepRow = keepDisabled

@@ -2,6 +2,7 @@ package hosted
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -10,20 +11,24 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// passTroubles has each leader tell the successors of its replaced sessions what a backlog has changed. What fails is done next time.
+// passTroubles has each leader tell meters' current sessions when its others were heard, and what a backlog has changed. What fails is done next time.
 func passTroubles(ctx context.Context, set *Set) {
 	const patience = 2 * time.Second
 	env := set.env
 	loop.Every(ctx, env.Process, time.Second, func() {
 		for _, s := range set.Shards() {
-			if !s.summary.Load().troublesOutdated || !s.Replica.Status().Leading {
+			if now := s.summary.Load(); !now.troublesOutdated && !now.hearingsUnpassed || !s.Replica.Status().Leading {
 				continue
 			}
-			var outdated []*control.SessionRef
+			var outdated, heard []*control.SessionRef
 			read := make(chan struct{})
-			if s.Visit(func(state *shard.State) { outdated = shard.OutdatedTroubles(state); close(read) }) && env.Process.Wait(ctx, read, patience) {
-				err := registry.Registry{Shards: env.Router.Shards()}.PassTroubles(ctx, outdated)
-				env.Logger.Debug("passed on the losses of replaced sessions", "shard", s.number, "sessions", len(outdated), "error", err)
+			if s.Visit(func(state *shard.State) {
+				outdated, heard = shard.OutdatedTroubles(state), shard.UnpassedHearings(state)
+				close(read)
+			}) && env.Process.Wait(ctx, read, patience) {
+				g := registry.Registry{Shards: env.Router.Shards(), NowMs: env.Process.Wall().UnixMilli()}
+				err := errors.Join(g.PassHearings(ctx, heard), g.PassTroubles(ctx, outdated))
+				env.Logger.Debug("passed on the losses and readings of other sessions", "shard", s.number, "outdated", len(outdated), "heard", len(heard), "error", err)
 			}
 		}
 	})

@@ -21,6 +21,7 @@ type summary struct {
 	forgetErasures   *control.Command
 	censusOwed       uint64 // see shard.CensusOwed
 	troublesOutdated bool
+	hearingsUnpassed bool
 
 	at          time.Duration
 	delivered   uint64
@@ -108,7 +109,7 @@ func (s *Shard) summarize() {
 	s.summarizeOverdue(now)
 	s.expire(now)
 	now.forgetErasures, now.censusOwed = s.spentErasures(now), shard.CensusOwed(s.state)
-	now.troublesOutdated = shard.AnyTroubleOutdated(s.state)
+	now.troublesOutdated, now.hearingsUnpassed = shard.AnyTroubleOutdated(s.state), shard.AnyHearingUnpassed(s.state)
 	now.hold = was.hold.next(shard.HoldOf(s.state), topology.Shut(s.env.Layout.Get(), s.number), now.at)
 	s.summary.Store(now)
 	s.budget.SetPart(s.oneIn())

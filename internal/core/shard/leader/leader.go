@@ -124,6 +124,8 @@ type Leader struct {
 	sweeps   sweeps
 	restarts restarts
 	epochs   epochWatch
+	// tellTimeAt is the earliest at which tellTime writes again.
+	tellTimeAt time.Duration
 
 	// Requests wait in the order of their operations.
 	waiting    []Answer   // on the open entry
@@ -177,7 +179,10 @@ func (l *Leader) Fork(base uint64) []byte {
 func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 	if l.shard.Sealed() {
 		l.answer(Answer{To: id, Moved: true})
-	} else if refused, count := l.checks.admit(now, reports); len(refused) == count {
+		return
+	}
+	tellTime(l, now, reports)
+	if refused, count := l.checks.admit(now, reports); len(refused) == count {
 		l.answer(Answer{To: id, Refused: refused})
 	} else {
 		invariant.Assert(!l.log.Empty(), "reports were taken, and no entry has them")

@@ -39,6 +39,22 @@ const (
 	// beginning has no readings. It keeps the time of a session's counter 0 in sinceMs, once that is known, for notes that come later.
 	beginning
 
+	// The sixth level has the rest.
+
+	// beforeOther are like inSession, and were counted when another session of the meter was heard. The beat has moved on to that.
+	beforeOther
+	// betweenOthers are those of a session that has had no reading. Only hearings clear them.
+	betweenOthers
+	// beforeJoin were unheard before the session's counter 0. They count for its trouble, and an earlier session's hearings clear them.
+	beforeJoin
+	// toPass is a control.Hearing, with its time in sinceMs. One that is only news has no step.
+	toPass
+	// besideCurrent marks a session that was heard while none of its readings were expected, until it becomes current.
+	besideCurrent
+	// lastHeard and lastHeardElsewhere have the meter's last reading in sinceMs and station. It was in this session, or in another.
+	lastHeard
+	lastHeardElsewhere
+
 	// mostArrears bounds a session's notes, though its interval changes every day and it is never heard.
 	mostArrears = 64
 
@@ -50,6 +66,9 @@ type arrearsTable struct{ *table.Table }
 
 // of returns a session's notes of some kinds, oldest first.
 func (t arrearsTable) of(r table.Row, kinds ...arrearsKind) (all []arrears) {
+	if t.Used() == 0 {
+		return nil
+	}
 	for at := range t.Find(uint64(r)) {
 		c := codec.Cursor{Data: t.At(at)[4:]}
 		if kind := arrearsKind(c.U8()); slices.Contains(kinds, kind) {
@@ -61,6 +80,21 @@ func (t arrearsTable) of(r table.Row, kinds ...arrearsKind) (all []arrears) {
 	}
 	slices.SortFunc(all, func(a, b arrears) int { return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.at, b.at)) })
 	return all
+}
+
+func (t arrearsTable) last(r table.Row, kinds ...arrearsKind) (_ arrears, found bool) {
+	if all := t.of(r, kinds...); len(all) > 0 {
+		return all[len(all)-1], true
+	}
+	return arrears{}, false
+}
+
+func (t arrearsTable) has(r table.Row, kinds ...arrearsKind) bool { return len(t.of(r, kinds...)) > 0 }
+
+func (t arrearsTable) drop(r table.Row, kinds ...arrearsKind) {
+	for _, a := range t.of(r, kinds...) {
+		t.Remove(a.at)
+	}
 }
 
 func (a arrears) encode() []byte {
@@ -187,6 +221,7 @@ func lengthOf(intervals, intervalMs int64) (ms int64) {
 
 // SetAside is StopExpecting for a session whose interval or type is about to change.
 func (as Arrears) SetAside(r table.Row, nowMs int64) {
+	as.s.Hearings().KeepLastReading(r, nowMs)
 	defer as.s.StopExpecting(r, nowMs)
 	m, b := record.Session(as.s.sessions.Rows.At(r)), as.s.of(r)
 	if !as.s.accounts.Level.Has(levels.Arrears) || nowMs <= 0 || !b.isRetired() && (!b.isSet() || !b.is(beatKnown)) {
@@ -214,7 +249,7 @@ func (as Arrears) beforeTake(r table.Row, m record.Session, fcnt uint32, first r
 	intervalMs := as.s.sessions.IntervalMs(m)
 	lowest, heard := as.s.accounts.FirstDelivered(r)
 	zeroMs, dates := nowMs-lengthOf(int64(fcnt), intervalMs), !heard || fcnt < lowest && intervalMs == 0 // nothing else says when it began
-	for _, a := range as.of(r, inSession, handedOver, beginning) {
+	for _, a := range as.of(r, inSession, handedOver, beforeOther, beginning) {
 		if a.kind == beginning && dates {
 			a.sinceMs = zeroMs
 			as.update(a)
@@ -266,7 +301,9 @@ func (as Arrears) goOn(a arrears, skipped uint32, nowMs int64) {
 	left := int64(a.counted - a.cleared)
 	due := max((nowMs-a.sinceMs+a.stepMs/2)/a.stepMs-int64(a.cleared), 0)
 	unsent := min(max(due-as.standFor(a, int64(skipped)+1), 0), left)
-	if as.s.of(a.row).isSet() { // its beat moves here, and expects the rest again
+	if a.kind == beforeOther {
+		as.s.accounts.Overview.mayWorsen(a.row)
+	} else if as.s.of(a.row).isSet() { // its beat moves here, and expects the rest again
 		due = left
 	}
 	as.advance(a, uint32(unsent), uint32(min(due, left)-unsent))
@@ -274,7 +311,7 @@ func (as Arrears) goOn(a arrears, skipped uint32, nowMs int64) {
 
 // pass is for counters that a put passes, which now count as lost.
 func (as Arrears) pass(r table.Row, passed uint32) {
-	for _, a := range as.of(r, inSession, handedOver) {
+	for _, a := range as.of(r, inSession, handedOver, beforeOther) {
 		readings := as.standFor(a, int64(passed))
 		sent := min(readings, int64(a.counted-a.cleared))
 		as.advance(a, 0, uint32(sent))

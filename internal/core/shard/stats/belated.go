@@ -111,7 +111,10 @@ func (s *Schedule) PassRetired(r table.Row, passed uint32, nowMs int64) {
 // beforeReplaced is for a replaced session's reading. It and the counters that it passes are now delivered or lost, and so not unheard.
 func (s *Schedule) beforeReplaced(r table.Row, m record.Session, fcnt uint32, first record.Report) {
 	b, nowMs := s.of(r), first.UnixMs()
-	if !b.isRetired() || fcnt < m.Next() {
+	if fcnt < m.Next() {
+		return
+	} else if !b.isRetired() {
+		s.Hearings().noteReplaced(r, m, fcnt-m.Next()+1, first)
 		return
 	}
 	o, left := s.silenceOrigin(m, b, nowMs), int64(le.Uint16(b[6:])&mostOwed)
@@ -120,4 +123,5 @@ func (s *Schedule) beforeReplaced(r table.Row, m record.Session, fcnt uint32, fi
 	s.edit(r).set(b.unixMs(nowMs)+due*o.stepMs, b.station(), beatExact|uint16(left-due))
 	o.firstMs += (due - sent) * o.stepMs
 	s.belated.add(o, unheardAt, uint64(sent))
+	s.Hearings().noteReplaced(r, m, fcnt-m.Next()+1-uint32(sent), first)
 }

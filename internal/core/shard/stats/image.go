@@ -70,6 +70,7 @@ func (as *Accounts) Loaded() {
 	as.stations.survey()
 	as.Schedule.belated.types.survey()
 	as.Schedule.belated.stations.survey()
+	as.Schedule.Hearings().loaded()
 	as.Retries.loaded()
 	as.rebuilt.fill(&as.rescues)
 }

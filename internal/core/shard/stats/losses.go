@@ -57,7 +57,13 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 		as.Schedule.beforeReplaced(r, m, fcnt, first)
 		as.Bequests.Outdate(r)
 	}
-	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
+	intervalMs, b := as.sessions.IntervalMs(m), as.Schedule.of(r)
+	onBeat, exact := intervalMs > 0 && !m.Is(record.Superseded), b.isSet() && b.is(beatExact)
+	if hearings := as.Schedule.Hearings(); onBeat && (!exact || as.Schedule.unpassed[r]) {
+		onBeat = !hearings.isOffBeat(r, first)
+		hearings.notePending(r, m, fcnt, first)
+	}
+	if onBeat {
 		ended = as.Schedule.endPause(r, m, fcnt, first, intervalMs)
 	} else if fcnt != m.Next() {
 		if fcnt < m.Next() && as.Level.Has(levels.Arrears) { // it may have been expected when its first reading came
@@ -65,6 +71,9 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 			as.Schedule.takeEarlyBack(r, m, max(lowest, fcnt)-fcnt, first, intervalMs)
 		}
 		as.countGap(r, m, fcnt, as.originOf(m, first))
+	}
+	if !exact {
+		as.Schedule.Hearings().afterInexact(r, m, first)
 	}
 	if lo|hi == 0 && m.Is(record.CounterUnknown) && !m.Is(record.HeardEarlier) && as.Level.Has(levels.ProvedVerdicts) {
 		as.Ledgers.SetHorizon(r, max(as.Ledgers.of(r).horizon(), fcnt-min(fcnt, uint32(as.Ledgers.of(r).early())))) // which its put could not give
@@ -131,6 +140,7 @@ func (as *Accounts) BeforeSlide(r table.Row, next uint32) {
 func (as *Accounts) noteHeardEarlier(r table.Row, lowest uint32) {
 	m := record.Session(as.sessions.Rows.EditVolatile(r))
 	m.Set(record.HeardEarlier, true)
+	as.Schedule.arrears.drop(r, beforeJoin)
 	if lowest > 0 && !as.sessions.IsOpen(r, lowest-1) {
 		lowest = 0
 	}

@@ -174,8 +174,8 @@ func (s *Schedule) Silent(r table.Row, asked *api.ListMetersRequest) bool {
 func (s *Schedule) DescribeBeat(r table.Row, nowMs int64, listed *api.ListedSession) *api.ListedSession {
 	if b := s.of(r); b.isSet() && nowMs > 0 && nowMs < math.MaxInt64/4 {
 		listed.LastStation, listed.Overdue = s.stationOf(b.station()), overdueAt(b, nowMs, s.sessions.IntervalMs(s.sessions.Rows.At(r)))
-		if b.is(beatExact) {
-			listed.LastReadingUnixMs = b.unixMs(nowMs)
+		if last, known := s.Hearings().lastReading(r, nowMs); known {
+			listed.LastReadingUnixMs, listed.LastStation = last.sinceMs, last.station
 		}
 	}
 	return listed

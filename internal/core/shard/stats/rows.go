@@ -15,6 +15,7 @@ func (as ByRow) Free(r table.Row) {
 	for _, at := range slices.Collect(as.Schedule.arrears.Find(uint64(r))) {
 		as.Schedule.arrears.Remove(at)
 	}
+	delete(as.Schedule.unpassed, r)
 	as.Ledgers.Free(r)
 }
 
@@ -22,6 +23,10 @@ func (as ByRow) Free(r table.Row) {
 func (as ByRow) Move(from, to table.Row) {
 	s := &as.Schedule
 	s.arrears.Rekey(uint32(from), uint32(to))
+	if s.unpassed[from] {
+		delete(s.unpassed, from)
+		s.unpassed[to] = true
+	}
 	if s.of(from).isSet() || s.of(from).isRetired() {
 		copy(s.edit(to), s.of(from))
 		clear(s.edit(from))

@@ -84,11 +84,13 @@ type Schedule struct {
 	unheard  uint64 // in all
 	belated  belated
 	arrears  arrearsTable
+	unpassed map[table.Row]bool // the sessions that have hearings
+	Present  Present
 }
 
 func newSchedule(as *Accounts) Schedule {
 	return Schedule{
-		accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{},
+		accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{}, unpassed: map[table.Row]bool{},
 		belated: newBelated(), arrears: arrearsTable{table.New(arrearsBytes, table.First4Bytes)},
 	}
 }
@@ -130,20 +132,21 @@ func (s *Schedule) silenceOrigin(m record.Session, b beat, nowMs int64) origin {
 
 // inOrder dates a report by its counter, if its time is a guess that puts it before the
 // meter's last reading. The beat would go back, and the next true time would show a silence.
-func (b beat) inOrder(guessed record.Report, counters, intervalMs int64) record.Report {
+// A meter may send more often than it must, so its counter dates no report after the present.
+func (b beat) inOrder(guessed record.Report, counters, intervalMs, presentMs int64) record.Report {
 	lastMs := b.unixMs(guessed.UnixMs())
 	if !b.isSet() || guessed.UnixMs() >= lastMs {
 		return guessed
 	} else if !b.is(beatExact) { // a put set it, so the counter says nothing
 		return guessed.Redated(lastMs)
 	}
-	return guessed.Redated(lastMs + min(counters, longestSilence/intervalMs)*intervalMs)
+	return guessed.Redated(max(lastMs, min(lastMs+lengthOf(counters, intervalMs), cmp.Or(presentMs, math.MaxInt64))))
 }
 
 // beforeScheduled is BeforeTake's counting for a meter with an interval.
 func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
 	if first.TimeUncertain() && fcnt >= m.Next() && s.accounts.Level.Has(levels.UncertainTimes) {
-		first = s.edit(r).inOrder(first, int64(fcnt-m.Next())+1, intervalMs)
+		first = s.edit(r).inOrder(first, int64(fcnt-m.Next())+1, intervalMs, int64(s.Present))
 	}
 	b, nowMs := s.edit(r), first.UnixMs()
 	if s.accounts.fourthLevel && (fcnt < m.Next() || !b.is(beatExact)) {
@@ -162,6 +165,14 @@ func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, f
 		s.accounts.countGap(r, m, fcnt, o)
 		if fcnt < m.Next() && b.isSet() && (b.is(beatExact) || 2*silenceMs < -intervalMs) {
 			return // it is late, and a later reading has set the beat
+		}
+		if last, has := s.Hearings().lastReading(r, nowMs); has && fcnt < m.Next() && b.isSet() && nowMs > last.sinceMs && !first.TimeUncertain() {
+			// A put has passed it, and moved the beat as if the meter had not paused.
+			s.countUnheard(s.silenceOrigin(m, b, nowMs), uint64(slotsIn(silenceMs, intervalMs)))
+			if fcnt+1 < m.Next() { // the others that it passed may follow
+				b.set(max(nowMs, b.unixMs(nowMs)), b.station(), beatKnown)
+				return
+			}
 		}
 	case due > 0 || fcnt > m.Next():
 		owed = s.countSilence(r, m, fcnt, first, due)
@@ -186,6 +197,11 @@ func (s *Schedule) beforeFirst(r table.Row, m record.Session, fcnt uint32, first
 	if early := min(owed, uint64(fcnt), mostOwed); early > 0 {
 		s.accounts.Ledgers.edit(r).setEarly(uint16(early))
 		owed -= early
+	}
+	if owed > 0 && s.accounts.Level.Has(levels.Hearings) {
+		station := cmp.Or(s.stationOf(b.station()), first.Station())
+		s.arrears.add(arrears{row: r, kind: beforeJoin, sinceMs: b.unixMs(nowMs), stepMs: intervalMs, counted: uint32(owed), station: station, deviceType: s.accounts.typeOf(m)})
+		s.accounts.Overview.mayWorsen(r)
 	}
 	o := s.accounts.originOf(m, first)
 	passed := int64(m.Next()) - 1 - int64(fcnt) // by a put
@@ -255,6 +271,7 @@ func (s *Schedule) noteStation(r table.Row, station account) {
 
 // passedOrigin is for counters that a put passes. They are counted as lost, so the beat moves past them.
 func (s *Schedule) passedOrigin(r table.Row, m record.Session, passed uint32, nowMs int64) origin {
+	s.Hearings().KeepLastReading(r, nowMs)
 	b := s.edit(r)
 	o, lastMs := s.silenceOrigin(m, b, nowMs), b.unixMs(nowMs)
 	o.stepMs = min(o.stepMs, min(max(nowMs-lastMs, 0), longestSilence)/int64(passed))
@@ -275,6 +292,7 @@ func (s *Schedule) AssumeOnTime(r table.Row, next uint32) {
 // known says that its meter has been in service.
 func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
 	m := record.Session(s.sessions.Rows.At(r))
+	s.arrears.drop(r, besideCurrent)
 	if nowMs <= 0 || s.sessions.IntervalMs(m) == 0 || s.of(r).isSet() {
 		return
 	}
@@ -282,7 +300,11 @@ func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
 	if known || m.LastDay() > 0 {
 		flags = beatKnown
 	}
-	s.edit(r).set(nowMs, 0, flags)
+	var number uint16
+	if last, has := s.Hearings().lastReading(r, nowMs); has && last.station != 0 {
+		number = s.numberOf(last.station)
+	}
+	s.edit(r).set(nowMs, number, flags)
 }
 
 // DescribeSilence fills in the time after which a session's readings are expected, if they are.
@@ -304,19 +326,26 @@ func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
 	if intervalMs == 0 {
 		return
 	}
-	if b := s.of(r); b.isSet() {
-		first, heard := s.accounts.FirstDelivered(r)
-		begunMs := b.unixMs(nowMs) - min(int64(m.Next()-first-1), longestSilence/intervalMs)*intervalMs
-		if heard && s.accounts.Ledgers.of(r).early() == 0 {
-			countEarly(s, r, sinceMs, begunMs, station)
-		}
+	if s.of(r).isSet() {
+		s.InheritEarly(r, sinceMs, nowMs, station)
 		return
+	}
+	if last, has := s.arrears.last(r, lastHeard); has && s.arrears.has(r, besideCurrent) && !s.unpassed[r] && last.sinceMs > sinceMs {
+		sinceMs, station = min(last.sinceMs, nowMs), last.station // its hearings were passed on after the silence was read
 	}
 	var number uint16
 	if station != 0 {
 		number = s.numberOf(station)
 	}
 	s.edit(r).set(sinceMs, number, beatKnown|uint16(min(OverdueAfter(nowMs-sinceMs, intervalMs), mostOwed)))
+}
+
+// InheritEarly is the part of Inherit for a session that has a beat of its own.
+func (s *Schedule) InheritEarly(r table.Row, sinceMs, nowMs int64, station uint64) {
+	m, b := record.Session(s.sessions.Rows.At(r)), s.of(r)
+	if first, heard := s.accounts.FirstDelivered(r); heard && b.isSet() && s.accounts.Ledgers.of(r).early() == 0 {
+		countEarly(s, r, sinceMs, b.unixMs(nowMs)-lengthOf(int64(m.Next()-first-1), s.sessions.IntervalMs(m)), station)
+	}
 }
 
 // countEarly counts the readings that were due between some time and a session's first, as far as its lower counters may turn out to be those.

@@ -24,6 +24,7 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 		half.losses.copyAll(&as.losses) // a child asks only about its own sessions
 		half.unheard.copyAll(&as.unheard)
 		half.counted, half.rebuiltMs = as.counted, as.rebuiltMs
+		half.Schedule.Present = as.Schedule.Present
 		half.Schedule.stations, half.Schedule.numbers = slices.Clone(as.Schedule.stations), maps.Clone(as.Schedule.numbers)
 	}
 	parent{as}.splitRescues(sessions, present, halves)

@@ -25,6 +25,10 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 	t.Recovered, t.Lost, t.Counters = uint32(rescued), uint32(lost), record.WindowBits
 	if !m.Is(record.HeardEarlier) {
 		t.Counters = m.Next() - lowest
+		for _, a := range as.Schedule.arrears.of(r, beforeJoin, beforeOther) { // a join has kept any gap from showing them
+			missed := min(a.counted-a.cleared, record.WindowBits-min(t.Counters, record.WindowBits))
+			t.Counters, t.Lost = t.Counters+missed, t.Lost+missed
+		}
 		as.Ledgers.of(r).heritage().addTo(t)
 	}
 	return t

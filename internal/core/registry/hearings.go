@@ -1,0 +1,58 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// PassHearings tells their meters' current sessions when some others were heard, so that a
+// meter owes nothing for the time in which any of its sessions delivered. It needs NowMs.
+func (g Registry) PassHearings(ctx context.Context, heard []*control.SessionRef) error {
+	rolls, err := g.listings(ctx, euisOf(heard))
+	if err != nil {
+		return err
+	}
+	rows, err := g.described(ctx, rolls)
+	if err != nil {
+		return err
+	}
+	holders := map[uint64]*api.SessionInfo{}       // of the beats. A later session may be listed and not yet stored.
+	replaced := map[uint64][]*control.SessionRef{} // which may have counted a silence that a backlog fills
+	for _, ref := range rolls {
+		if s := rows[nameOf(ref)]; !ref.Pending && isLive(s) && s.Silence != nil {
+			holders[ref.DevEui] = s
+		} else if s.GetState() == api.SessionState_SESSION_STATE_SUPERSEDED {
+			replaced[ref.DevEui] = append(replaced[ref.DevEui], ref)
+		}
+	}
+	var news []*control.SessionRef
+	for _, ref := range heard {
+		for _, other := range replaced[ref.DevEui] {
+			if nameOf(other) != nameOf(ref) && slices.ContainsFunc(ref.Hearings, func(h *control.Hearing) bool { return !h.OnlyNews }) {
+				to := refToSession(ref.DevEui, rows[nameOf(other)])
+				to.Hearings, news = ref.Hearings, append(news, to)
+			}
+		}
+		if holder, own := holders[ref.DevEui], rows[nameOf(ref)]; holder != nil {
+			to := refToSession(ref.DevEui, holder)
+			to.Hearings, news = ref.Hearings, append(news, to)
+			if ref.Told = holder != own; ref.Told && holder.Silence.Heritable && isLive(own) && own.Silence != nil {
+				early := refToSession(ref.DevEui, own)
+				early.EarlySilence, _ = earlyPart(holder.Silence, own)
+				news = append(news, early)
+			}
+		}
+	}
+	if _, err = g.inSessionShards(ctx, news, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Hear{Hear: refs}, UnixMs: g.NowMs}
+	}); err != nil {
+		return err
+	}
+	_, err = g.inSessionShards(ctx, heard, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_HearingsPassed{HearingsPassed: refs}, UnixMs: g.NowMs}
+	})
+	return err
+}
