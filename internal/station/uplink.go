@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
@@ -20,7 +23,7 @@ func Cluster(credential *client.Credential, servers []string, learned *Learned, 
 
 // ClusterFor is Cluster for one of a shared agent's gateways.
 func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []string, learned *Learned, memory *client.Memory, log *slog.Logger) Connect {
-	refused, failed := newComplaint(), newComplaint()
+	refused, connected := newComplaint(), logConnections(log)
 	return func(answered func(ids []uint64, answer Answer)) (Uplink, error) {
 		options := client.StationOptions{
 			Gateway:    gateway,
@@ -38,13 +41,7 @@ func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []st
 					answered(r.Ids, Refused)
 				}
 			},
-			OnConnection: func(server string, err error) {
-				if err != nil {
-					failed.log(log, slog.LevelWarn, "cannot use a node; trying the others", "node", server, "error", err)
-				} else {
-					log.Info("connected", "node", server)
-				}
-			},
+			OnConnection: connected,
 		}
 		connect := func() (*client.Station, error) {
 			station, err := client.NewStation(credential, options)
@@ -57,6 +54,22 @@ func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []st
 			return awaitRenewal(connect, log), nil
 		}
 		return connect()
+	}
+}
+
+// logConnections limits a refusal of the credential apart from other failures. A node hangs up on one that it has just revoked, and gives the reason only at the next try.
+func logConnections(log *slog.Logger) func(server string, err error) {
+	failed, denied := newComplaint(), newComplaint()
+	return func(server string, err error) {
+		kind := failed
+		switch status.Code(err) {
+		case codes.OK:
+			log.Info("connected", "node", server)
+			return
+		case codes.Unauthenticated, codes.PermissionDenied:
+			kind = denied
+		}
+		kind.log(log, slog.LevelWarn, "cannot use a node; trying the others", "node", server, "error", err)
 	}
 }
 

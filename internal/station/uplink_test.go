@@ -1,0 +1,23 @@
+package station
+
+import (
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func TestAHangUpDoesNotHideThatTheCredentialIsRevoked(t *testing.T) {
+	var said strings.Builder
+	connected := logConnections(slog.New(slog.NewTextHandler(&said, nil)))
+	for range 3 {
+		connected("node", io.EOF)
+		connected("node", status.Error(codes.Unauthenticated, "the credential is revoked"))
+	}
+	if strings.Count(said.String(), "EOF") != 1 || strings.Count(said.String(), "revoked") != 1 {
+		t.Errorf("the log should have each once:\n%s", &said)
+	}
+}
