@@ -3455,6 +3455,8 @@ func (x *Settle) GetSpans() []*api.Span {
 
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// describe: those of the sessions that have hearings to pass on, with them.
+	Heard []*SessionRef `protobuf:"bytes,182,rep,name=heard,proto3" json:"heard,omitempty"`
 	// A gRPC status code and its message.
 	Code  uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
@@ -3546,6 +3548,13 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Result) GetHeard() []*SessionRef {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
 }
 
 func (x *Result) GetCode() uint32 {
@@ -4144,9 +4153,10 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x90\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xc7\n" +
 	"\n" +
-	"\x06Result\x12\x12\n" +
+	"\x06Result\x125\n" +
+	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
 	"\tstandings\x18\x03 \x03(\x0e2\x1c.reweave.control.v1.StandingR\tstandings\x122\n" +
@@ -4337,24 +4347,25 @@ var file_command_proto_depIdxs = []int32{
 	27, // 71: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
 	8,  // 72: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
 	47, // 73: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 74: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 75: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	48, // 76: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	47, // 77: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	49, // 78: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	50, // 79: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 80: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 81: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	19, // 82: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	28, // 83: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	16, // 84: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	21, // 85: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	37, // 86: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	8,  // 74: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
+	0,  // 75: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 76: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	48, // 77: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	47, // 78: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	49, // 79: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	50, // 80: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 81: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 82: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	19, // 83: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	28, // 84: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	16, // 85: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	21, // 86: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	37, // 87: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

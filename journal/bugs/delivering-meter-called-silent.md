@@ -12,6 +12,8 @@
 
 The property test found a second way. An import raises the counter while a station holds the readings, and the backlog then has a pause in it. The pause was not counted, and the meter was silent though it had just been heard. Such a reading now counts the pause, and moves the beat.
 
+The first version passed hearings on only each second. `TestReadingsThatWaitedForARejoinsKeysAreNotMissing` showed that a removal in between counted them twice, or not at all. So a removal now passes them on first, and a session that becomes current takes its own.
+
 **Also considered.** Stopping the current session's beat in favour of the pending one fails, because each nightly import starts it again. Counting the other session's readings as belated mends the sum, and leaves the meter silent.
 
 **Cost.** A note takes 35 bytes and an index entry, only in the sessions concerned. While a shard has hearings, its leader runs up to four batched commands a second in each shard that they touch. That was not timed. The commands `hear` and `hearings_passed` are new.

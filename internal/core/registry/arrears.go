@@ -85,6 +85,9 @@ func (g Registry) giveArrears(ctx context.Context, ending []*control.SessionRef)
 		count[ref.DevEui]++
 	}
 	several := slices.DeleteFunc(slices.Clone(ending), func(ref *control.SessionRef) bool { return count[ref.DevEui] == 1 })
+	if err := g.flushHearings(ctx, several); err != nil {
+		return err
+	}
 	current := map[uint64]*api.SessionInfo{}
 	var changes []*control.SettingsChange
 	_, err := g.describe(ctx, several, func(eui uint64, s *api.SessionInfo) {

@@ -15,6 +15,25 @@ func (g Registry) PassHearings(ctx context.Context, heard []*control.SessionRef)
 	if err != nil {
 		return err
 	}
+	return g.passHearings(ctx, rolls, heard)
+}
+
+// flushHearings is for all sessions of some meters, which are about to end and so to count what they owe.
+func (g Registry) flushHearings(ctx context.Context, rolls []*control.SessionRef) error {
+	results, err := g.inSessionShards(ctx, rolls, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Describe{Describe: refs}}
+	})
+	var heard []*control.SessionRef
+	for _, result := range results {
+		heard = append(heard, result.GetHeard()...)
+	}
+	if err != nil || len(heard) == 0 {
+		return err
+	}
+	return g.passHearings(ctx, rolls, heard)
+}
+
+func (g Registry) passHearings(ctx context.Context, rolls, heard []*control.SessionRef) error {
 	rows, err := g.described(ctx, rolls)
 	if err != nil {
 		return err

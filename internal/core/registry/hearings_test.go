@@ -59,6 +59,11 @@ func (m *hourly) transmit() uplink {
 }
 
 func (m *hourly) deliver(uplinks ...uplink) {
+	m.offer(uplinks...)
+	m.passOn()
+}
+
+func (m *hourly) offer(uplinks ...uplink) {
 	for _, u := range uplinks {
 		s := joined(1, u.join)
 		number := m.way.shardOf(s.DevAddr)
@@ -68,7 +73,6 @@ func (m *hourly) deliver(uplinks ...uplink) {
 		}
 		m.lastHour = max(m.lastHour, u.hour)
 	}
-	m.passOn()
 }
 
 // passOn does what the leaders do each second. Their first try may fail at any step.
@@ -140,6 +144,47 @@ func TestAMeterMissesJustTheReadingsThatNeverCameWhicheverSessionIsCurrent(t *te
 			},
 		})
 	})
+}
+
+func TestAPendingSessionsReadingsAreNotMissingHoweverManyWerePassedOn(t *testing.T) {
+	remove := func(m *hourly, disable bool) {
+		if _, err := m.registry().RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: disable}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	promote := func(m *hourly) { mustPut(t, m.registry(), with(joined(1, 2), &api.Meter{NextFcnt: m.next[2]})) }
+	for name, then := range map[string]func(*hourly){
+		"promoted":          promote,
+		"removed":           func(m *hourly) { remove(m, false) },
+		"back with that":    func(m *hourly) { remove(m, true); promote(m) },
+		"back with a third": func(m *hourly) { remove(m, true); m.put(3, &api.Meter{}) },
+		"back with both, later": func(m *hourly) {
+			remove(m, true)
+			m.put(1, &api.Meter{})
+			m.put(2, &api.Meter{Pending: true})
+			m.offer(m.transmit())
+			promote(m)
+		},
+	} {
+		for passed := range 5 {
+			m := newHourly(t)
+			m.hour, m.join = m.hour+2, 2
+			m.put(2, &api.Meter{Pending: true})
+			early := []uplink{m.transmit(), m.transmit(), m.transmit()}
+			sent := []uplink{m.transmit(), m.transmit(), m.transmit(), m.transmit()}
+			m.deliver(sent[:passed]...)
+			m.offer(sent[passed:]...)
+			then(m)
+			before, _ := m.figures()
+			want := 5
+			if m.deliver(early[1:]...); name != "removed" {
+				want = 3
+			}
+			if after, _ := m.figures(); before != 5 || after != want {
+				t.Errorf("%s with %d passed on: %d are missing and then %d, want 5 and %d", name, passed, before, after, want)
+			}
+		}
+	}
 }
 
 func TestASilentMeterIsListedWithItsLastReading(t *testing.T) {

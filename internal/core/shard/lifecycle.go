@@ -288,6 +288,10 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			if m.Is(record.Ended) && l.dormant.Has(r) && !sessions.MayBeFreed(m, l.clock+sessions.Grace) { // it was current when it was disabled
 				info.Silence = l.accounts.Schedule.LeftSilence(r, 0, l.nowMs)
 			}
+			if hearings := l.accounts.Schedule.Hearings().Of(r); len(hearings) > 0 {
+				heard := refTo(m)
+				heard.Hearings, result.Heard = hearings, append(result.Heard, heard)
+			}
 			if (lateErasure{l.parts}).hasResumed(r) {
 				result.Resumed = append(result.Resumed, m.EUI())
 			}

@@ -2,6 +2,7 @@ package stats
 
 import (
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -61,6 +62,9 @@ func (s *Schedule) Return(r table.Row, passed uint32, nowMs int64, goesOn bool) 
 	silence := s.LeftSilence(r, passed, nowMs)
 	if goesOn = goesOn && silence != nil; goesOn {
 		s.HandOver(r, nowMs)
+		if o, left, _ := s.unheardOf(r, nowMs); passed > left && s.accounts.Level.Has(levels.Hearings) { // those are lost before they are overdue
+			silence.SinceUnixMs = min(silence.SinceUnixMs+lengthOf(int64(passed-left), o.stepMs), nowMs)
+		}
 	}
 	if s.StopExpecting(r, 0); goesOn {
 		s.Inherit(r, silence.SinceUnixMs, nowMs, silence.LastStation)

@@ -338,6 +338,9 @@ func (s *Schedule) Inherit(r table.Row, sinceMs, nowMs int64, station uint64) {
 		number = s.numberOf(station)
 	}
 	s.edit(r).set(sinceMs, number, beatKnown|uint16(min(OverdueAfter(nowMs-sinceMs, intervalMs), mostOwed)))
+	for _, h := range s.Hearings().Of(r) { // the session that it replaces has yet to be told
+		s.Hearings().Hear(r, h, nowMs)
+	}
 }
 
 // InheritEarly is the part of Inherit for a session that has a beat of its own.
