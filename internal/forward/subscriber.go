@@ -29,6 +29,8 @@ const (
 	betweenRounds = 150 * time.Millisecond
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
+	// askEvery is how often a stopping forwarder asks whether it has a successor.
+	askEvery = 100 * time.Millisecond
 	// A shard that has not been read for unreadFor may have any backlog.
 	unreadFor, unknownBacklog = time.Second, math.MaxUint64
 )
@@ -161,6 +163,9 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	if s.untold {
 		s.end(work, nil, nil)
 	}
+	if err == nil && s.conn != nil {
+		s.finishQueue(work)
+	}
 	if s.Post.vacate(); err == nil {
 		err = s.audit(s.conn)
 	}
@@ -189,6 +194,20 @@ func (s *Subscriber) queued() int {
 		return 0
 	}
 	return s.Queued()
+}
+
+// finishQueue follows the last round, whose end has listed the queued readings. No stream would tell
+// of a successor now, whose readings may overtake them, so it asks whether the name is still its own.
+func (s *Subscriber) finishQueue(work context.Context) {
+	for waits := s.queued() > 0; waits && work.Err() == nil; {
+		time.Sleep(askEvery)
+		waits = s.queued() > 0 // before it asks, so that the answer covers the last
+		if errors.Is(s.subscription.Take(work), client.ErrFenced) {
+			s.disconnect()
+			s.forgetFates()
+			return
+		}
+	}
 }
 
 func (s *Subscriber) disconnect() {
@@ -257,11 +276,10 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 // drain waits for the target's answers at the end of a round.
 func (s *Subscriber) drain(ctx, work context.Context, book *tracker) {
 	for began := time.Now(); work.Err() == nil; book.confirmDelivered() {
-		stopping := ctx.Err() != nil
-		if s.Hurry != nil && !stopping { // a stop would leave in doubt what is set aside
+		if s.Hurry != nil && ctx.Err() == nil { // a stop would leave in doubt what is set aside
 			s.Hurry()
 		}
-		if !s.awaitsAnswers(book) && (!stopping || s.queued() == 0) {
+		if !s.awaitsAnswers(book) {
 			return
 		}
 		if time.Sleep(pollEvery); s.Behind != nil && time.Since(began) >= unreadFor {
