@@ -8,7 +8,10 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-func init() { scenarios["ignored-gateway-widens-a-kills-doubts"] = widerDoubts }
+func init() {
+	scenarios["ignored-gateway-widens-a-kills-doubts"] = widerDoubts
+	scenarios["gateways-queue-widens-a-kills-doubts"] = queuedDoubts
+}
 
 // The server ignores a gateway that hears a few readings, and the forwarder is killed. In the control it answers that gateway too.
 func widerDoubts(r *rig) (bool, string) {
@@ -41,4 +44,29 @@ func widerDoubts(r *rig) (bool, string) {
 		}
 	}
 	return doubted > 1.5*rate, fmt.Sprintf("the kill left %.1f s of the other gateway's readings in doubt", float64(doubted)/rate)
+}
+
+// One gateway hears more than its pace allows, in a cluster of one shard, and the forwarder is killed. In the control it hears less.
+func queuedDoubts(r *rig) (bool, string) {
+	r.cluster(3, 1)
+	meters := r.addMeters(20000, frame.Full, 40)
+	ns := r.lns()
+	gateway, rate := r.agent(1, ns.address).start().connected().gateways[0], 400
+	if control {
+		rate = 80
+	}
+	f := r.forwarder(1, ns.address).await("forwarding")
+	stop := paced(rate, func(i int) { gateway.push(meters[i%len(meters)].clean()) })
+	time.Sleep(35 * time.Second)
+	stop()
+	f.stop(syscall.SIGKILL)
+	r.forwarder(2, ns.address).await("forwarding")
+	time.Sleep(5 * time.Second)
+	unsent := 0
+	for k := range r.inDoubt() {
+		if len(ns.arrivals(k)) == 0 {
+			unsent++
+		}
+	}
+	return unsent > 4096, fmt.Sprintf("the kill left %d readings of one shard in doubt and unsent", unsent)
 }
