@@ -21,8 +21,12 @@ type Erasing struct {
 	// OnWithheld is given what a restore would need, as the shards have applied it. Its time is 0 if none of them says.
 	OnWithheld func(*control.ErasureRecord)
 	// BeforeIDsGo follows that if any of the meters has an external id. If it fails they keep theirs, by which the call can be repeated.
-	BeforeIDsGo func() error
+	// It must call goesOn every GoesOnEvery while it waits, or a busy shard may forget what the call's ticket is compared with.
+	BeforeIDsGo func(goesOn func(context.Context)) error
 }
+
+// GoesOnEvery is for Erasing.BeforeIDsGo.
+const GoesOnEvery = shortestGeneration / 4
 
 // EraseMeters removes some meters, and then has every shard withhold their records. Any shard may
 // have some: those of sessions that are no longer listed, and copies whose addresses were damaged.

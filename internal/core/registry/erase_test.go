@@ -365,11 +365,38 @@ func TestAnErasureThatCannotBeRecordedLeavesTheExternalID(t *testing.T) {
 	m.ExternalId = new("W-2291-004")
 	mustPut(t, g, m)
 	for _, failure := range []error{c.failure, nil} {
-		g.Erasing.BeforeIDsGo = func() error { return failure }
+		g.Erasing.BeforeIDsGo = func(func(context.Context)) error { return failure }
 		_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
 		if id, _ := g.ExternalIDOf(t.Context(), 1); !errors.Is(err, failure) || id != "" != (failure != nil) {
 			t.Errorf("it gave %v, and left the id %q", err, id)
 		}
+	}
+}
+
+func TestALargeErasuresTicketOutlastsTheWaitForItsRecord(t *testing.T) {
+	c, g := newCluster(1)
+	withTicket := func() Registry {
+		c.clock++
+		return Registry{Shards: g.Shards.Under(&control.Ticket{Clocks: map[uint32]uint64{1: c.clock}}, time.Unix(1, 0))}
+	}
+	m, other := joined(1, 1), joined(2*alwaysRemembered, 1)
+	m.ExternalId = new("W-2291-004")
+	mustPut(t, g, m)
+	request, erasing := &api.RemoveMetersRequest{}, withTicket()
+	for eui := range uint64(alwaysRemembered + 1) {
+		request.DevEuis = append(request.DevEuis, eui+1)
+	}
+	erasing.Erasing.BeforeIDsGo = func(goesOn func(context.Context)) error {
+		for range 40 * time.Second / GoesOnEvery {
+			c.clock += uint64(GoesOnEvery)
+			c.orders[0].Forget(c.clock)
+			mustPut(t, withTicket(), other)
+			goesOn(t.Context())
+		}
+		return nil
+	}
+	if _, err := erasing.EraseMeters(t.Context(), request); err != nil {
+		t.Error(err)
 	}
 }
 

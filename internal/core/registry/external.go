@@ -126,7 +126,10 @@ func (g Registry) eraseExternalIDs(ctx context.Context, euis []uint64) error {
 		noted = append(noted, result.GetExternalIds()...)
 	}
 	if len(noted) > 0 && g.Erasing.BeforeIDsGo != nil {
-		if err := g.Erasing.BeforeIDsGo(); err != nil {
+		goesOn := func(ctx context.Context) {
+			_, _ = checkErasure(ctx, g.Shards, &control.Erase{DevEuis: euis[:1]}) // the next step meets any failure that lasts
+		}
+		if err := g.Erasing.BeforeIDsGo(goesOn); err != nil {
 			return err
 		}
 	}

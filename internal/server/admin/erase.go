@@ -31,11 +31,15 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 		record = applied
 		record.UnixMs = cmp.Or(record.UnixMs, s.Process.Wall().UnixMilli())
 	}}
-	if s.Layout.Get().Backups != nil { // it is recorded again afterwards, since a backup may begin in between
-		erasing.BeforeIDsGo = func() error {
-			if _, err := s.awaitReplicas(ctx); err != nil {
-				return err
-			}
+	if s.Layout.Get().Backups != nil { // it is recorded again afterwards, since a backup that begins in between may lack some of it
+		erasing.BeforeIDsGo = func(goesOn func(context.Context)) error {
+			waiting, stop := context.WithCancel(ctx)
+			defer stop()
+			s.Process.Go(func() {
+				for loop.Sleep(waiting, s.Process, registry.GoesOnEvery) {
+					goesOn(waiting)
+				}
+			})
 			return s.recordErasure(ctx, record)
 		}
 	}
@@ -55,7 +59,7 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 	return response, s.recordErasure(ctx, record)
 }
 
-// recordErasure must follow awaitReplicas. A backup that begins after it is taken to have the erasure, from whichever replica it comes.
+// recordErasure must follow awaitReplicas, unless the call records it again. A backup that begins after it is taken to have the erasure, from whichever replica it comes.
 func (s Service) recordErasure(ctx context.Context, record *control.ErasureRecord) error {
 	backups := s.Layout.Get().Backups
 	if backups == nil {
