@@ -43,7 +43,7 @@ type Config struct {
 	// on reports that it was not told of are passed over.
 	Audited func(devEUI uint64) bool
 	// Agent, if set, picks the stations whose reports are made by a real agent, and
-	// so cannot be recorded. What they heard is recorded with Relayed.
+	// so cannot be recorded. What they heard is recorded with Relayed, and must be undamaged.
 	Agent func(station uint64) bool
 	// Start is no later than anything in the history. It defaults to an hour ago.
 	Start time.Time

@@ -208,6 +208,20 @@ func (a *Auditor) sentWith(devEUI uint64, fcnt uint32) (all []subject) {
 	return all
 }
 
+// sentAs returns the transmission that has a meter's counter and some bytes, or Noise.
+func (a *Auditor) sentAs(devEUI, session uint64, fcnt uint32, frame []byte) Origin {
+	stripe, key := locate(devEUI, fcnt)
+	s := &a.meters[stripe]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, t := range s.from(key) {
+		if t.bears(devEUI, session, fcnt) && bytes.Equal(a.frameOf(s, t), frame) {
+			return Origin(i*stripes + stripe + 1)
+		}
+	}
+	return Noise
+}
+
 // Settleable records that the service has all it needs to deliver a Kept transmission.
 func (a *Auditor) Settleable(at time.Time, o Origin) {
 	a.withTruth(o, func(t *truth) { t.state, t.cleanAck = t.state&^txKept, max(t.cleanAck, a.instant(at)) })

@@ -14,10 +14,38 @@ func TestWhatAnAgentRelayedIsOwedOnce(t *testing.T) {
 		s.wait(time.Hour)
 		for range deliveries {
 			s.deliver(s.reading(1, 1, false))
-			s.resolve(s.belongs(1, 1, clean))
+			s.resolve(s.relayedVerdict(1))
 		}
 		if got := s.Finish(); got.CleanMissed+got.Duplicates != want || len(got.Violations) != int(want) {
 			t.Errorf("delivered %d times: %v", deliveries, got.Err())
+		}
+	}
+}
+
+func (s *script) relayedVerdict(n uint32) *api.Verdict {
+	v := s.belongs(1, n, clean)
+	v.Report = &api.Report{Id: 1, Frame: transmission(n).Frame}
+	return v
+}
+
+func TestTheVerdictOfWhatAnAgentRelayedMustBeTrue(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*api.Verdict)
+		want  Kind
+	}{
+		"another meter":   {func(v *api.Verdict) { v.DevEui += 99 }, VerdictWrongMeter},
+		"another counter": {func(v *api.Verdict) { v.Fcnt++ }, VerdictWrongMeter},
+		"another frame":   {func(v *api.Verdict) { v.Report.Frame = []byte("other") }, VerdictWrongMeter},
+		"recovered":       {func(v *api.Verdict) { v.Outcome = api.Outcome_OUTCOME_RECOVERED }, Mislabelled},
+		"no reason":       {func(v *api.Verdict) { v.Outcome = api.Outcome_OUTCOME_UNRECOVERABLE }, Mislabelled},
+	} {
+		s := newScript(Config{Agent: func(station uint64) bool { return station == gateway }})
+		s.Relayed(s.now, s.Sent(transmission(1)))
+		s.deliver(s.reading(1, 1, false))
+		v := s.relayedVerdict(1)
+		c.spoil(v)
+		if s.resolve(v); s.Progress().Count(c.want) != 1 {
+			t.Errorf("%s: %v", name, s.Progress().Err())
 		}
 	}
 }

@@ -39,7 +39,9 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 		e := event{kind: eventVerdict, at: a.instant(at), numbers: [mostNumbers]uint64{
 			source, uint64(batch.Shard), v.Offset, a.stations.findOrAdd(v.Station).number, v.Report.GetId(), uint64(v.Outcome), uint64(v.Reason),
 		}}
-		if !a.byAgent(v.Station) {
+		if a.byAgent(v.Station) {
+			e.origin = a.judgeRelayed(batch.Shard, v)
+		} else {
 			e.origin = a.judgeVerdict(e.at, batch.Shard, v, frameSum)
 		}
 		a.note(&e, uint64(batch.Shard))
@@ -49,13 +51,34 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 // Untimed records that a report's first verdict may have gone unread, so that the one which comes has no deadline.
 func (a *Auditor) Untimed(station, id uint64) { a.mark(station, id, reportUntimed, 0) }
 
+func (a *Auditor) flagVerdict(kind Kind, why string, shard uint32, v *api.Verdict) {
+	a.findings.add(kind, append(a.sentWith(v.DevEui, v.Fcnt), reportOf(v.Station, v.Report.GetId())),
+		"station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s; time %d, frame %x, rebuilt %x",
+		v.Station, v.Report.GetId(), v.Outcome, v.Reason, v.DevEui, v.Fcnt, shard, v.Offset, why, v.TimeUnixMs, v.Report.GetFrame(), v.RebuiltFrame)
+}
+
+// judgeRelayed is judgeVerdict for an agent's report, whose id the audit was never told. The frames that
+// agents hear are exact copies, so the verdict's own frame must be one that the meter which it names has sent.
+func (a *Auditor) judgeRelayed(shard uint32, v *api.Verdict) Origin {
+	belongs := v.Outcome == api.Outcome_OUTCOME_CLEAN || v.Outcome == api.Outcome_OUTCOME_RECOVERED
+	if !belongs && (v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE || v.Reason == api.Reason_REASON_UNSPECIFIED) {
+		a.flagVerdict(Mislabelled, "it lacks an outcome or a reason", shard, v)
+	}
+	if !belongs || !a.audits(v.DevEui) {
+		return Noise
+	}
+	origin := a.sentAs(v.DevEui, v.Session, v.Fcnt, v.Report.GetFrame())
+	if origin == Noise {
+		a.flagVerdict(VerdictWrongMeter, "that meter sent no such frame with that counter", shard, v)
+	} else if v.Outcome == api.Outcome_OUTCOME_RECOVERED {
+		a.flagVerdict(Mislabelled, "the report was an undamaged copy", shard, v)
+	}
+	return origin
+}
+
 // judgeVerdict returns the transmission that the report is a copy of.
 func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frameSum uint64) Origin {
-	flag := func(kind Kind, why string) {
-		a.findings.add(kind, append(a.sentWith(v.DevEui, v.Fcnt), reportOf(v.Station, v.Report.GetId())),
-			"station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s; time %d, frame %x, rebuilt %x",
-			v.Station, v.Report.GetId(), v.Outcome, v.Reason, v.DevEui, v.Fcnt, shard, v.Offset, why, v.TimeUnixMs, v.Report.GetFrame(), v.RebuiltFrame)
-	}
+	flag := func(kind Kind, why string) { a.flagVerdict(kind, why, shard, v) }
 	belongs := v.Outcome == api.Outcome_OUTCOME_CLEAN || v.Outcome == api.Outcome_OUTCOME_RECOVERED
 	was, times := a.mark(v.Station, v.Report.GetId(), reportResolved, now)
 	if !was.is(reportOffered) {
