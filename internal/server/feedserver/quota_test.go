@@ -2,8 +2,8 @@ package feedserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,8 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/store/feed"
 )
 
 func TestAStreamPastTheQuotaIsRefusedUntilThereIsRoom(t *testing.T) {
@@ -54,14 +56,31 @@ func TestNoCredentialTakesAllOfANodesFollowers(t *testing.T) {
 	}
 }
 
+// Each stream has taken one batch, and is about to take its second. The first are cut off at 470 to 850 streams, by how many got large batches.
 func TestAConsumerWhoseBatchesHaveOnlyJustBeenSentIsNotCutOff(t *testing.T) {
-	knownbug.Expect(t, "H5-reader-cut-off", func() (err error) {
-		sending := &New(Config{}).sending
-		for range 1000 {
-			sending.hold(&holding{evict: func() { err = errors.New("a reader of 1,000 streams is cut off") }}, 5*batchBytes)
-		}
+	readWith := func(streams int) (err error) {
+		t.Run(fmt.Sprint(streams), func(t *testing.T) {
+			s := serverOfVerdicts(t, feed.Options{})
+			var stopped sync.WaitGroup
+			var all []*slowConsumer
+			for range streams {
+				all = append(all, consume(t, s, 1, 1, &stopped))
+			}
+			stopped.Wait()
+			s.sending.mu.Lock()
+			held := s.sending.holders.Len()
+			s.sending.mu.Unlock()
+			if held < streams {
+				await.Until(t, "a hang-up", func() bool { return slices.ContainsFunc(all, func(c *slowConsumer) bool { return c.ctx.Err() != nil }) })
+				err = fmt.Errorf("%d of %d streams are cut off", streams-held, streams)
+			}
+		})
 		return err
-	})
+	}
+	if err := readWith(200); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "H5-reader-cut-off", func() error { return readWith(1200) })
 }
 
 func TestAStreamsFiltersCountTowardsTheQuota(t *testing.T) {
