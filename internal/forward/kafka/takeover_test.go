@@ -81,9 +81,14 @@ func TestATakeoverBeginsNoFetchSessionAndPushesNoReadersMetrics(t *testing.T) {
 	}
 }
 
+// This times only the work at the broker. A standby must first notice that its turn has come, so it is late with a quicker broker too.
 func TestATakeoverIsInTimeThoughTheBrokerAnswersSlowly(t *testing.T) {
+	const listed, mostRoundTrips = 25 * time.Millisecond, 60
+	if took := timeTakeover(t, listed, func(kmsg.Request) {}); took > mostRoundTrips*listed {
+		t.Errorf("it took %d round trips, and the known issue says about 50", took/listed)
+	}
 	knownbug.Expect(t, "kafka-takeover-awaits-broker", func() error {
-		if took := timeTakeover(t, 60*time.Millisecond, func(kmsg.Request) {}); took > 2*time.Second {
+		if took := timeTakeover(t, 2*listed, func(kmsg.Request) {}); took > 2*time.Second {
 			return fmt.Errorf("it took %v", took)
 		}
 		return nil
