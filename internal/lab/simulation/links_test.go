@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -220,13 +219,9 @@ func TestVerdictsOutlastLossBesideADeadNode(t *testing.T) {
 				c.wait(100 * time.Second)
 				c.loss = 0
 			})
-			if err == nil {
-				continue
+			if late := c.someLateVerdicts(t, err); late != nil {
+				return fmt.Errorf("seed %d: %w", seed, late)
 			}
-			if !strings.Contains(err.Error(), "resolved_late") {
-				t.Fatal(err)
-			}
-			return fmt.Errorf("seed %d: verdicts were late", seed)
 		}
 		return nil
 	})

@@ -56,6 +56,12 @@ func TestASecondPassEndsSoonOnStarvedNodes(t *testing.T) {
 					late = fmt.Errorf("seed %d: %d passes are owed a minute after the keys came", seed, owed)
 				}
 			}
+			for _, m := range c.active() {
+				m.life.StepCost = 0
+			}
+			c.await("the pass, on nodes that are no longer starved", 2*patience, func() bool {
+				return !slices.ContainsFunc(c.active(), func(m *machine) bool { return c.statusOf(m).GetSecondPass().GetOwed() > 0 })
+			})
 		}); err != nil {
 			t.Fatal(err)
 		}
@@ -163,19 +169,23 @@ func (c *cluster) depose() {
 func TestVerdictsComeInTimeThoughEveryNodeIsStarved(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
+	starve := func(c *cluster, stepCost time.Duration) error {
+		threeNodes(&c.shape)
+		return c.run(func() {
+			for _, m := range c.active() {
+				m.life.StepCost = stepCost
+			}
+			c.wait(20 * time.Second)
+		})
+	}
+	if err := starve(newCluster(0), 2*ms); err != nil {
+		t.Fatal(err)
+	}
 	knownbug.Expect(t, "T7", func() error {
 		for seed := range uint64(10) {
 			c := newCluster(seed)
-			threeNodes(&c.shape)
-			if err := c.run(func() {
-				for _, m := range c.active() {
-					m.life.StepCost = 20 * ms
-				}
-				c.wait(20 * time.Second)
-			}); err != nil && strings.Contains(err.Error(), "resolved_late") {
-				return fmt.Errorf("seed %d: verdicts were late", seed)
-			} else if err != nil {
-				t.Fatal(err)
+			if late := c.someLateVerdicts(t, starve(c, 20*ms)); late != nil {
+				return fmt.Errorf("seed %d: %w", seed, late)
 			}
 		}
 		return nil

@@ -37,6 +37,34 @@ func TestVerdictsOutlastARestartOverThinLinks(t *testing.T) {
 	forSeeds(t, *seeds/100, func(c *cluster) error { return c.returnOverThinLinks((*machine).start) })
 }
 
+// requireOnlyLateness takes the error of a run that is expected to miss some deadlines, so that it hides nothing else.
+func (c *cluster) requireOnlyLateness(t *testing.T, err error) audit.Result {
+	t.Helper()
+	result := c.history.Finish()
+	if cause, _, _ := strings.Cut(err.Error(), "\n"); !strings.Contains(cause, "_late") || result.Without(audit.ResolvedLate).Without(audit.DeliveredLate).Err() != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+// someLateVerdicts is for a known issue that says "some", where about one in a thousand is usual. It returns nil if none was late.
+func (c *cluster) someLateVerdicts(t *testing.T, err error) error {
+	t.Helper()
+	if err == nil {
+		return nil
+	}
+	result := c.requireOnlyLateness(t, err)
+	late := result.Count(audit.ResolvedLate)
+	if late == 0 {
+		return nil
+	}
+	harm := fmt.Errorf("%d of %d verdicts were late", late, result.Acked)
+	if late > result.Acked/10 {
+		t.Fatalf("%v, which is more than some", harm)
+	}
+	return harm
+}
+
 // Nearly every run shows it.
 func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
 	long.Skip(t)
@@ -48,10 +76,7 @@ func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
 			if err == nil {
 				continue
 			}
-			result := c.history.Finish()
-			if cause, _, _ := strings.Cut(err.Error(), "\n"); !strings.Contains(cause, "_late") || result.Without(audit.ResolvedLate).Without(audit.DeliveredLate).Err() != nil {
-				t.Fatal(err)
-			}
+			result := c.requireOnlyLateness(t, err)
 			if result.ResolveMaxMs > 32_000 {
 				t.Fatalf("seed %d: a verdict took %.0f ms, which is twice what is listed", seed, result.ResolveMaxMs)
 			}
