@@ -61,7 +61,7 @@ type slowLink struct {
 func (k *slowLink) Write(p []byte) (int, error) {
 	const look = 250 * ms
 	disk := k.c.machine(k.id).disk
-	for most := disk.Used() + k.c.diskBytes/2; k.stall > 0 && disk.Used() < most && loop.Sleep(k.c.ctx, k.life, min(k.stall, look)); {
+	for most := disk.Used() + k.c.diskBytes/2; k.stall > 0 && (k.c.backupsFillDisks || disk.Used() < most) && loop.Sleep(k.c.ctx, k.life, min(k.stall, look)); {
 		k.stall -= look
 	}
 	k.stall = 0
@@ -158,5 +158,25 @@ func TestABackupEndsBeforeTheLogOutgrowsItsShare(t *testing.T) {
 			c.fail("the export ended with %v", err)
 		}
 		c.await("the shard to be free for a checkpoint", 2*time.Second, func() bool { return !l.shards[0].Replica.Busy() })
+	})
+}
+
+// The service ends such a backup sooner. Here the node is left with a long log and hardly any room for a checkpoint.
+func TestANodeRecoversFromABackupThatHasFilledItsDisk(t *testing.T) {
+	const full = "The disk is full"
+	scenario(t, 100, func(s *shape) {
+		threeNodes(s)
+		s.rate, s.diskBytes, s.logSizedFor, s.backupsFillDisks = 600, 24<<20, 256<<10, true
+	}, func(c *cluster) {
+		m := c.leader()
+		c.await("a shard that can be exported", patience, m.life.shards[0].Exportable)
+		c.backUp(time.Hour)
+		for end := c.Now() + 2*time.Minute; !c.alerts(m, full); c.wait(time.Second) {
+			if c.Now() > end {
+				c.fail("the disk has not filled")
+			}
+		}
+		c.backupsFillDisks, c.rate = false, 30
+		c.await("room", patience, func() bool { return c.statusOf(m) != nil && !c.alerts(m, full) })
 	})
 }

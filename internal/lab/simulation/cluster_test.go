@@ -47,6 +47,10 @@ type shape struct {
 	size, zones int
 	// datesEach has every other station give each report its own wait.
 	datesEach bool
+	// clocksAgree starts every machine with the right time of day.
+	clocksAgree bool
+	// backupsFillDisks lets a backup stall for longer than the service would.
+	backupsFillDisks bool
 	// splits is how many shards may yet be split.
 	splits int
 	// level, if set, is the format level at which it starts.
@@ -99,8 +103,8 @@ type cluster struct {
 	nextFault func() fault
 	// leapt is the sum of the leaps, leaptAt when the last was, and auditAhead what they have added to the audit's clock.
 	leapt, leaptAt, auditAhead time.Duration
-	// clocksDisagree says that some machine's time of day has been wrong by over a day.
-	clocksDisagree bool
+	// worstSkew is the most by which any machine's time of day has been wrong.
+	worstSkew time.Duration
 	// rotations counts how often the nodes have been given new storage keys.
 	rotations byte
 	// third, fourth and fifth say that every shard is sure to have reached those levels.

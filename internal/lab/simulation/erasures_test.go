@@ -32,6 +32,9 @@ type erasures struct {
 	running map[uint64]int
 }
 
+// erasure is one call, which began at some time on the calendar.
+type erasure struct{ beganOn, returnedAt time.Duration }
+
 // covers reports whether a meter's erasure may cover what was heard at some time on the calendar.
 func (e *erasures) covers(eui uint64, heardOn time.Duration) bool {
 	last, returned := e.lastAt[eui]
@@ -52,13 +55,15 @@ func (k *cohort) erase(some []*resident) {
 		return
 	}
 	request, covered := &api.RemoveMetersRequest{}, map[*transmission]int{}
+	var current []*session
 	for _, r := range some {
+		current = append(current, r.session)
 		request.DevEuis = append(request.DevEuis, r.eui, r.eui|mistyped)
 		k.erasures.begun[r.eui], k.erasures.begun[r.eui|mistyped] = true, true
 		k.tell(r.session, "erasure begins")
 		k.postpone(r.session)
 		for _, tx := range r.inOrder {
-			if tx.copies > 0 && tx.judged == tx.copies && !tx.resent { // so it has a reading, is kept, or is gone
+			if tx.copies > 0 && !tx.resent && (tx.judged == tx.copies || k.startedAtFifth() && tx.allAcked()) { // so no copy is on its way
 				covered[tx] = tx.copies
 			}
 		}
@@ -72,6 +77,7 @@ func (k *cohort) erase(some []*resident) {
 	for _, eui := range request.DevEuis {
 		k.erasures.running[eui]++
 	}
+	beganOn := k.calendar()
 	k.removeBy(some, func() {
 		k.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
 			request.Ticket = ticket
@@ -82,6 +88,9 @@ func (k *cohort) erase(some []*resident) {
 	for _, eui := range request.DevEuis {
 		k.erasures.lastAt[eui] = k.calendar()
 		k.erasures.running[eui]--
+	}
+	for _, s := range current {
+		s.erasures = append(s.erasures, erasure{beganOn, k.Now()})
 	}
 	for _, at := range verdicts {
 		k.erasures.withheldFrom[at] = k.Now()
@@ -150,9 +159,50 @@ func (c *cluster) reviewPlace(seen map[place]uint64, at place, eui uint64, erase
 }
 
 // withheld reports whether no call that began at some time may give the reading of a counter.
-func (s *session) withheld(fcnt uint32, askedAt time.Duration) bool {
+func (c *cluster) withheld(s *session, fcnt uint32, askedAt time.Duration) bool {
 	rivals := s.sent[fcnt]
-	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(tx *transmission) bool { return tx.withheldFrom == 0 || tx.withheldFrom > askedAt })
+	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(tx *transmission) bool {
+		stored := tx.withheldFrom > 0 && tx.withheldFrom <= askedAt
+		givenFrom := max(askedAt, tx.firstSentAt) // however old the stream is, it cannot have had the reading before that
+		return !stored && !slices.ContainsFunc(s.erasures, func(e erasure) bool { return e.returnedAt <= givenFrom && c.datedBefore(tx, e.beganOn) })
+	})
+}
+
+func (tx *transmission) allAcked() bool {
+	return len(tx.offers) == tx.copies && !slices.ContainsFunc(tx.offers, func(o *offer) bool { return !o.acked })
+}
+
+// datedBefore reports whether every copy that a node can have had so far bears an earlier time, by any node's clock.
+func (c *cluster) datedBefore(tx *transmission, on time.Duration) bool {
+	const rounding = 2 * ms
+	return c.startedAtFifth() && len(tx.offers) > 0 && !slices.ContainsFunc(tx.offers, func(o *offer) bool {
+		return o.guessed || o.latestDate(c.calendar())+2*c.worstSkew+rounding >= on
+	})
+}
+
+// The stations keep frames from before each erasure until its meter is registered again, and some are sent twice.
+func TestAnErasureTakesTheReportsThatAreOnTheirWay(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.usualSync, s.rate, s.clocksAgree = 3, 2, ms, 5, true }, func(c *cluster) {
+		for round := range 8 {
+			k := c.newCohort(6)
+			c.do("a meter that returns", func() {
+				k.importRightly(k.residents)
+				k.sendOne(k.residents[0].session, false, 0)
+				loop.Sleep(c.ctx, c.clients, 2*ms)
+				for _, s := range c.stations {
+					for _, o := range s.waiting {
+						o.notBefore = c.Now() + c.upTo(8*time.Second)
+					}
+				}
+				if loop.Sleep(c.ctx, c.clients, 200*ms); round%4 == 3 {
+					c.anyMachine().life.Pause(2 * time.Second)
+				}
+				k.erase(k.residents[:1])
+				k.importRightly(k.residents)
+				loop.Sleep(c.ctx, c.clients, 3*time.Second)
+			})
+		}
+	})
 }
 
 // A follower learns of an erasure later than its leader, and much later if it is paused.

@@ -102,7 +102,9 @@ func address(id uint32) string { return fmt.Sprintf("node%d.invalid:7400", id) }
 
 func (c *cluster) newMachine() *machine {
 	m := &machine{c: c, id: uint32(len(c.machines) + 1), disk: fake.New(c.Uint64()), syncTime: c.usualSync, marks: map[uint32][]byte{}}
-	m.stepClock(c.spell(pick(c, time.Hour, time.Hour, time.Hour, 5*year)) * time.Duration(c.IntN(3)-1))
+	if !c.clocksAgree {
+		m.stepClock(c.spell(pick(c, time.Hour, time.Hour, time.Hour, 5*year)) * time.Duration(c.IntN(3)-1))
+	}
 	m.disk.Capacity, m.disk.Delay, m.disk.Fault = c.diskBytes, m.delay, m.fault
 	c.machines = append(c.machines, m)
 	return m
@@ -333,7 +335,7 @@ func (m *machine) stepClock(by time.Duration) {
 	if m.skew += by; m.life != nil {
 		m.life.Skew += by
 	}
-	m.c.clocksDisagree = m.c.clocksDisagree || m.skew.Abs() > 24*time.Hour
+	m.c.worstSkew = max(m.c.worstSkew, m.skew.Abs())
 }
 
 // leap lets time pass, in which the marks that no process renews lapse.

@@ -48,6 +48,10 @@ type transmission struct {
 	// Of its copies, so many have had a verdict. resent says that one may have been sent twice, and so be stored again at any time.
 	copies, judged int
 	resent         bool
+	// offers are the copies that stations have heard.
+	offers []*offer
+	// firstSentAt is when a station first sent one, or 0.
+	firstSentAt time.Duration
 	// withheldFrom is when an erasure returned that covers all those copies, or 0.
 	withheldFrom time.Duration
 	// heardAt is when, on the calendar, a station first heard it, or 0.

@@ -35,6 +35,10 @@ var mixes = map[string]mix{
 		steps: []string{"send", "are imported", "are removed"},
 		shape: func(c *cluster) { c.cohortFrames, c.usualSync = []int{2400, 2400}, 20*ms },
 	},
+	"erasures": {
+		steps: []string{"send", "are imported", "are erased"},
+		shape: func(c *cluster) { c.cohortFrames, c.clocksAgree, c.damaged = slices.Repeat([]int{120}, 12), true, 0.3 },
+	},
 	"days": {
 		steps: []string{"send", "join again"},
 		shape: func(c *cluster) {

@@ -95,6 +95,8 @@ type session struct {
 	disturbed bool
 	// doubted says the same of a suspension whose frames must not expire.
 	doubted bool
+	// erasures are those of its meter that have returned.
+	erasures []erasure
 	// ended says that it will deliver nothing more for sure.
 	ended bool
 	// story is what has happened to it, for the account of a failure.
@@ -409,7 +411,7 @@ func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.Re
 			but = "was imported with a higher counter before any station heard it"
 		case n.suspendedAt > 0 && !heardBy(n.suspendedAt):
 			but = "was suspended before any station heard it"
-		case n.withheld(r.Fcnt, askedAt):
+		case c.withheld(n.session, r.Fcnt, askedAt):
 			but = "has been erased"
 		case n.wrongKey == nil || !n.ungarble(batch.Shard, r, first):
 		case n.Version == 2 && !n.reflashed && r.Profile != api.Profile_PROFILE_PLAIN:
@@ -513,7 +515,7 @@ func (s *session) owesContested() bool {
 // excuseAtTheEnd is for the rules that can be judged only once every frame is stored.
 func (c *cluster) excuseAtTheEnd() {
 	for _, s := range c.sessions {
-		if c.clocksDisagree {
+		if c.worstSkew > 24*time.Hour {
 			c.forgoWhere("a wrong clock may date it after its session's lapse", s, func(tx *transmission) bool { return tx.dated })
 		}
 		// The search for such a counter is not paid from the risk budget, so its find needs a second frame: see docs/risk.md.

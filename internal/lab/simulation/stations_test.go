@@ -41,6 +41,31 @@ type offer struct {
 	acked, guessed             bool
 	sent, resent               bool
 	of, clean                  *transmission // of which it is a copy, and a clean one, if any
+	// wait is what its last batch said of it. lostWait is the least that one said which was never answered, if lost.
+	wait, lostWait time.Duration
+	lost           bool
+	// answeredAsOf is the latest time on the calendar that a node which has answered it can have given it.
+	answeredAsOf time.Duration
+}
+
+// latestDate is the latest that a node with a right clock can have given it by now. A node dates it by its arrival, less its wait.
+func (o *offer) latestDate(now time.Duration) time.Duration {
+	date := o.answeredAsOf
+	if o.sentAt > 0 {
+		date = max(date, now-o.wait)
+	}
+	if o.lost {
+		date = max(date, now-o.lostWait)
+	}
+	return date
+}
+
+// noteLost is for an offer whose answer will never come. It may still be on its way to a node.
+func (o *offer) noteLost() {
+	if !o.lost || o.wait < o.lostWait {
+		o.lost, o.lostWait = true, o.wait
+	}
+	o.sentAt = 0
 }
 
 func (o *offer) noteResent() {
@@ -54,7 +79,7 @@ func (s *station) hear(report *api.Report, of *transmission) {
 	o, origin := &offer{Report: report, of: of, heardAt: s.Now(), heardOn: s.c.calendar(), datedOn: s.c.calendar()}, audit.Noise
 	if of != nil {
 		origin, of.heardAt = of.origin, cmp.Or(of.heardAt, s.c.calendar())
-		if bytes.Equal(report.Frame, of.frame) {
+		if of.offers = append(of.offers, o); bytes.Equal(report.Frame, of.frame) {
 			o.clean = of
 		}
 		if of.dated {
@@ -91,7 +116,9 @@ func (s *station) run(ctx context.Context) {
 			_ = stream.Close()
 		}
 		for _, o := range s.waiting {
-			o.sentAt = 0
+			if o.sentAt > 0 {
+				o.noteLost()
+			}
 		}
 	}
 }
@@ -146,7 +173,9 @@ func (s *station) sendDue(stream *call, room int) (sent int) {
 			if *batch = append(*batch, o); o.sent {
 				o.noteResent()
 			}
-			o.sentAt, o.sent = now, true
+			if o.sentAt, o.sent = now, true; o.of != nil {
+				o.of.firstSentAt = cmp.Or(o.of.firstSentAt, now)
+			}
 			sent++
 		}
 	}
@@ -171,7 +200,8 @@ func (s *station) batchOf(offers []*offer) *api.ReportBatch {
 		} else if datesEach {
 			datedBy, batch.GapsMs = o, append(batch.GapsMs, int32(waitMs(offers[i-1])-waitMs(o)))
 		}
-		o.datedOn = min(o.datedOn, s.c.calendar()-(s.Now()-datedBy.heardAt))
+		o.wait = s.Now() - datedBy.heardAt
+		o.datedOn = min(o.datedOn, s.c.calendar()-o.wait)
 		s.c.excuseIfBackdated(o)
 	}
 	if oldest.guessed { // a station that has rebooted knows only of the time since
@@ -192,6 +222,7 @@ func (s *station) settle(receipt *api.Receipt) (answers int) {
 			o.noteResent()
 		}
 		s.c.slowestAnswer, o.sentAt = max(s.c.slowestAnswer, s.Now()-max(o.sentAt, s.c.watchedFrom)), 0
+		o.answeredAsOf = max(o.answeredAsOf, s.c.calendar()-o.wait)
 		answers++
 		return o
 	}
