@@ -13,8 +13,7 @@
 
 The narrower checks passed 623 new random runs, and an earlier form of them 373 more. Only about one run in a hundred has a cold session's backlog, so `-mix backlogs` makes those common.
 
-**Left as they were.** A lone far frame is not awaited until the budget has saved enough, which would take hours at the end of each run. A shard that works at its full rate has no limit for catching up with its kept frames. The slow backup ends its stall at half the disk.
-The audit judges no verdict of a report that came through a real agent. The fault tests' priorities, and the allowances of the tests of splits and of the pilot, are unchanged.
+[A later pass](runs/excuses-in-the-tests-0.7.md) took up the other excuses.
 
 ## Expected failures that hung on a seed
 
