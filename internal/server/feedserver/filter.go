@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-// euiSet filters a feed. With no members, it lets everything through.
+// euiSet filters a feed. The nil one lets everything through.
 type euiSet struct {
 	sorted []uint64
 	// sieve has a bit set for each, and turns most others away in one read.
@@ -18,11 +18,7 @@ type euiSet struct {
 
 const sieveBits = 1 << 15
 
-// newEUISet returns nil, which has every EUI, if given none.
 func newEUISet(euis []uint64) *euiSet {
-	if len(euis) == 0 {
-		return nil
-	}
 	s := &euiSet{sorted: slices.Sorted(slices.Values(euis))}
 	for _, eui := range euis {
 		bit := codec.Spread(eui, sieveBits)
@@ -64,11 +60,11 @@ type selection struct {
 // Beyond mostKeys meters, the packs' filters would say of most packs that they may have one.
 const mostKeys = 256
 
-func newSelection(asked *api.Selection) *selection {
+func newSelection(asked *api.Selection, meters *euiSet) *selection {
 	if asked == nil {
 		return nil
 	}
-	s := &selection{Selection: asked, meters: newEUISet(asked.DevEuis)}
+	s := &selection{Selection: asked, meters: meters}
 	if len(asked.DevEuis) <= mostKeys {
 		for _, eui := range asked.DevEuis {
 			s.keys = append(s.keys, pack.ReadingKey(eui))

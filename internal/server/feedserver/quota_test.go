@@ -97,3 +97,24 @@ func TestAStreamsFiltersCountTowardsTheQuota(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilterCountsOnceForAllStreamsThatNameIt(t *testing.T) {
+	s, meters := serverOfOldVerdicts(t), make([]uint64, api.MaxMetersRead)
+	var releases []func()
+	for stream := range 1024 {
+		_, release, err := s.holdSet(t.Context(), meters)
+		if err != nil {
+			t.Fatalf("stream %d: %v", stream, err)
+		}
+		releases = append(releases, release)
+	}
+	for _, release := range releases {
+		if want := len(meters) / namesPerFollower; s.followers.all != want {
+			t.Fatalf("the filter counts as %d shards, not %d", s.followers.all, want)
+		}
+		release()
+	}
+	if s.followers.all != 0 || len(s.filters.sets) != 0 {
+		t.Errorf("%d shards and %d filters outlast their streams", s.followers.all, len(s.filters.sets))
+	}
+}

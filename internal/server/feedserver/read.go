@@ -35,12 +35,21 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	if err := s.checkShardCount(len(request.Cursors) + len(request.ShardsFromOldest) + len(request.ShardsFromNewest)); err != nil {
 		return err
 	}
-	release, err := s.reserve(stream.Context(), (len(request.Stations)+len(request.Selection.GetDevEuis()))/namesPerFollower)
+	stations, releaseStations, err := s.holdSet(stream.Context(), request.Stations)
 	if err != nil {
 		return err
 	}
-	defer release()
-	stations, selected := newEUISet(request.Stations), newSelection(request.Selection)
+	defer releaseStations()
+	meters, releaseMeters, err := s.holdSet(stream.Context(), request.Selection.GetDevEuis())
+	if err != nil {
+		return err
+	}
+	defer releaseMeters()
+	selected := newSelection(request.Selection, meters)
+	// The request lives as long as the stream, and no quota counts its own lists.
+	if request.Stations = nil; request.Selection != nil {
+		request.Selection.DevEuis = nil
+	}
 	starts := shardTasks{}
 	for _, c := range request.Cursors {
 		starts.add(c.GetShard(), func(ctx context.Context, f *follower) error {

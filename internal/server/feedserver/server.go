@@ -76,6 +76,7 @@ type Server struct {
 	sending, windows budget
 	earlier          earlierReaders
 	followers        followerQuota
+	filters          sharedSets
 	attendance       attendance
 }
 
@@ -90,7 +91,7 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
 	s.earlier.seen = map[string]earlierReader{}
-	s.followers.byCaller = map[pki.Identity]int{}
+	s.followers.byCaller, s.filters.sets = map[pki.Identity]int{}, map[setName]*sharedSet{}
 	s.attendance.byName = map[string][]*attendee{}
 	return s
 }
