@@ -291,10 +291,10 @@ func (s *Subscriber) drain(ctx, work context.Context, book *tracker) {
 }
 
 // awaitsAnswers reports whether readings are under way, and offers them anew. A target that keeps to a pace
-// answers for minutes after it was given the last, and a stall must show in that time too.
+// answers for minutes after it was given the last, and a stall must show in that time too, even if all that wait are set aside.
 func (s *Subscriber) awaitsAnswers(book *tracker) bool {
 	underWay := book.underWay()
-	if underWay {
+	if underWay || s.queued() > 0 {
 		s.Counts.offer()
 	}
 	return underWay

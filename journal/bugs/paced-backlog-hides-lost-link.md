@@ -10,3 +10,5 @@ So one answer after the last was given hid any later stall, and the forwarder ne
 **Fix.** Readings count as offered for as long as any is under way. The takeover then took 9.0 s.
 
 **Test.** `TestAStandbyRelievesAForwarderThatLosesItsWayInAPacedBacklog`.
+
+**It came back.** The fix for [registered-gateway-stalls-forwarding](registered-gateway-stalls-forwarding.md) set such readings aside, and the watch for stalls did not count those. The test above failed in a run of the whole suite. Queued readings now count too.
