@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 func TestAnErasureIsIncompleteWhileAReplicaIsSetAside(t *testing.T) {
@@ -43,4 +46,31 @@ func TestAnErasureIsIncompleteWhileAReplicaIsSetAside(t *testing.T) {
 
 	s.Node(3).Kill()
 	s.run(erase, "Node 3 does not answer, so the erasure is incomplete")
+}
+
+func TestNothingIsDiscardedWhileAShardHasNoLeader(t *testing.T) {
+	s := newSiteOf(t, 4)
+	top := must(s.admin.Topology(s.oneStep()))
+	// One of the metadata group's nodes goes, with the node that has no part in it, so that group keeps its majority.
+	metadata := top.Metadata.Nodes
+	spare := 1 + 2 + 3 + 4 - metadata[0] - metadata[1] - metadata[2]
+	var victim uint32
+	for _, node := range metadata {
+		for _, g := range top.Shards {
+			if slices.Contains(g.Nodes, spare) && slices.Contains(g.Nodes, node) {
+				victim = node
+			}
+		}
+	}
+	holder := metadata[slices.IndexFunc(metadata, func(node uint32) bool { return node != victim })]
+	file := filepath.Join(s.Dir.NodeData(holder), "replicas", "set-aside", "group-0")
+	s.Node(spare).Kill()
+	s.Node(victim).Kill()
+	await.Until(s, "the refusal", func() bool { // a leader takes a moment to miss its majority
+		s.check(os.MkdirAll(filepath.Dir(file), 0o700))
+		s.check(os.WriteFile(file, []byte("a replica"), 0o600))
+		said, _ := s.command(fmt.Sprintf("cluster discard --yes %d", holder)).CombinedOutput()
+		return strings.Contains(string(said), "a shard has no leader")
+	})
+	must(os.Stat(file))
 }

@@ -109,6 +109,11 @@ func (p PeerService) DiscardSetAside(ctx context.Context, _ *api.DiscardSetAside
 	if err := p.refreshTopology(ctx); err != nil {
 		return nil, err
 	}
+	// Until another replica leads, what this node has set aside may be all that is left of a shard.
+	if slices.ContainsFunc(p.Router.Map().Live(), func(shard int) bool { return !p.Router.Reachable(shard) }) {
+		return nil, status.Errorf(codes.FailedPrecondition, "nothing was deleted, since a shard has no leader, and node %d may have set its last copy aside: "+
+			"start the other nodes, and repeat this once `reweave status` shows a leader for each", p.ID)
+	}
 	discard := hosted.DiscardSetAside
 	if !p.Assessment().Ready { // it may need the room before it can be
 		discard = hosted.DiscardSnapshots
