@@ -214,6 +214,27 @@ func TestASilentMeterIsListedWithItsLastReading(t *testing.T) {
 	}
 }
 
+func TestAnErasedMeterReturnsWithNoLastReading(t *testing.T) {
+	for name, before := range map[string]func(*hourly){
+		"a rejoin":                 func(m *hourly) { m.join = 2; m.put(2, &api.Meter{}) },
+		"a raised counter":         func(m *hourly) { m.put(1, &api.Meter{NextFcnt: 3}) },
+		"another interval":         func(m *hourly) { m.put(1, &api.Meter{IntervalS: new(uint32(7200))}) },
+		"a pending session in use": func(m *hourly) { m.join = 2; m.put(2, &api.Meter{Pending: true}); m.deliver(m.transmit()) },
+	} {
+		m := newHourly(t)
+		m.hour += 3
+		before(m)
+		if _, err := m.registry().EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+			t.Fatal(err)
+		}
+		m.put(m.join, &api.Meter{})
+		m.hour += 12
+		if silent := m.listed(&api.ListMetersRequest{SilentSinceDay: 1, NowUnixMs: m.nowMs()}); len(silent) != 1 || silent[0].LastReadingUnixMs != 0 {
+			t.Errorf("after %s and an erasure, want one meter with no last reading: %v", name, silent)
+		}
+	}
+}
+
 func TestReadingsThatWereMissedBeforeARejoinCountAmongTheWorstServed(t *testing.T) {
 	for _, pending := range []bool{false, true} {
 		m := newHourly(t)

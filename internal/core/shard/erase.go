@@ -167,6 +167,7 @@ func eraseRow(p *parts, r table.Row) {
 	p.sessions.KeepAtMost(r, p.clock+sessions.KeepEnded) // it has the EUI
 	p.sessions.Doubts().Remember(r, nil)
 	p.dormant.Drop(r)
+	p.accounts.Schedule.Hearings().Erase(r)
 }
 
 func endedSessions(p *parts, euis []uint64) []*control.SessionRef {

@@ -33,6 +33,12 @@ func (hs Hearings) noteLastReading(last arrears) {
 
 func (hs Hearings) forgetLastReading(r table.Row) { hs.drop(r, lastHeard, lastHeardElsewhere) }
 
+// Erase forgets when and where an erased meter was heard. Its session keeps its row for days, and may be registered again.
+func (hs Hearings) Erase(r table.Row) {
+	hs.drop(r, lastHeard, lastHeardElsewhere, toPass)
+	delete(hs.s.unpassed, r)
+}
+
 // afterInexact is for a reading that did not find an exact beat.
 func (hs Hearings) afterInexact(r table.Row, m record.Session, first record.Report) {
 	if b := hs.s.of(r); b.isSet() && b.is(beatExact) || m.Is(record.Superseded) || hs.s.sessions.IntervalMs(m) == 0 {
