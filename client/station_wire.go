@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net"
 
@@ -25,6 +24,11 @@ type wire interface {
 	node() *x509.Certificate
 }
 
+// TurnedAwayError is a node's reason for ending a station's stream, such as a revoked credential. The GRPC transport gives a status instead.
+type TurnedAwayError string
+
+func (e TurnedAwayError) Error() string { return string(e) }
+
 // nextReceipt overwrites r, and turns a node's last word into an error.
 func nextReceipt(w wire, r *api.Receipt) error {
 	r.Turn = nil
@@ -35,7 +39,7 @@ func nextReceipt(w wire, r *api.Receipt) error {
 		return err
 	}
 	if r.Error != "" {
-		return errors.New(r.Error)
+		return TurnedAwayError(r.Error)
 	}
 	return nil
 }

@@ -7,9 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
@@ -57,16 +54,16 @@ func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []st
 	}
 }
 
-// logConnections limits a refusal of the credential apart from other failures. A node hangs up on one that it has just revoked, and gives the reason only at the next try.
+// logConnections limits a node's refusals apart from other failures. A node hangs up on one that it has just revoked, and gives the reason only at the next try.
 func logConnections(log *slog.Logger) func(server string, err error) {
 	failed, denied := newComplaint(), newComplaint()
 	return func(server string, err error) {
-		kind := failed
-		switch status.Code(err) {
-		case codes.OK:
+		if err == nil {
 			log.Info("connected", "node", server)
 			return
-		case codes.Unauthenticated, codes.PermissionDenied:
+		}
+		kind := failed
+		if errors.As(err, new(client.TurnedAwayError)) {
 			kind = denied
 		}
 		kind.log(log, slog.LevelWarn, "cannot use a node; trying the others", "node", server, "error", err)

@@ -6,8 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"fernmoor.example/reweave/client"
 )
 
 func TestAHangUpDoesNotHideThatTheCredentialIsRevoked(t *testing.T) {
@@ -15,7 +14,7 @@ func TestAHangUpDoesNotHideThatTheCredentialIsRevoked(t *testing.T) {
 	connected := logConnections(slog.New(slog.NewTextHandler(&said, nil)))
 	for range 3 {
 		connected("node", io.EOF)
-		connected("node", status.Error(codes.Unauthenticated, "the credential is revoked"))
+		connected("node", client.TurnedAwayError("the credential is revoked"))
 	}
 	if strings.Count(said.String(), "EOF") != 1 || strings.Count(said.String(), "revoked") != 1 {
 		t.Errorf("the log should have each once:\n%s", &said)

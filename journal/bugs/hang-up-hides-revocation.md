@@ -4,6 +4,7 @@
 
 **Cause.** All failed connections shared one warning a minute. A node hangs up on a credential that has just been revoked, so the warning said `EOF`.
 
-**Fix.** Refusals of the credential have a limit of their own. That costs at most one more line a minute.
+**Fix.** A node's refusals have a limit of their own. That costs at most one more line a minute.
+The first version looked for a gRPC status, which an agent's transport never gives, so a real agent still waited a minute. The client now gives a node's reason as a `TurnedAwayError`.
 
-**Test.** `TestAHangUpDoesNotHideThatTheCredentialIsRevoked` gives the logger both errors. The run with real agents was not repeated.
+**Test.** `TestAHangUpDoesNotHideThatTheCredentialIsRevoked` gives the logger both errors. `TestARevokedStationIsTurnedAway` gets that error from real nodes. A real agent logged the reason within a second.
