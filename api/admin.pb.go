@@ -774,9 +774,12 @@ type PutMetersResponse struct {
 	// Meters that were left out under unless_removed. They do not fail the call.
 	RemovedDevEuis []uint64 `protobuf:"fixed64,51,rep,packed,name=removed_dev_euis,json=removedDevEuis,proto3" json:"removed_dev_euis,omitempty"`
 	// Stored sessions that a try whose answer was lost may have added or changed. Only the Go client sets it, in place of known.
-	PerhapsNew    uint32 `protobuf:"varint,80,opt,name=perhaps_new,json=perhapsNew,proto3" json:"perhaps_new,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PerhapsNew uint32 `protobuf:"varint,80,opt,name=perhaps_new,json=perhapsNew,proto3" json:"perhaps_new,omitempty"`
+	// Meters that were refused because confirmed or adr would change, which a format that they keep shares. A call
+	// with any fails as INVALID_ARGUMENT, after storing the rest, and has its response in the status's details.
+	SharedFlagDevEuis []uint64 `protobuf:"fixed64,81,rep,packed,name=shared_flag_dev_euis,json=sharedFlagDevEuis,proto3" json:"shared_flag_dev_euis,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PutMetersResponse) Reset() {
@@ -884,6 +887,13 @@ func (x *PutMetersResponse) GetPerhapsNew() uint32 {
 		return x.PerhapsNew
 	}
 	return 0
+}
+
+func (x *PutMetersResponse) GetSharedFlagDevEuis() []uint64 {
+	if x != nil {
+		return x.SharedFlagDevEuis
+	}
+	return nil
 }
 
 // MixedKeys is a meter that was given with one new key and one old one.
@@ -5094,7 +5104,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xa5\x03\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xd6\x03\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -5110,7 +5120,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x13superseded_dev_euis\x182 \x03(\x06R\x11supersededDevEuis\x12(\n" +
 	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\x12\x1f\n" +
 	"\vperhaps_new\x18P \x01(\rR\n" +
-	"perhapsNew\"G\n" +
+	"perhapsNew\x12/\n" +
+	"\x14shared_flag_dev_euis\x18Q \x03(\x06R\x11sharedFlagDevEuis\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +

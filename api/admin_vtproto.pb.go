@@ -704,6 +704,17 @@ func (m *PutMetersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SharedFlagDevEuis) > 0 {
+		for iNdEx := len(m.SharedFlagDevEuis) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedFlagDevEuis[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedFlagDevEuis)*8))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.PerhapsNew != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PerhapsNew))
 		i--
@@ -5032,6 +5043,9 @@ func (m *PutMetersResponse) SizeVT() (n int) {
 	if m.PerhapsNew != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PerhapsNew))
 	}
+	if len(m.SharedFlagDevEuis) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SharedFlagDevEuis)*8)) + len(m.SharedFlagDevEuis)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8360,6 +8374,58 @@ func (m *PutMetersResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 81:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SharedFlagDevEuis = append(m.SharedFlagDevEuis, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SharedFlagDevEuis) == 0 {
+					m.SharedFlagDevEuis = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SharedFlagDevEuis = append(m.SharedFlagDevEuis, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedFlagDevEuis", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -16,4 +16,5 @@ func (r *PutMetersResponse) Add(more *PutMetersResponse) {
 	r.MixedKeys = append(r.MixedKeys, more.MixedKeys...)
 	r.SupersededDevEuis = append(r.SupersededDevEuis, more.SupersededDevEuis...)
 	r.RemovedDevEuis = append(r.RemovedDevEuis, more.RemovedDevEuis...)
+	r.SharedFlagDevEuis = append(r.SharedFlagDevEuis, more.SharedFlagDevEuis...)
 }

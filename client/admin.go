@@ -73,14 +73,15 @@ func (c *Client) PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutM
 // A meter with another's address and network key is left out, and listed in the
 // totals' Conflicts. The rest are stored, and the error's code is AlreadyExists.
 // One at a full address is left out too, and the code is then ResourceExhausted: see StoredTheRest.
+// So is one in the totals' SharedFlagDevEuis, with the code InvalidArgument.
 func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], progress func(stored int)) (*api.PutMetersResponse, error) {
 	var (
 		turns  sync.RWMutex
 		mu     sync.Mutex
 		total  = &api.PutMetersResponse{}
 		stored int
-		// The first refusals of twins and at a full address, which do not stop the other calls.
-		conflict, crowded error
+		// The first refusals of each kind, which do not stop the other calls.
+		conflict, sharedFlag, crowded error
 	)
 	calls, callCtx := errgroup.WithContext(ctx)
 	put := func(request encoded, count int) {
@@ -97,9 +98,12 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			recount(r, aborted)
 			mu.Lock()
 			defer mu.Unlock()
-			if status.Code(err) == codes.AlreadyExists {
+			switch status.Code(err) {
+			case codes.AlreadyExists:
 				conflict = cmp.Or(conflict, err)
-			} else {
+			case codes.InvalidArgument:
+				sharedFlag = cmp.Or(sharedFlag, err)
+			default:
 				crowded = cmp.Or(crowded, err)
 			}
 			total.Add(r)
@@ -139,13 +143,14 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	if err := calls.Wait(); err != nil {
 		return total, err
 	}
-	return total, cmp.Or(crowded, conflict) // the totals show conflicts, but only the error shows a full address
+	return total, cmp.Or(crowded, sharedFlag, conflict) // the totals show the others, but only the error shows a full address
 }
 
 // StoredTheRest reports whether PutMeters or LoadMeters failed only for some meters that it left out, and stored all the others.
 func StoredTheRest(err error) bool {
-	code := status.Code(err)
-	return code == codes.AlreadyExists || code == codes.ResourceExhausted && detailOf[api.PutMetersResponse](err) != nil
+	code, stored := status.Code(err), detailOf[api.PutMetersResponse](err)
+	return code == codes.AlreadyExists || code == codes.ResourceExhausted && stored != nil ||
+		code == codes.InvalidArgument && len(stored.GetSharedFlagDevEuis()) > 0
 }
 
 // recount corrects a response that has counted as known what earlier tries of its call changed.

@@ -107,6 +107,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 		c.say("Changed the AppSKey of %s. %s", english.Plural(int(done.AppKeysChanged), "meter", ""), correctAdvice)
 	}
 	nameTwins(done.Conflicts)
+	nameSharedFlags(done.SharedFlagDevEuis)
 	var refusal error
 	if client.StoredTheRest(err) {
 		refusal, err = err, nil
@@ -120,6 +121,9 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	}
 	if status.Code(refusal) == codes.ResourceExhausted {
 		return undone("all was imported but for the sessions at full addresses, and any named above: " + status.Convert(refusal).Message())
+	}
+	if n := len(done.SharedFlagDevEuis); n > 0 {
+		return undone(fmt.Sprintf("all was imported but for %s whose other formats share a flag, and any others named above: give other_formats as well", english.Plural(n, "meter", "")))
 	}
 	if len(done.Conflicts) > 0 {
 		return undone(fmt.Sprintf("all was imported but for %s: %s", english.Plural(len(done.Conflicts), "session", ""), twinRemedy))
@@ -138,6 +142,7 @@ func outcomeOf(list *meterlist.List, done *api.PutMetersResponse) object {
 		"left_out": object{
 			"repeated": list.Repeats, "no_session": list.NoSession, "lorawan_1_1": u[meterlist.LaterVersion],
 			"short_counter": u[meterlist.ShortCounter], "multicast": u[meterlist.Multicast], "disabled": u[meterlist.Disabled],
+			"shared_flag": len(done.GetSharedFlagDevEuis()),
 		},
 	})
 	return outcome
@@ -174,6 +179,15 @@ func nameTwins(conflicts []*api.KeyConflict) {
 		fmt.Fprintf(os.Stderr, "meter %s: the cluster's meter %s has the same address and network key\n", frame.EUI64(c.DevEui), frame.EUI64(c.OtherDevEui))
 	}
 	if more := len(conflicts) - meterlist.MaxProblems; more > 0 {
+		fmt.Fprintf(os.Stderr, "and %d more\n", more)
+	}
+}
+
+func nameSharedFlags(euis []uint64) {
+	for _, eui := range euis[:min(len(euis), meterlist.MaxProblems)] {
+		fmt.Fprintf(os.Stderr, "meter %s: its confirmed or adr would change, and it is not known whether its other formats change too\n", frame.EUI64(eui))
+	}
+	if more := len(euis) - meterlist.MaxProblems; more > 0 {
 		fmt.Fprintf(os.Stderr, "and %d more\n", more)
 	}
 }

@@ -9,7 +9,7 @@ A model that wrote none of these fixes read them, and tried them on real process
 | A list whose title names an EUI above the column of EUIs [was refused](../bugs/rows-above-header-pass-for-title.md). | Mended |
 | After a restore, a rotation [waited for the lost cluster's admin and scheduler](../bugs/namesake-hides-a-credential.md), and `status` was degraded. | Mended |
 | `--confirm-keys` alone [keeps a mistyped AppSKey](../bugs/confirming-a-typo-keeps-it.md) for a disabled device's frames. | Open |
-| One meter whose other formats share a changed flag stopped a whole import of 3,000, also with `--skip-bad-rows`. Its dry run had passed. The error names the meter and the remedy. | Left |
+| One meter whose other formats share a changed flag [stopped a whole import](../bugs/shared-flag-stops-import.md) of 3,000, also with `--skip-bad-rows`. Its dry run had passed. The error names the meter and the remedy. | Mended |
 | A cell of several lines with `\"` for a quote is now refused, where 0.6 takes it. | Left |
 
 ## What held

@@ -201,3 +201,39 @@ func TestTooManyLengthsAreRefusedWhole(t *testing.T) {
 		t.Errorf("the cluster has lengths %v", others)
 	}
 }
+
+func TestAnImportGoesOnPastAMeterWhoseFormatsShareAFlag(t *testing.T) {
+	s := newSite(t)
+	shares, twin := newMeter(0, 0), newMeter(1, 0)
+	s.write("first.csv", formatsHeader+shares.row("lean,,24@3,")+twin.row("lean,,,"))
+	s.run("meters import first.csv")
+
+	const others = 21_000 // over one call
+	rekeyed := newMeter(0, 1)
+	twin.eui += 2 * others
+	var list strings.Builder
+	list.WriteString(formatsHeader + rekeyed.row("lean,,,") + twin.row("lean,,,"))
+	for number := range others {
+		list.WriteString(newMeter(2+number, 0).row("lean,,,"))
+	}
+	s.write("fleet.csv", list.String())
+	command := s.command("meters import fleet.csv --confirmed")
+	said, _ := command.CombinedOutput()
+	if code := command.ProcessState.ExitCode(); code != 2 {
+		t.Errorf("it exits with %d", code)
+	}
+	for _, want := range []string{
+		fmt.Sprintf("Added %d, re-keyed 0,", others), fmt.Sprintf("meter %016x: its confirmed or adr would change", shares.eui),
+		fmt.Sprintf("%016x: the cluster's meter", twin.eui), "all was imported but for 1 meter", "give other_formats",
+	} {
+		if !bytes.Contains(said, []byte(want)) {
+			t.Errorf("%q is not in: %s", want, said)
+		}
+	}
+	if all := must(s.admin.GetMeter(s.ctx, shares.eui)).Sessions; len(all) != 1 || all[0].Confirmed {
+		t.Errorf("the meter that was left out has %v", all)
+	}
+
+	s.write("mended.csv", formatsHeader+rekeyed.row("lean,,24@3,"))
+	s.run("meters import mended.csv --confirmed", "re-keyed 1,")
+}

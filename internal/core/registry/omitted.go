@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -55,7 +60,9 @@ func (known knownMeters) leaveOutRemoved(meters []*api.Meter) (rest []*api.Meter
 }
 
 // fillOmitted completes partial meters, and refuses one whose formats would then clash.
-func (known knownMeters) fillOmitted(meters []*api.Meter) error {
+// It leaves out every session of a meter whose formats' flags would be in doubt, and returns those meters' EUIs.
+func (known knownMeters) fillOmitted(meters []*api.Meter) (rest []*api.Meter, sharedFlag []uint64, _ error) {
+	inDoubt := map[uint64]bool{}
 	returned := knownMeters{} // the removed meters that an earlier session of this call brings back, with its settings
 	for _, m := range meters {
 		all, has := returned[m.DevEui]
@@ -63,8 +70,11 @@ func (known knownMeters) fillOmitted(meters []*api.Meter) error {
 			all = known[m.DevEui]
 		}
 		if len(all) > 0 && isPartial(m) {
-			if err := fill(m, all); err != nil {
-				return invalid(m, err)
+			if err := fill(m, all); errors.Is(err, errFlagOfFormats) {
+				inDoubt[m.DevEui] = true
+				continue
+			} else if err != nil {
+				return nil, nil, invalid(m, err)
 			}
 		}
 		if len(all) > 0 && !m.Pending && !slices.ContainsFunc(all, isLive) {
@@ -76,7 +86,7 @@ func (known knownMeters) fillOmitted(meters []*api.Meter) error {
 			f.UsualConfirmed, f.UsualAdr = false, false
 		}
 	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(meters), func(m *api.Meter) bool { return inDoubt[m.DevEui] }), slices.Sorted(maps.Keys(inDoubt)), nil
 }
 
 func hasProfile(m *api.Meter) bool { return m.Profile != api.Profile_PROFILE_UNSPECIFIED }
@@ -151,6 +161,14 @@ func fillHeader(m *api.Meter, was *api.SessionInfo) {
 }
 
 var errFlagOfFormats = errors.New("its confirmed or adr would change, and it is not known whether its other formats change too: give other_formats as well")
+
+func sharedFlagError(response *api.PutMetersResponse) error {
+	message := fmt.Sprintf("meter %s: %v", frame.EUI64(response.SharedFlagDevEuis[0]), errFlagOfFormats)
+	if more := len(response.SharedFlagDevEuis) - 1; more > 0 {
+		message += fmt.Sprintf(" (and %d more)", more)
+	}
+	return partialRefusal(codes.InvalidArgument, message, response)
+}
 
 // leavesFlagInDoubt reports whether a flag changes that some kept format shares. Only its value is stored, and not whether
 // the format named it. A network server's session is not refused for that, since its meter would have no keys meanwhile.

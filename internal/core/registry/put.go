@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -99,7 +98,11 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	meters, removed := known.leaveOutRemoved(meters)
-	if err := cmp.Or(known.fillOmitted(meters), g.keepAppKeys(ctx, meters, known)); err != nil {
+	meters, sharedFlag, err := known.fillOmitted(meters)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.keepAppKeys(ctx, meters, known); err != nil {
 		return nil, err
 	}
 	meters, mixed, err := g.leaveOutMixed(ctx, meters)
@@ -134,6 +137,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	}
 	response := listed.count(stored)
 	response.MixedKeys, response.RemovedDevEuis, response.Conflicts = mixed, removed, append(response.Conflicts, twins...)
+	response.SharedFlagDevEuis = sharedFlag
 	if g.OnAppKeyChange != nil {
 		for _, change := range stored.appKeys {
 			g.OnAppKeyChange(change)
@@ -150,6 +154,9 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	}
 	if len(stored.crowdedOut) > 0 {
 		return nil, g.crowdedError(stored.crowdedOut, response)
+	}
+	if len(sharedFlag) > 0 { // before twins, since a client of 0.6 takes those for the only meters left out
+		return nil, sharedFlagError(response)
 	}
 	if len(response.Conflicts) > 0 {
 		return nil, conflictError(response)
