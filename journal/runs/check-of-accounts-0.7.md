@@ -15,10 +15,13 @@ On three real nodes, 120 meters sent every 5 s for 80 s. At random they lost rea
 - The report was the same with each node killed in turn, and after a backup and a restore.
 - Beside a node of 0.6, the same run delivered every reading, no node logged an error, and the report was the same with each node killed in turn.
 
+With another seed, two meters had one reading too few missing. Each had paused just before its pending session's first reading, and was promoted at once. At that interval the reading was still within its 5.5 s of grace, which is the likely cause: at 8 s the same seed was exact.
 In a first run the script fell 28 s behind, so its meters were truly overdue at the end, and its count of `missing` could not be used.
 
 By reading, every new note and command needs level 6. The replicas' bytes were compared only by the short simulation.
-`test/formats` passed, as did the three fixes' scripts, eleven earlier scripts on sessions and figures, `TestMixedFleet` and `TestFleetBacklogNewestFirst`. The fixes changed no existing test's checks.
+`test/formats` passed, as did the three fixes' scripts, eleven earlier scripts on sessions and figures, `TestMixedFleet`, `TestFleetBacklogNewestFirst` and `TestUpgrade/calm` from 0.6. `TestSplitsThroughAKillAndAPause` failed once, with refusals and stale copies while its cores were overloaded, and then passed. The fixes changed no existing test's checks.
+
+Two later changes were tried too. Readers with equal and overlapping lists of meters each got just their own readings, though one of them and a node were killed. The refusal of `cluster discard` passed its test eleven times, and `set-aside-never-fits` still passes.
 
 ## Leads that were not tried
 
