@@ -47,7 +47,7 @@ func (c *cluster) requireOnlyLateness(t *testing.T, err error) audit.Result {
 	return result
 }
 
-// someLateVerdicts is for a known issue that says "some", where about one in a thousand is usual. It returns nil if none was late.
+// someLateVerdicts is for a known issue that says "some", where about one in a thousand is usual. It returns nil if the run passed.
 func (c *cluster) someLateVerdicts(t *testing.T, err error) error {
 	t.Helper()
 	if err == nil {
@@ -55,8 +55,8 @@ func (c *cluster) someLateVerdicts(t *testing.T, err error) error {
 	}
 	result := c.requireOnlyLateness(t, err)
 	late := result.Count(audit.ResolvedLate)
-	if late == 0 {
-		return nil
+	if late == 0 { // so only readings were late, which neither known issue allows
+		t.Fatal(err)
 	}
 	harm := fmt.Errorf("%d of %d verdicts were late", late, result.Acked)
 	if late > result.Acked/10 {
