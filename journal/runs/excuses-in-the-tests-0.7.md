@@ -31,7 +31,7 @@ Few random runs have clocks that agree, so `-mix erasures` gives them those. The
 
 | row | known issue | what was done, or why it stands |
 |---|---|---|
-| D82 | `H5-reader-cut-off` | It now opens real streams, of which 200 must all be served. Of 500, 17 were cut off, so the listed 600 was too high. |
+| D82 | `H5-reader-cut-off` | It now opens real streams, of which 200 must all be served, and 1,200 must show the bug. Of 500, 17 were cut off, so the listed 600 was too high. |
 | D82 | `L20-few-meters-among-strangers`, `V2-removed-node-believed`, `restore-refills-plain` | a43b607c had mended them. |
 | D82 | `U14-replay-to-earlier-consumer` | It stands. It shows the server's part, and runs no client of 0.3. |
 | D83 | `kafka-takeover-awaits-broker` | It allows 60 round trips at the listed 25 ms, where 48 are needed, and shows the bug at 50 ms. It does not time the standby's wait for its turn, without which 40 ms is still in time. |
@@ -54,3 +54,9 @@ None of these tests was changed. The fault tests passed in both full runs of `.c
 | J73 | `TestThreeSites` passed its 2 s on a busy machine. | The limit is the manual's, and stays. The one power cut of 2.1 s is still not traced. |
 | J76 | Eight tests were mended for causes that were only inferred. | Those causes are still not confirmed. Each test failed once or twice in all, so a few more runs could show nothing. |
 | J78 | The release check fails on starved cores. | Those runs are outside promise 4, and [their harms are known issues](starved-cores.md). The check was not run again, and it still does not require a replay to empty the list of doubts. |
+
+## The check of these changes
+
+A model that wrote none of the changed tests found them as strict as before, but for one case that is now mended: `T7` on starved nodes and `lossy-link-beside-dead-node` passed over a run in which only readings were late.
+None failed by chance on busy cores: the Kafka takeover passed 1,080 runs on its simulated clock, and `H5-reader-cut-off` cut off at least 488 of its 1,200 streams in each of 19 runs, some of each under the race detector.
+The simulation's changed scenarios gave the same results with and without the detector, and six runs of fault tests with real agents, one of them an upgrade from 0.6, passed the stricter audit.
