@@ -5,6 +5,7 @@
 package forward_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"os"
@@ -110,7 +111,7 @@ type cluster struct {
 func startCluster(t testing.TB) *cluster { return startClusterOf(t, localcluster.Config{}) }
 
 func startClusterOf(t testing.TB, config localcluster.Config) *cluster {
-	config.Dir, config.Binary = t.TempDir(), binary
+	config.Dir, config.Binary = cmp.Or(config.Dir, t.TempDir()), binary
 	c := &cluster{t: t, dir: t.TempDir(), Cluster: must(localcluster.Start(t.Context(), config))}
 	c.nodes, c.admin = c.Nodes(), must(client.New(c.Admin, client.Options{}))
 	t.Cleanup(func() {

@@ -3,7 +3,9 @@
 package forward_test
 
 import (
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,10 +27,24 @@ func (c *cluster) hearer(gateway uint64) func(meter uint32, at time.Time) {
 	}
 }
 
+// dirInMemory is for a cluster whose pauses are timed. A new round takes several commits in a row,
+// so on a disk that other tests keep busy it lasts as long as a wait for a shard would.
+func dirInMemory(t testing.TB) string {
+	const memory, room = "/dev/shm", 4 << 30
+	var fs syscall.Statfs_t
+	if syscall.Statfs(memory, &fs) != nil || fs.Bavail*uint64(fs.Bsize) < room {
+		t.Logf("%s has no room, so a slow disk may fail this test", memory)
+		return t.TempDir()
+	}
+	dir := must(os.MkdirTemp(memory, "cluster")) //nolint:usetesting // t.TempDir is on the disk
+	t.Cleanup(func() { check(os.RemoveAll(dir)) })
+	return dir
+}
+
 func TestLateReadingsStopNoShardWhileAnotherWaits(t *testing.T) {
 	t.Parallel()
 	const meters, every = 400, 50 * time.Millisecond
-	c, server := startClusterOf(t, localcluster.Config{Nodes: 5, Shards: 10}), semtechtest.NewNetworkServer(t)
+	c, server := startClusterOf(t, localcluster.Config{Dir: dirInMemory(t), Nodes: 5, Shards: 10}), semtechtest.NewNetworkServer(t)
 	c.register(meters)
 	c.forward("network-server", server.Address())
 	hear := c.hearer(1)
