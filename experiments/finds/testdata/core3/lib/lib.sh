@@ -9,7 +9,7 @@ fi
 R=$1 SOURCE=$2 T=$(mktemp -d) LIB=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 declare -A pid
 export REWEAVE_CREDENTIAL=$T/c/admin.pem
-trap 'for p in "${pid[@]}"; do kill -9 $p; wait $p; done 2>/dev/null; rm -rf "$T"' EXIT
+trap 'for p in $(jobs -p); do kill -9 $p; wait $p; done 2>/dev/null; rm -rf "$T"' EXIT
 mount -t tmpfs marks /dev/shm && mount -t tmpfs names /run && ip link set lo up &&
 	ip link add br0 up type bridge && ip addr add 10.9.0.254/24 dev br0 || cannot "no network of its own"
 printf 'go 1.26.0\nuse "%s"\nuse "%s"\n' "$LIB/traffic" "$SOURCE" >$T/go.work
